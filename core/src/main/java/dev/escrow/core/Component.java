@@ -6,8 +6,8 @@ import com.google.protobuf.MessageLite;
 import java.util.List;
 
 /**
- * A part of the ledger that has state of its own. A snapshot keeps each part's message under a fixed
- * name, so a later release can add both fields and parts.
+ * A part of the ledger that has state of its own. A snapshot keeps each part's message under a
+ * fixed name, so a later release can add both fields and parts.
  */
 interface Component {
   /** The state that is neither in a table nor on the shelf. Equal states give equal bytes. */
@@ -25,4 +25,15 @@ interface Component {
   default boolean wantsTicks() {
     return false;
   }
+
+  /** Follows each change of the {@link Configuration}, which the site's topology already shows. */
+  default void onReconfigured(Topology before) {}
+
+  /** What it must send the stewards again after a fence or a change of steward. */
+  default List<Restatement> restatements() {
+    return List.of();
+  }
+
+  /** Every member has now restated for the slot. Every site hears of it, not only the steward. */
+  default void onRestated(int slot) {}
 }

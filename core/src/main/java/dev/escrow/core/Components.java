@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A ledger's {@link Component}s by name, and the snapshot that they make together. */
@@ -19,6 +20,14 @@ final class Components {
   <C extends Component> C add(String name, C component) {
     Invariants.check(byName.put(name, component) == null, "each component has its own name");
     return component;
+  }
+
+  void forEach(Consumer<Component> action) {
+    byName.values().forEach(action);
+  }
+
+  List<Restatement> restatements() {
+    return byName.values().stream().flatMap(part -> part.restatements().stream()).toList();
   }
 
   List<Table> tables() {

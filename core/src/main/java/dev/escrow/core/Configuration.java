@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 
 /**
  * The {@link Roster}, and a preference list of sites for each slot of accounts. The first member on
- * a slot's list is its steward. Sites that hear of the same configurations {@linkplain #merge merge}
- * them into the same one, in whatever order they heard.
+ * a slot's list is its steward. Sites that hear of the same configurations {@linkplain #merge
+ * merge} them into the same one, in whatever order they heard.
  */
 public final class Configuration {
   /** So many members keep each own-ID charge. The payer is one of them until it is fenced. */
@@ -36,7 +36,8 @@ public final class Configuration {
   }
 
   private static int[] rank(List<Integer> first, Roster roster) {
-    return IntStream.concat(first.stream().mapToInt(site -> site), IntStream.range(0, roster.size()))
+    return IntStream.concat(
+            first.stream().mapToInt(site -> site), IntStream.range(0, roster.size()))
         .distinct()
         .filter(roster::has)
         .toArray();
@@ -85,6 +86,11 @@ public final class Configuration {
     return readers;
   }
 
+  /** Whether nothing has changed since so many sites founded the cluster. */
+  boolean isFounding(int founders) {
+    return version == 0 && roster.equals(new Roster(founders, 0));
+  }
+
   public Configuration with(Roster changed) {
     return changed.equals(roster) ? this : new Configuration(changed, version, preferences);
   }
@@ -94,7 +100,10 @@ public final class Configuration {
   }
 
   public Encoder encode(Encoder out) {
-    return roster.encode(out).count(version).all(preferences, list -> out.all(list, out::count));
+    return roster
+        .encode(out)
+        .count(version)
+        .all(preferences, list -> out.all(list, site -> out.count(site)));
   }
 
   public static Configuration decode(Decoder in) {

@@ -1,7 +1,6 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.ConsentProto;
 import java.util.stream.IntStream;
 
 /**
@@ -50,15 +49,15 @@ record Consent(int agreed, int waived) {
     return new Consent(agreed | other.agreed, waived | other.waived);
   }
 
-  Encoder encode(Encoder out) {
-    return out.count(agreed).count(waived);
+  ConsentProto toProto() {
+    return ConsentProto.newBuilder().setAgreed(agreed).setWaived(waived).build();
   }
 
-  static Consent decode(Decoder in) {
-    return new Consent(in.below(1 << Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
+  static Consent of(ConsentProto proto) {
+    return new Consent(proto.getAgreed(), proto.getWaived());
   }
 
-  /** Leaves out any site that is not fenced, which only a false marker could name. */
+  /** Leaves out any site that is not fenced, which only a false message could name. */
   Consent within(Roster roster) {
     return new Consent(agreed & roster.fenced(), waived & roster.fenced());
   }

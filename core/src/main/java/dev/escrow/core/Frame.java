@@ -1,6 +1,5 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Message.Dated;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
@@ -8,24 +7,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive records of one stream, on their way from a site. A repeat does no harm.
  *
  * @param checksum of the whole stream, up to the frame's end
- * @param newestDate the stream's last as the frame left, unless that came before these records. It
- *     shows how long they have waited: see {@link Clocks}
  */
 public record Frame(
-    int from,
-    Lane lane,
-    long first,
-    List<byte[]> records,
-    int checksum,
-    @Nullable Dated newestDate) {
-  Frame(int from, Lane lane, long first, List<byte[]> records, int checksum) {
-    this(from, lane, first, records, checksum, null);
+    int from, Lane lane, long first, List<byte[]> records, int checksum, LaneHeader header) {
+  /** The same without its records. */
+  Frame headerOnly() {
+    return new Frame(from, lane, 0, List.of(), 0, header);
   }
 
   public long end() {
@@ -42,7 +34,7 @@ public record Frame(
 
   /** A little more than it takes when encoded. */
   public int wireBytes() {
-    return bytes() + 2 * records.size() + 16 + (newestDate == null ? 0 : Dated.MAX_BYTES);
+    return bytes() + 2 * records.size() + 16 + header.wireBytes();
   }
 
   /**
@@ -70,7 +62,7 @@ public record Frame(
         running = extend(running, records.get(end));
       }
       pieces.add(
-          new Frame(from, lane, first + start, records.subList(start, end), running, newestDate));
+          new Frame(from, lane, first + start, records.subList(start, end), running, header));
     }
     return pieces;
   }
@@ -83,31 +75,18 @@ public record Frame(
   }
 
   public void encode(Encoder out) {
-    out.count(from).count(2L * lane.ordinal() + (newestDate == null ? 0 : 1));
-    out.count(first).all(records, out::blob).checksum(checksum);
-    if (newestDate != null) {
-      newestDate.encode(out);
-    }
+    out.count(from).count(lane.ordinal()).count(first);
+    header.encode(out.all(records, out::blob).checksum(checksum));
   }
 
   public static Frame decode(Decoder in) {
-    int from = in.below(Topology.MAX_SITES);
-    int kind = in.below(2 * Lane.ALL.size());
     return new Frame(
-        from,
-        Lane.ALL.get(kind / 2),
+        in.below(Topology.MAX_SITES),
+        Lane.decode(in),
         in.count(),
         in.all(in::blob),
         in.checksum(),
-        kind % 2 == 0 ? null : Dated.decode(in));
-  }
-
-  /** Whether it holds a marker of a census. */
-  public boolean holdsAMarker() {
-    boolean[] found = {false};
-    records.forEach(
-        record -> MessageCodec.skim(record, m -> found[0] |= m instanceof Message.Step));
-    return found[0];
+        LaneHeader.decode(in));
   }
 
   /**
@@ -115,16 +94,13 @@ public record Frame(
    * that a bad record never reaches the receiver's log.
    */
   public boolean isHurried(int receiver) {
+    Configuration configuration = header.configuration();
+    if (configuration != null && configuration.roster().isFenced(receiver)) {
+      throw new MalformedException("a roster in which its receiver is fenced");
+    }
     boolean[] hurried = {false};
     for (byte[] record : records) {
-      MessageCodec.skim(
-          record,
-          message -> {
-            if (message instanceof Message.Step step && step.roster().isFenced(receiver)) {
-              throw new MalformedException("a roster in which its receiver is fenced");
-            }
-            hurried[0] |= !(message instanceof Message.Leisurely);
-          });
+      MessageCodec.skim(record, message -> hurried[0] |= !(message instanceof Message.Leisurely));
     }
     return hurried[0];
   }

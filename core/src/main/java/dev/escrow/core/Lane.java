@@ -6,8 +6,7 @@ import java.util.List;
 /** The two numbered streams that run from each site to each other. */
 public enum Lane {
   /**
-   * The IDs that a site has charged. A long cut leaves a great many, so nothing waits behind them.
-   * It comes first so that, when both lanes arrive together, the IDs are known before the rest.
+   * Copies that guard against the loss of a site. Nothing that a caller needs waits behind them.
    */
   BULK,
   /** Rights, and everything that a caller may be waiting for. */

@@ -41,13 +41,11 @@ import dev.escrow.core.Message.Pong;
 import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
-import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Renew;
 import dev.escrow.core.Message.Renewed;
 import dev.escrow.core.Message.Report;
-import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Room;
@@ -55,7 +53,6 @@ import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Stale;
-import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
@@ -68,10 +65,11 @@ import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.dedup.IndexInput;
+import dev.escrow.core.proto.SiteProto;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +104,8 @@ public final class Ledger {
   private final Estates estates;
   private final Losses losses;
   private final Suspensions suspensions;
-  private final Census census;
+  private final Quorum quorum;
+  private final Restating restating;
   private final Headroom headroom;
   private final IndexPort indexPort;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
@@ -121,8 +120,14 @@ public final class Ledger {
     Shelf shelf = new DigestedShelf(plainShelf, digest);
     Table books = new Table();
     Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
-    Streams streams = new Streams(topology.roster(), self, shelf, nicknames);
+    Streams streams = new Streams(this::topology, self, shelf, nicknames, this::headerFor);
     site = new Site(topology, self, streams, observer, digest, shelf, () -> holdings().table);
+    components.add("site", new OwnState());
+    components.add("streams", streams);
+    components.add("reconfiguration", site.reconfiguration);
+    components.add("listings", site.listings);
+    quorum = components.add("quorum", new Quorum(site));
+    restating = components.add("restating", new Restating(site, components::restatements));
     components.add("wall clock", site.wallClock);
     components.add("generations", site.generations);
     components.add("charge streams", site.chargeStreams);
@@ -178,10 +183,8 @@ public final class Ledger {
             lateRefusals,
             recentRefusals,
             givenLeases);
-    census = new Census(site, holdings, steward, estates, losses, names, redemptionIds);
     headroom = new Headroom(site, purchaseIds, holdings, steward, losses, purchases);
     components.add("packed", new PackedParts());
-    components.add("listings", site.listings);
     components.add("comparisons", site.comparisons);
     indexPort = new IndexPort(site, claims, steward, reads, voids);
   }
@@ -214,13 +217,7 @@ public final class Ledger {
     takeObjections(entry);
     entry.departures().forEach((other, nodes) -> departedBySite[other] = nodes);
     if (entry.timing() != null) {
-      Topology.Timing timing = entry.timing();
-      site.topology =
-          site.topology.with(entries == 1 ? timing : timing.after(site.topology.timing()));
-      if (entries == 1) {
-        // This node's cluster file may name sites that joined later.
-        setRoster(new Roster(timing.rttMillis().length, 0));
-      }
+      takeTiming(entry.timing());
     }
     if (stopped()) {
       entry.requests().forEach(_ -> site.answer(nextTicket++, Answer.No.UNDECIDED));
@@ -249,10 +246,6 @@ public final class Ledger {
     estates.ownPayments.beginEntry();
     keepers.beginEntry();
     deferrals.release(holdings::reportDeferred);
-    census.advance(entry.unsettled());
-    if (site.strict) {
-      redemptions.giveUpOnCopies();
-    }
     holdings.sweep();
     estates.sweep();
     steward.beginEntry();
@@ -272,6 +265,7 @@ public final class Ledger {
         entry.requests(),
         this::expect,
         request -> decide(nextTicket++, request, entry.disksFull()));
+    restate();
     do {
       purchases.flush();
       redemptions.flush();
@@ -298,27 +292,41 @@ public final class Ledger {
   }
 
   private void takeObjections(Entry entry) {
-    int ended = stopped() ? entry.objections().withdrawnBy() | overruledIn(entry) : 0;
+    int ended = stopped() ? entry.objections().withdrawnBy() | Quorum.overruledIn(entry) : 0;
     int contradictedBy = site.streams.receive(entry.receipts());
     // A site that is fenced here has no say, though its word may have been in flight.
     int fencedBy = entry.objections().fencedBy() & ~site.topology.roster().fenced();
     objections = objections.without(ended).and(fencedBy, contradictedBy);
   }
 
-  /**
-   * The sites that an operator declares lost in this entry. A lost site can never withdraw its
-   * objection. A stopped site reaches no other, so only an order to fence as a minority counts.
-   */
-  private static int overruledIn(Entry entry) {
-    int sites = 0;
-    for (Request request : entry.requests()) {
-      if (request instanceof Request.Fence order
-          && order.asMinority()
-          && entry.view().of(order.site()) == Reach.CUT) {
-        sites |= 1 << order.site();
-      }
+  private void takeTiming(Topology.Timing timing) {
+    if (entries > 1) {
+      site.topology = site.topology.with(timing.after(site.topology.timing()));
+      return;
     }
-    return sites;
+    // The cluster file may name sites that have yet to join.
+    var roster = new Roster(Math.max(timing.founders(), site.self + 1), 0);
+    site.topology = site.topology.with(timing).with(roster);
+    if (site.reconfiguration.isActive()) {
+      quorum.announce();
+    } else {
+      beginJoining();
+    }
+  }
+
+  /** Starts the reconfiguration that the members will start when they hear from this new site. */
+  private void beginJoining() {
+    components.forEach(part -> part.onReconfigured(site.topology));
+  }
+
+  /** A copy of a fenced steward's grant is a transfer from it, so all copies must come first. */
+  private void restate() {
+    if (site.reconfiguration.newlyFenced() != 0 && quorum.allHaveShownFences()) {
+      redemptions.giveUpOnCopies();
+    }
+    if (restating.isDue() && !redemptions.awaitsGrantCopies()) {
+      restating.advance();
+    }
   }
 
   /** Units that are withheld now may be acknowledged before the borrower's retry. */
@@ -352,7 +360,7 @@ public final class Ledger {
   public View viewOf(View links) {
     Topology topology = site.topology;
     return links.among(
-        topology.roster().members(), census.missedSites() | topology.unlistedSites());
+        topology.roster().members(), site.reconfiguration.newlyFenced() | topology.unlistedSites());
   }
 
   private void changeView(View view, int absent) {
@@ -364,7 +372,6 @@ public final class Ledger {
       subscriptions.onHeal();
     }
     site.view = view;
-    site.streams.withholdFrom(view);
     steward.catchUpWith(absent & site.upSites());
     redemptions.viewChanged();
     purchases.reviewSoon();
@@ -372,109 +379,66 @@ public final class Ledger {
     headroom.viewChanged();
   }
 
-  private Answer fence(Request.Fence order) {
-    int other = order.site();
-    Roster roster = site.topology.roster();
-    if (roster.isFenced(other)) {
-      if (order.asMinority() && lacksQuorum()) {
-        census.waive(roster.fenced());
-        census.startAgain(); // Its markers tell the others.
-      }
-      return new Answer.Yes(0, site.self, true);
-    }
-    // The next site to join is out of reach too, though no view says so. A later one cannot be
-    // fenced yet, since that would make members of those before it, expected or not.
-    if (other != roster.size() && site.view.of(other) != Reach.CUT) {
-      return Answer.No.NOT_CUT_OFF;
-    }
-    if (!order.asMinority() && !isMajority(site.upSites(), roster.size())) {
-      return Answer.No.NO_MAJORITY;
-    }
-    if (!order.asMinority() && !fencesAreKnown()) {
-      return census.fencesAreKnown(site.upSites()) ? Answer.No.UNDECIDED : Answer.No.NO_MAJORITY;
-    }
-    if (order.asMinority()) {
-      census.waive(roster.fencing(other).fenced());
-    }
-    hearOf(roster.fencing(other));
-    return new Answer.Yes(0, site.self, false);
-  }
-
-  /** See {@link Census#fencesAreKnown}. */
+  /** See {@link Quorum#fencesAreAgreed}. */
   public boolean fencesAreKnown() {
-    return census.fencesAreKnown(/* assumed= */ 0);
+    return quorum.fencesAreAgreed();
   }
 
-  /**
-   * Whether these sites may speak for the cluster: see {@link Consent}. While a site is joining,
-   * others may agree to a fence with or without it, so this takes a majority either way.
-   */
+  /** See {@link Quorum#isMetBy}. */
   public boolean isQuorum(int sites) {
-    return isMajority(sites, site.listings.mostSitesPossible());
+    return quorum.isMetBy(sites);
+  }
+
+  /** See {@link Quorum#isLacking}. */
+  public boolean lacksQuorum() {
+    return quorum.isLacking();
   }
 
   /**
    * Whether no site beyond the first so many can have joined. One that is new here may have been
-   * passed by a later one, and knows of those only once its census has ended.
+   * passed by a later one, and knows of those only once every member has restated.
    */
   public boolean rulesOutSitesBeyond(int count) {
     return site.listings.mostSitesPossible() <= count
-        && (site.self < site.topology.founders() || site.counted);
+        && (site.self < site.topology.founders() || site.reconfiguration.hasCompletedAny());
   }
 
-  private boolean isMajority(int sites, int mostSites) {
-    int members = sites & site.topology.roster().members();
-    return census.consent().isMajority(members, census.fewestSitesLogged(), mostSites);
+  private void adopt(Roster news) {
+    adopt(site.topology.configuration().with(news));
   }
 
-  /** Whether fences that were given at once have left too few sites to agree to them. */
-  public boolean lacksQuorum() {
-    Roster roster = site.topology.roster();
-    return !isMajority(roster.members(), roster.size());
-  }
-
-  /** Takes in news of sites that have joined or are fenced. The census spreads it. */
-  private void hearOf(Roster news) {
-    Roster before = site.topology.roster();
-    Roster roster = before.merge(news);
-    site.everMembers |= before.members() | news.members();
-    if (census.hasBegunFor(roster)) {
+  /** Takes in news of a fence, a join or a move: see {@link Reconfiguration}. */
+  private void adopt(Configuration news) {
+    Topology before = site.topology;
+    Configuration next = before.configuration().merge(news);
+    if (next.equals(before.configuration())) {
       return;
     }
-    check(roster.has(site.self), "nothing is sent to a fenced site");
+    check(next.roster().has(site.self), "nothing is sent to a fenced site");
     // Whatever waits for a fenced site first gives up on it, as in a cut.
-    int lost = roster.fenced() & ~before.fenced();
-    changeView(site.view.among(~0, lost), 0);
-    redemptions.giveUpOn(lost);
-    holdings.forgetPledgesTo(lost);
-    inquiries.giveUpOn(lost);
-    setRoster(roster);
-    suspensions.suspendInherited(site.topology.with(before));
-    int joined = roster.members() & ~before.members();
-    headroom.onJoined(joined);
-    site.listings.onJoined(joined);
-    census.begin(joined);
-    for (int other = 0; other < roster.size(); other++) {
-      if ((lost >> other & 1) != 0) {
-        site.fencedMillis = site.nowMillis;
-        steward.giveUpOn(other);
-      }
-    }
-    if (lost != 0) {
-      keepers.onFence();
-      site.returns.onFence();
-    }
-    if (roster.size() > before.size()) {
-      reads.onJoined(joined);
-    }
-    changeView(viewOf(site.view), ~before.members());
+    changeView(site.view.among(~0, next.roster().fenced() & ~before.roster().fenced()), 0);
+    site.topology = before.with(next);
+    components.forEach(part -> part.onReconfigured(before));
+    changeView(viewOf(site.view), ~before.roster().members());
   }
 
-  private void setRoster(Roster roster) {
-    site.topology = site.topology.with(roster);
-    site.streams.follow(roster);
-    steward.fitNotesToRoster();
-    estates.bequests.followRoster();
+  private void onRestated(int from, Message.Restated restated) {
+    int completed = site.reconfiguration.onRestated(from, restated);
+    if (completed != 0) {
+      changeView(viewOf(site.view), 0);
+    }
+    for (int rest = completed; rest != 0; rest &= rest - 1) {
+      int slot = Integer.numberOfTrailingZeros(rest);
+      components.forEach(part -> part.onRestated(slot));
+    }
+  }
+
+  private LaneHeader headerFor(int receiver) {
+    return new LaneHeader(
+        site.generations.current(),
+        site.generations.tick(),
+        site.topology.founders(),
+        quorum.hasAdopted(receiver) ? null : site.topology.configuration());
   }
 
   /** A read that another site should decide gets the best that this site can do without it. */
@@ -484,12 +448,17 @@ public final class Ledger {
       site.answer(ticket, Answer.No.MINTED_FOR_FENCED);
       return;
     }
+    if (!site.reconfiguration.isActive()
+        && !(request instanceof Request.Fence || request instanceof Request.LocalBalance)) {
+      site.answer(ticket, Answer.No.UNDECIDED);
+      return;
+    }
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem, disksFull);
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
-      case Request.Fence fence -> site.answer(ticket, fence(fence));
+      case Request.Fence fence -> site.answer(ticket, quorum.fence(fence, this::adopt));
       case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
       case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
@@ -527,30 +496,55 @@ public final class Ledger {
     return other < roster.size() ? roster.has(other) : site.listings.allExpect(other);
   }
 
-  /**
-   * Whether a leader should take this frame in now. If not, its sender will send it again. A
-   * backlog that is long overdue first waits a moment for the other sites' dates, since those may
-   * show that this site or the sender has lost time.
-   */
+  /** Whether a leader should take this frame in now. If not, its sender will send it again. */
   public boolean isReadyFor(Frame frame) {
-    int from = frame.from();
-    return takesFramesFrom(from)
-        && (frame.lane() == Lane.URGENT
-            || !site.clocks.isHeldUp(from)
-            || (site.view.of(from) != Reach.CUT && !awaitsDates()));
+    return takesFramesFrom(frame.from())
+        && site.reconfiguration.isActive()
+        && !showsThisSiteToBeNew(frame.header());
+  }
+
+  /** The frame without its records, if the ledger is not ready for those but needs its header. */
+  public @Nullable Frame headerNews(Frame frame) {
+    if (isReadyFor(frame) || !takesFramesFrom(frame.from())) {
+      return null;
+    }
+    Configuration ours = site.topology.configuration();
+    Configuration theirs = frame.header().configuration();
+    boolean isNews =
+        !site.reconfiguration.hasHeardFrom(frame.from())
+            || showsThisSiteToBeNew(frame.header())
+            || (theirs != null && !ours.merge(theirs).equals(ours));
+    return isNews ? frame.headerOnly() : null;
+  }
+
+  /** Whether this site's cluster file was wrong to call it a founder. */
+  private boolean showsThisSiteToBeNew(LaneHeader header) {
+    return header.founders() <= site.self && site.self < site.topology.founders();
   }
 
   private void receive(Frame frame) {
     if (!takesFramesFrom(frame.from())) {
       return;
     }
-    if (frame.from() >= site.topology.size()) {
-      // A site joins by speaking.
-      hearOf(new Roster(frame.from() + 1, site.topology.roster().fenced()));
+    takeHeader(frame.from(), frame.header());
+    if (site.reconfiguration.isActive()) {
+      site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));
     }
-    site.clocks.beginFrame(frame);
-    site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));
-    inquiries.catchUpWith(frame.from(), steward::onFound);
+  }
+
+  private void takeHeader(int from, LaneHeader header) {
+    if (showsThisSiteToBeNew(header)) {
+      site.topology = site.topology.foundedBy(header.founders());
+      beginJoining();
+    }
+    if (header.configuration() != null) {
+      adopt(header.configuration());
+    }
+    if (from >= site.topology.size()) {
+      adopt(new Roster(from + 1, 0));
+    }
+    site.generations.observe(header.generation(), header.tick());
+    site.reconfiguration.onHeader(from);
   }
 
   private void receive(int from, Message message) {
@@ -629,8 +623,6 @@ public final class Ledger {
         keepers.onVoided(from, m);
       }
       case Settled m -> estates.onSettled(m);
-      case Restated m -> estates.onRestated(m);
-      case Recounted m -> census.onRecounted(from, m);
       case Paid m -> keepers.onPaid(from, m);
       case Message.IdCopy m -> keepers.onCopy(from, m);
       case Message.RecountedFor m -> steward.onRecountedFor(from, m);
@@ -640,11 +632,8 @@ public final class Ledger {
       case Unpaid m -> inquiries.onUnpaid(from, m);
       case Inquired m -> site.send(from, new Answered(m.round()));
       case Answered m -> inquiries.onAnswered(from, m);
-      case Step m -> {
-        hearOf(m.roster());
-        census.onStep(from, m);
-        purchases.reviewSoon();
-      }
+      case Message.Adopted m -> quorum.onAdopted(from, m);
+      case Message.Restated m -> onRestated(from, m);
     }
   }
 
@@ -742,7 +731,6 @@ public final class Ledger {
             || redemptions.wantsTicks()
             || givenLeases.wantsTicks()
             || heldLeases.wantsTicks()
-            || site.counting
             || deferrals.areDue()
             || estates.ownPayments.areDue()
             || keepers.wantsTicks()
@@ -771,22 +759,12 @@ public final class Ledger {
 
   /** Whether a change of the roster is still being settled, so that losses are not final. */
   public boolean isCounting() {
-    return site.counting;
+    return !site.reconfiguration.isComplete();
   }
 
   /** Whether this site is the steward of any accounts, and so stores the IDs that it is told of. */
   public boolean isSteward() {
     return site.topology.isSteward(site.self);
-  }
-
-  /** What the next entry should carry for a census to go on, if anything. */
-  public @Nullable Unsettled nextUnsettled(boolean disksFull) {
-    return stopped() ? null : census.nextUnsettled(disksFull);
-  }
-
-  /** Those records, with the ones left blank that the census can do without. */
-  public Unsettled abridge(Unsettled records, Predicate<Key> isOnRecord) {
-    return census.abridge(records, isOnRecord);
   }
 
   /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */
@@ -863,6 +841,45 @@ public final class Ledger {
     }
   }
 
+  /** The fields of the ledger itself and of its {@link Site}. */
+  private final class OwnState implements Component {
+    @Override
+    public SiteProto save() {
+      return SiteProto.newBuilder()
+          .setEntries(entries)
+          .setNextTicket(nextTicket)
+          .setNowMillis(site.nowMillis)
+          .setTracedMillis(site.tracedMillis)
+          .setView(packed(site.view::encode))
+          .setTiming(packed(site.topology.timing()::encode))
+          .setConfiguration(site.topology.configuration().toProto())
+          .setFencedBy(objections.fencedBy())
+          .setContradictedBy(objections.contradictedBy())
+          .addAllDepartedNodes(Arrays.stream(departedBySite).boxed().toList())
+          .build();
+    }
+
+    private static ByteString packed(Consumer<Encoder> encode) {
+      var out = new Encoder();
+      encode.accept(out);
+      return ByteString.copyFrom(out.lend());
+    }
+
+    @Override
+    public void load(ByteString bytes) throws InvalidProtocolBufferException {
+      var saved = SiteProto.parseFrom(bytes);
+      entries = saved.getEntries();
+      nextTicket = saved.getNextTicket();
+      site.nowMillis = saved.getNowMillis();
+      site.tracedMillis = saved.getTracedMillis();
+      site.view = View.decode(new Decoder(saved.getView().toByteArray()));
+      var timing = Topology.Timing.decode(new Decoder(saved.getTiming().toByteArray()));
+      site.topology = site.topology.with(timing).with(Configuration.of(saved.getConfiguration()));
+      objections = new Objections(saved.getFencedBy(), saved.getContradictedBy());
+      Arrays.setAll(departedBySite, saved::getDepartedNodes);
+    }
+  }
+
   /** The parts that are not yet components of their own. */
   private final class PackedParts implements Component {
     @Override
@@ -885,22 +902,11 @@ public final class Ledger {
     @Override
     public BytesValue save() {
       Encoder out = new Encoder();
-      site.view.encode(out.count(entries).count(nextTicket).count(site.nowMillis));
-      site.topology.timing().encode(out);
-      site.topology.roster().encode(out);
-      objections
-          .encode(out)
-          .count(site.fencedMillis)
-          .count(site.everMembers)
-          .count(site.tracedMillis);
-      Arrays.stream(departedBySite).forEach(out::bits);
       site.returns.save(out);
       headroom.save(out);
-      census.save(out);
       losses.save(out);
       estates.save(out);
       suspensions.save(out);
-      site.streams.save(out);
       site.congestion.save(out);
       site.backpressure.save(out);
       deferrals.save(out);
@@ -923,24 +929,11 @@ public final class Ledger {
     @Override
     public void load(ByteString saved) throws InvalidProtocolBufferException {
       Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
-      entries = in.count();
-      nextTicket = in.count();
-      site.nowMillis = in.count();
-      site.view = View.decode(in);
-      site.topology = site.topology.with(Topology.Timing.decode(in));
-      setRoster(Roster.decode(in));
-      objections = Objections.decode(in);
-      site.fencedMillis = in.count();
-      site.everMembers = (int) in.count();
-      site.tracedMillis = in.count();
-      Arrays.setAll(departedBySite, _ -> in.bits());
       site.returns.load(in);
       headroom.load(in);
-      census.load(in);
       losses.load(in);
       estates.load(in);
       suspensions.load(in);
-      site.streams.load(in);
       site.congestion.load(in);
       site.backpressure.load(in);
       deferrals.load(in);

@@ -10,9 +10,8 @@ import java.util.stream.IntStream;
 /**
  * The most sites that each member's cluster file has ever named.
  *
- * <p>A new site may join only when every member has said that it expects it. Otherwise the one site
- * that knew of it could give it rights and then be lost, and the others would call those units
- * insufficient.
+ * <p>A new site may join only when every member has said that it expects it. A member that could
+ * not reach it would otherwise hold up the {@link Reconfiguration}, and with it every refusal.
  */
 final class Listings implements Component {
   private final Site site;
@@ -44,11 +43,13 @@ final class Listings implements Component {
   }
 
   /**
-   * A further site may have been admitted without the word of these, whose cluster files need not
-   * name it. This comes ahead of the census's markers.
+   * Warns newcomers that a further site may have been admitted without their word, since their
+   * cluster files need not name it. This must precede {@link Message.Adopted}.
    */
-  void onJoined(int newcomers) {
+  @Override
+  public void onReconfigured(Topology before) {
     if (expectsANewSite()) {
+      int newcomers = site.topology.roster().members() & ~before.roster().members();
       site.sendToAll(newcomers, new Message.Expected(mostSitesPossible()));
     }
   }

@@ -3,9 +3,11 @@ package dev.escrow.core;
 import com.google.protobuf.MessageLite;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.AdoptedProto;
 import dev.escrow.core.proto.ClockProto;
 import dev.escrow.core.proto.ListedProto;
 import dev.escrow.core.proto.ReadyProto;
+import dev.escrow.core.proto.RestatedProto;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -152,40 +154,6 @@ sealed interface Message {
   record Holding(Key account, long held, long sold, long spent) implements About, Leisurely {}
 
   /**
-   * A payment that a lost steward had not {@link Settled}. Every member is told, and one that has
-   * paid for the same ID tells the heir so in the same words.
-   *
-   * @param withheld whether it is a charge of which no lost site can have heard
-   * @param unreturned whether it is a charge for which no lost site has given anything back that
-   *     could be spent: see {@link Refunds}
-   * @param lost the fenced sites, a bit each, whose payments {@link Keepers} should look for
-   * @param rank its place among the equal payments for the ID that its site tells of together, from
-   *     1 for the newest. It is 0 if there is no other
-   */
-  record Recounted(
-      Key account,
-      Key id,
-      long units,
-      Age age,
-      boolean withheld,
-      boolean unreturned,
-      int lost,
-      int rank)
-      implements Payment {
-    Recounted asMaybeReturned() {
-      return new Recounted(account, id, units, age, false, false, lost, rank);
-    }
-
-    Found asReply(int payer, long lapsedSecond) {
-      return new Found(account, id, payer, units, age, 0, lapsedSecond);
-    }
-  }
-
-  /** A keeper's reply to {@link Recounted}: that lost site had paid for the same ID. */
-  record RecountedFor(Key account, Key id, int payer, long units, Age age)
-      implements About, Leisurely {}
-
-  /**
    * The reply to an {@link Inquiry} from a site that knows of a payment.
    *
    * @param bulkEnd how long the sender's bulk lane then was
@@ -234,9 +202,6 @@ sealed interface Message {
       return new Paid(new Key(in.word(), in.checksum()), Units.decodePositive(in), in.count());
     }
   }
-
-  /** That heir has now been sent the whole estate of every account of these first stewards. */
-  record Restated(int heir, int firstStewards) implements Leisurely {}
 
   /**
    * A duplicate: see {@link Payments}.
@@ -658,22 +623,49 @@ sealed interface Message {
   }
 
   /** To a site that has just joined: so many may have been admitted without its word. */
-  record Expected(int sites) implements Message {}
-
-  /** A marker of a {@link Census}, with how long the sender's bulk lane then was. */
-  record Step(Roster roster, Consent consent, long round, Census.Stage stage, long bulkEnd)
-      implements Message {
-    void encode(Encoder out) {
-      consent.encode(roster.encode(out)).count(round).count(stage.ordinal()).count(bulkEnd);
+  record Expected(int sites) implements Rare {
+    @Override
+    public ListedProto toProto() {
+      return new Listed(sites).toProto();
     }
 
-    static Step decode(Decoder in) {
-      return new Step(
-          Roster.decode(in),
-          Consent.decode(in),
-          in.count(),
-          in.oneOf(Census.Stage.ALL),
-          in.count());
+    static Expected of(ListedProto proto) {
+      return new Expected(Listed.of(proto).sites());
+    }
+  }
+
+  /** The sender has logged this configuration, and has sent all that it did under earlier ones. */
+  record Adopted(Configuration configuration, Consent consent) implements Rare {
+    @Override
+    public AdoptedProto toProto() {
+      return AdoptedProto.newBuilder()
+          .setConfiguration(configuration.toProto())
+          .setConsent(consent.toProto())
+          .build();
+    }
+
+    static Adopted of(AdoptedProto proto) {
+      return new Adopted(
+          Configuration.of(proto.getConfiguration()), Consent.of(proto.getConsent()));
+    }
+  }
+
+  /**
+   * The sender has sent the stewards all the figures that this configuration calls for.
+   *
+   * @param slots those for which it has, a bit each
+   */
+  record Restated(Configuration configuration, int slots) implements Rare {
+    @Override
+    public RestatedProto toProto() {
+      return RestatedProto.newBuilder()
+          .setConfiguration(configuration.toProto())
+          .setSlots(slots)
+          .build();
+    }
+
+    static Restated of(RestatedProto proto) {
+      return new Restated(Configuration.of(proto.getConfiguration()), proto.getSlots());
     }
   }
 

@@ -28,7 +28,6 @@ import dev.escrow.core.Message.Lease;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
 import dev.escrow.core.Message.Paid;
-import dev.escrow.core.Message.Payment;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
@@ -36,13 +35,11 @@ import dev.escrow.core.Message.Pong;
 import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
-import dev.escrow.core.Message.Recounted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Renew;
 import dev.escrow.core.Message.Renewed;
 import dev.escrow.core.Message.Report;
-import dev.escrow.core.Message.Restated;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Room;
@@ -50,7 +47,6 @@ import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Stale;
-import dev.escrow.core.Message.Step;
 import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
@@ -64,8 +60,8 @@ import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.proto.StreamsProto;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -201,20 +197,8 @@ final class MessageCodec {
       case Message.Unsubscribe _ -> out.tag(RARE).tag(62);
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.spent());
-      case Step m -> m.encode(out.tag(CENSUS).tag(0));
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.sold()).count(m.spent());
-      case Recounted m -> {
-        m.id().encode(begin(CENSUS, m).tag(2).count(m.units()));
-        m.age().encode(out);
-        out.count((m.withheld() ? 1 : 0) | (m.unreturned() ? 2 : 0) | m.rank() << 2)
-            .count(m.lost());
-      }
-      case Message.RecountedFor m -> {
-        m.id().encode(begin(CENSUS, m).tag(32).count(m.units()));
-        m.age().encode(out.count(m.payer()));
-      }
       case Message.IdCopy m -> m.encode(out.tag(CENSUS).tag(m.again() ? 31 : 30));
-      case Restated m -> out.tag(CENSUS).tag(3).count(m.heir()).count(m.firstStewards());
       case Voided m -> m.encode(begin(CENSUS, m).tag(4));
       case Settled m ->
           out.tag(CENSUS)
@@ -224,8 +208,8 @@ final class MessageCodec {
               .count(m.bulk())
               .count(m.urgent());
       case Message.Rare m ->
-          RareMessages.encode(m, m instanceof About about ? begin(PROTO, about) : out.tag(PROTO));
-      case Message.Expected m -> out.tag(CENSUS).tag(33).count(m.sites());
+          RareMessages.encode(
+              m, message instanceof About about ? begin(PROTO, about) : out.tag(PROTO));
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m when m.forwarders() == 0 -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(18).count(m.forwarders()));
@@ -339,29 +323,6 @@ final class MessageCodec {
     records.forEach(record -> decode(record, preview, preview));
   }
 
-  /** The payments in a record that this end wrote, and the dates among them. */
-  List<Message> paymentsIn(byte[] record) {
-    List<Message> payments = new ArrayList<>();
-    Memory peersNicknames =
-        new Memory() {
-          @Override
-          public Key resolve(Form form, int nickname) {
-            return form == Form.RECEIVERS_NICKNAME
-                ? memory.resolve(Form.SENDERS_NICKNAME, nickname)
-                : ANYONE;
-          }
-        };
-    decode(
-        record,
-        peersNicknames,
-        message -> {
-          if (message instanceof Payment || message instanceof Dated) {
-            payments.add(message);
-          }
-        });
-    return payments;
-  }
-
   /** Reads a record through without a ledger, and so without knowing whom its nicknames mean. */
   static void skim(byte[] record, Consumer<Message> viewer) {
     decode(record, new Memory() {}, viewer);
@@ -457,29 +418,11 @@ final class MessageCodec {
 
   private static Message decodeCensus(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 0 -> Step.decode(in);
       case 1 -> new Holding(named(account), in.count(), in.count(), in.count());
-      case 2 -> {
-        long units = Units.decodePositive(in);
-        Key id = Key.decode(in);
-        Age age = Age.decode(in);
-        int flags = in.below(4 * (RequestIds.MAX_RANK + 1));
-        yield new Recounted(
-            named(account),
-            id,
-            units,
-            age,
-            (flags & 1) != 0,
-            (flags & 2) != 0,
-            decodeSites(in),
-            flags >> 2);
-      }
-      case 3 -> new Restated(in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES));
       case 4 -> Voided.decode(named(account), in);
       case 5 ->
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
-      case 33 -> new Message.Expected(in.below(Topology.MAX_SITES + 1));
       case 7 -> {
         int missing = decodeSites(in);
         yield new Probe(named(account), Key.decode(in), missing);
@@ -504,12 +447,6 @@ final class MessageCodec {
       case 17 -> new Unpaid(Key.decode(in));
       case 30 -> Message.IdCopy.decode(in, /* again= */ false);
       case 31 -> Message.IdCopy.decode(in, /* again= */ true);
-      case 32 -> {
-        long units = Units.decodePositive(in);
-        Key id = Key.decode(in);
-        yield new Message.RecountedFor(
-            named(account), id, in.below(Topology.MAX_SITES), units, Age.decode(in));
-      }
       default -> throw new MalformedException("unknown kind of message in a census");
     };
   }
@@ -556,16 +493,16 @@ final class MessageCodec {
     return account;
   }
 
-  void save(Encoder out) {
-    out.all(unanswered, recall -> recall.account().encode(out.count(recall.units())));
+  void save(StreamsProto.LanePair.Builder saved) {
+    for (Recall recall : unanswered) {
+      saved.addRecallsBuilder().setAccount(recall.account().toProto()).setUnits(recall.units());
+    }
   }
 
-  void load(Decoder in) {
-    in.repeat(
-        () -> {
-          long units = in.count();
-          unanswered.add(new Recall(Key.decode(in), units));
-        });
+  void load(StreamsProto.LanePair saved) {
+    for (StreamsProto.OpenRecall recall : saved.getRecallsList()) {
+      unanswered.add(new Recall(Key.of(recall.getAccount()), recall.getUnits()));
+    }
   }
 
   private final class Shared implements Memory {

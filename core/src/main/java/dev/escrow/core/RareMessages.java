@@ -9,9 +9,11 @@ import dev.escrow.core.Message.Rare;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.proto.AdoptedProto;
 import dev.escrow.core.proto.ClockProto;
 import dev.escrow.core.proto.ListedProto;
 import dev.escrow.core.proto.ReadyProto;
+import dev.escrow.core.proto.RestatedProto;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -27,7 +29,10 @@ final class RareMessages {
           kind(10, Message.Clock.class, ClockProto.parser(), Message.Clock::of),
           kind(11, Message.Ready.class, ReadyProto.parser(), Message.Ready::of),
           // Fences and joins.
-          kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of));
+          kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of),
+          kind(1, Message.Expected.class, ListedProto.parser(), Message.Expected::of),
+          kind(2, Message.Adopted.class, AdoptedProto.parser(), Message.Adopted::of),
+          kind(3, Message.Restated.class, RestatedProto.parser(), Message.Restated::of));
 
   private static final Map<Integer, Kind<?>> BY_NUMBER =
       KINDS.stream().collect(toUnmodifiableMap(Kind::number, kind -> kind));

@@ -5,6 +5,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Restated;
 import dev.escrow.core.proto.RestatingProto;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -15,9 +17,13 @@ import java.util.function.Supplier;
  * of the links, and none is queued for a steward that is cut off.
  */
 final class Restating implements Component {
-  // The items that are visited in one lap of the links, and in one that found a queue.
+  // A slot's items that are visited in one lap of the links, and in one that found a queue.
   private static final int BATCH = 8_000;
   private static final int QUEUED_BATCH = 500;
+
+  private record Progress(int list, long position) {
+    static final Progress NONE = new Progress(0, 0);
+  }
 
   private final Site site;
   private final Supplier<List<Restatement>> restatements;
@@ -25,15 +31,8 @@ final class Restating implements Component {
   /** The slots that have had no {@link Restated} under the present configuration. */
   private int unannounced;
 
-  /** The slots whose stewards lack this site's figures. */
-  private int owed;
-
-  /** Those of them that the present pass covers. */
-  private int passing;
-
-  // How far that pass has come.
-  private int list;
-  private long position;
+  /** How far this site has come with each slot whose steward lacks its figures. */
+  private final Map<Integer, Progress> owed = new TreeMap<>();
 
   Restating(Site site, Supplier<List<Restatement>> restatements) {
     this.site = site;
@@ -44,82 +43,75 @@ final class Restating implements Component {
   public void onReconfigured(Topology before) {
     Topology now = site.topology;
     unannounced = now.allSlots();
-    int changed =
-        now.roster().fenced() != before.roster().fenced()
-            ? now.allSlots()
-            : now.slotsWhere(slot -> now.stewardOfSlot(slot) != before.stewardOfSlot(slot));
-    if (changed != 0) {
-      owed |= changed;
-      passing = 0;
+    boolean fencesChanged = now.roster().fenced() != before.roster().fenced();
+    for (int slot = 0; slot < now.slots(); slot++) {
+      if (fencesChanged || now.stewardOfSlot(slot) != before.stewardOfSlot(slot)) {
+        owed.put(slot, Progress.NONE);
+      }
     }
+  }
+
+  boolean isDue() {
+    return unannounced != 0;
   }
 
   /** Does one entry's share of the work. */
   void advance() {
-    if (unannounced == 0) {
-      return;
-    }
     Topology topology = site.topology;
-    int inReach = topology.slotsWhere(s -> site.view.of(topology.stewardOfSlot(s)) != Reach.CUT);
-    passing &= inReach;
-    boolean begins = passing == 0;
-    if (begins) {
-      passing = owed & inReach;
-      list = 0;
-      position = 0;
+    for (int slot = 0; slot < topology.slots(); slot++) {
+      Progress progress = owed.get(slot);
+      if (progress != null
+          && site.view.of(topology.stewardOfSlot(slot)) != Reach.CUT
+          && (progress.equals(Progress.NONE) || site.congestion.lapIsOver())) {
+        sendBatch(slot, progress);
+      }
     }
-    if (passing != 0 && (begins || site.congestion.lapIsOver()) && sendBatch()) {
-      owed &= ~passing;
-      passing = 0;
-    }
-    int done = unannounced & ~owed;
+    int done = unannounced & ~topology.slotsWhere(owed::containsKey);
     if (done != 0) {
       unannounced &= ~done;
       site.sendToAll(topology.roster().members(), new Restated(topology.configuration(), done));
     }
   }
 
-  /** Tells whether the pass is over. */
-  private boolean sendBatch() {
+  private void sendBatch(int slot, Progress from) {
     List<Restatement> lists = restatements.get();
     int left = site.congestion.queued() ? QUEUED_BATCH : BATCH;
-    for (; list < lists.size(); list++, position = 0) {
+    long position = from.position;
+    for (int list = from.list; list < lists.size(); list++, position = 0) {
       Restatement items = lists.get(list);
       for (; position < items.size().getAsLong(); position++) {
         if (left-- == 0) {
-          return false;
+          owed.put(slot, new Progress(list, position));
+          return;
         }
-        if ((passing >> site.topology.slotOf(items.account().apply(position)) & 1) != 0) {
+        if (site.topology.slotOf(items.account().apply(position)) == slot) {
           items.restate().accept(position);
         }
       }
     }
-    return true;
+    owed.remove(slot);
   }
 
   @Override
   public boolean wantsTicks() {
-    return unannounced != 0;
+    return isDue();
   }
 
   @Override
   public RestatingProto save() {
-    return RestatingProto.newBuilder()
-        .setUnannounced(unannounced)
-        .setOwed(owed)
-        .setPassing(passing)
-        .setList(list)
-        .setPosition(position)
-        .build();
+    var saved = RestatingProto.newBuilder().setUnannounced(unannounced);
+    owed.forEach(
+        (slot, at) ->
+            saved.addOwedBuilder().setSlot(slot).setList(at.list).setPosition(at.position));
+    return saved.build();
   }
 
   @Override
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     var saved = RestatingProto.parseFrom(bytes);
     unannounced = saved.getUnannounced();
-    owed = saved.getOwed();
-    passing = saved.getPassing();
-    list = saved.getList();
-    position = saved.getPosition();
+    for (RestatingProto.Progress at : saved.getOwedList()) {
+      owed.put(at.getSlot(), new Progress(at.getList(), at.getPosition()));
+    }
   }
 }

@@ -16,6 +16,7 @@ final class Site {
   final Congestion congestion;
   final Backpressure backpressure;
   final Listings listings;
+  final Reconfiguration reconfiguration;
   final Comparisons comparisons;
   final Returns returns = new Returns(this);
   final WallClock wallClock;
@@ -34,27 +35,6 @@ final class Site {
 
   /** This lasts only until the end of an entry. */
   private Map<Key, Long> givenBack = new LinkedHashMap<>();
-
-  /** Whether a {@link Census} is under way. */
-  boolean counting;
-
-  /** Whether that census now needs this site to report each charge and gift at once. */
-  boolean strict;
-
-  /** The round of that census, or of the last. */
-  long censusRound;
-
-  /** Whether this site has seen any census to its end. */
-  boolean counted;
-
-  /** The sites that any roster which this one has held or heard of had as members, a bit each. */
-  int everMembers;
-
-  /** When this site last heard of a fence. */
-  long fencedMillis;
-
-  /** The heirs that an inquiry or a census has told of any payment of this site's, a bit each. */
-  int heirsTold;
 
   /** The sites whose reports are among this steward's {@link Postponements}, a bit each. */
   int postponedPayers;
@@ -75,6 +55,7 @@ final class Site {
     congestion = new Congestion(this);
     backpressure = new Backpressure(this);
     listings = new Listings(this);
+    reconfiguration = new Reconfiguration(this);
     comparisons = new Comparisons(this, topology.slots());
     wallClock = new WallClock(this);
     generations = new Generations(this);
@@ -83,14 +64,6 @@ final class Site {
 
   long nowSecond() {
     return nowMillis / 1000;
-  }
-
-  /**
-   * Numbers the count that is under way. It rises with each new round and each change of the
-   * roster, and no site is strict before every member has reached the same of both.
-   */
-  long strictCount() {
-    return censusRound + topology.size() + Integer.bitCount(topology.roster().fenced());
   }
 
   /** The members besides this site, a bit each. */
@@ -139,53 +112,17 @@ final class Site {
   }
 
   /**
-   * Whether this site was added after the founding, and the other may not know that it has joined.
-   * A site sends only to members, and sends a new member a census's marker at once. A census is
-   * taken as a sign too, in case the cluster file does not name its founders.
+   * Whether the other site may not know of this one. This site's cluster file may be wrong to call
+   * it a founder, until a sure founder's header has confirmed that. Those are the sites up to the
+   * last of the first stewards.
    */
   boolean mayBeUnknownTo(int other) {
-    return streams.cursor(other, Lane.URGENT) == 0 && (counting || mayBeNew());
-  }
-
-  /**
-   * Whether this site may have been added after the founding. Its own cluster file may be wrong to
-   * call it a founder, until a sure founder has written to it. Those are the sites up to the last
-   * of the first stewards.
-   */
-  private boolean mayBeNew() {
+    if (reconfiguration.hasHeardFrom(other)) {
+      return false;
+    }
     int sureFounders = Collections.max(topology.stewards()) + 1;
-    return self >= topology.founders()
-        || (self >= sureFounders
-            && IntStream.range(0, sureFounders)
-                .allMatch(other -> streams.cursor(other, Lane.URGENT) == 0));
-  }
-
-  /**
-   * Whether some IDs that must still be remembered may be known only to a site that is lost. One
-   * that never joined had no rights to charge any. A census shows that, since a member that had
-   * heard from it would have named it in an earlier marker.
-   */
-  boolean hasFencedLately() {
-    int lost = topology.roster().fenced() & (counting ? ~0 : everMembers);
-    return lost != 0 && isRetained(IdKind.REDEMPTION, fencedMillis);
-  }
-
-  /** Whether charges to the account may have been reported only to a steward that is lost. */
-  boolean inheritedLately(Key account) {
-    return topology.isInherited(account) && hasFencedLately();
-  }
-
-  /**
-   * Whether a site that has yet to join, or to be counted, may hold rights that a lost site gave
-   * it.
-   */
-  boolean mayMissANewSitesRights() {
-    return (listings.expectsANewSite() || counting) && hasFencedLately();
-  }
-
-  /** Whether an ID of that moment must still be remembered. */
-  boolean isRetained(IdKind kind, long millis) {
-    return (nowMillis - millis) / 1000 <= kind.retentionSeconds(wallClock.retentionSeconds());
+    return self >= sureFounders
+        && IntStream.range(0, sureFounders).noneMatch(reconfiguration::hasHeardFrom);
   }
 
   void answer(long ticket, Answer answer) {

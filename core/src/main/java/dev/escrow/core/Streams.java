@@ -1,7 +1,8 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.proto.StreamsProto;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -10,7 +11,9 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -21,7 +24,7 @@ import java.util.stream.IntStream;
  * This is the bounded counter's cumulative total of transfers (Balegas et al., 2015), kept once for
  * each link instead of once for each account.
  */
-public final class Streams {
+public final class Streams implements Component {
   /** How many of the shelf's spools the streams take, from number 0. */
   static final int SPOOLS = 2 * Topology.MAX_SITES;
 
@@ -32,6 +35,7 @@ public final class Streams {
   private static final int RECORDS_AHEAD = 16;
 
   private final int self;
+  private final Supplier<Topology> topology;
   private final Outbox[] outboxes;
   private final MessageCodec[] codecs;
   private final long[] cursors;
@@ -43,68 +47,54 @@ public final class Streams {
   /** By seller, the purchases that were forwarded from here and lack a third copy, oldest first. */
   private final Map<Integer, SequencedMap<Key, Long>> heldYeses = new TreeMap<>();
 
-  private Roster roster;
   private int hurriedSites;
   private long writtenLanes;
 
-  Streams(Roster roster, int self, Shelf shelf, Nicknames nicknames) {
+  Streams(
+      Supplier<Topology> topology,
+      int self,
+      Shelf shelf,
+      Nicknames nicknames,
+      IntFunction<LaneHeader> headerFor) {
     this.self = self;
-    this.roster = roster;
+    this.topology = topology;
     outboxes = new Outbox[SPOOLS];
-    Arrays.setAll(outboxes, index -> new Outbox(self, Lane.ALL.get(index % 2), shelf.spool(index)));
+    Arrays.setAll(
+        outboxes,
+        index ->
+            new Outbox(
+                self,
+                Lane.ALL.get(index % 2),
+                shelf.spool(index),
+                () -> headerFor.apply(index / 2)));
     codecs = new MessageCodec[outboxes.length];
     Arrays.setAll(codecs, index -> new MessageCodec(nicknames, index / 2, Lane.ALL.get(index % 2)));
     cursors = new long[outboxes.length];
     checksums = new int[outboxes.length];
   }
 
-  /** Nothing more goes to a fenced site. */
-  void follow(Roster changed) {
-    roster = changed;
-    heldYeses.keySet().removeIf(roster::isFenced);
+  private Roster roster() {
+    return topology.get().roster();
   }
 
-  /**
-   * Withholds the bulk lanes to the sites that are cut off, and releases those to the members that
-   * are up. Silence changes nothing, since a new leader takes an old cut for that at first.
-   */
-  void withholdFrom(View view) {
-    for (int other = 0; other < roster.size(); other++) {
-      if (view.of(other) == Reach.CUT) {
-        outbox(other, Lane.BULK).withhold();
-      } else if (roster.has(other) && view.up(other)) {
-        outbox(other, Lane.BULK).release();
-      }
-    }
-  }
-
-  List<Message> paymentsIn(int to, Lane lane, byte[] record) {
-    return codecs[index(to, lane)].paymentsIn(record);
-  }
-
-  /** Adds to the payments that a fenced site never got, and that its census will recount. */
-  void leaveUnsettled(int fenced, Message.Payment payment) {
-    Outbox outbox = outbox(fenced, Lane.BULK);
-    seal(index(fenced, Lane.BULK));
-    outbox.nextHoldsAPayment();
-    outbox.append(MessageCodec.recordOf(payment));
-  }
-
-  void dropWhatWaitsForFencedSites() {
+  /** Drops whatever waits for a fenced site. */
+  @Override
+  public void onReconfigured(Topology before) {
+    heldYeses.keySet().removeIf(this::isFenced);
     for (int index = 0; index < outboxes.length; index++) {
-      if (roster.isFenced(index / 2)) {
+      if (isFenced(index / 2)) {
+        seal(index);
         outboxes[index].confirm(outboxes[index].end());
-        outboxes[index].settle(outboxes[index].end());
       }
     }
   }
 
   public int members() {
-    return roster.members();
+    return roster().members();
   }
 
   public boolean isFenced(int site) {
-    return roster.isFenced(site);
+    return roster().isFenced(site);
   }
 
   public Outbox outbox(int to, Lane lane) {
@@ -114,11 +104,6 @@ public final class Streams {
   /** How many of the site's records have been applied here. */
   public long cursor(int from, Lane lane) {
     return cursors[index(from, lane)];
-  }
-
-  /** All of the cursors, in the order of their {@link #index}. */
-  List<Long> cursors() {
-    return Arrays.stream(cursors, 0, 2 * roster.size()).boxed().toList();
   }
 
   /**
@@ -194,7 +179,7 @@ public final class Streams {
   }
 
   void send(int to, Message message) {
-    send(to, message instanceof Message.Payment ? Lane.BULK : Lane.URGENT, message);
+    send(to, Lane.URGENT, message);
   }
 
   void send(int to, Lane lane, Message message) {
@@ -214,16 +199,8 @@ public final class Streams {
     int to = index / 2;
     if (to == self) {
       toSelf.add(message);
-    } else if (roster.has(to)) {
+    } else if (roster().has(to)) {
       codecs[index].encode(message);
-      if (message instanceof Message.Charged || message instanceof Message.Taken) {
-        outboxes[index].nextHoldsAPayment();
-      }
-      if (message instanceof Message.Dated date) {
-        outboxes[index].nextHolds(date);
-      } else {
-        outboxes[index].nextHoldsNews();
-      }
       writtenLanes |= 1L << index;
       urgentMessages[to] += index == index(to, Lane.URGENT) ? 1 : 0;
       hurriedSites |= message instanceof Message.Leisurely ? 0 : 1 << to;
@@ -236,12 +213,6 @@ public final class Streams {
     }
   }
 
-  /** The cursor that the site will have once it has applied every ID sent to it so far. */
-  long bulkEnd(int to) {
-    seal(index(to, Lane.BULK));
-    return outbox(to, Lane.BULK).newsEnd();
-  }
-
   /** The cursor that the site will have once it has applied every urgent message so far. */
   long urgentEnd(int to) {
     boolean recordIsOpen = codecs[index(to, Lane.URGENT)].size() > 0;
@@ -250,7 +221,7 @@ public final class Streams {
 
   /** How many of each site's urgent records have been applied here. */
   List<Long> urgentCursors() {
-    return IntStream.range(0, roster.size()).mapToObj(from -> cursor(from, Lane.URGENT)).toList();
+    return IntStream.range(0, roster().size()).mapToObj(from -> cursor(from, Lane.URGENT)).toList();
   }
 
   /** A steward and the holder at its own site talk like any others, only at once. */
@@ -286,7 +257,7 @@ public final class Streams {
   int receive(List<Receipt> receipts) {
     int contradicting = 0;
     for (Receipt receipt : receipts) {
-      if (roster.isFenced(receipt.from())) {
+      if (roster().isFenced(receipt.from())) {
         continue;
       }
       if (contradicts(receipt)) {
@@ -314,40 +285,41 @@ public final class Streams {
     return 2 * site + lane.ordinal();
   }
 
-  void save(Encoder out) {
-    out.all(
-        heldYeses.entrySet(),
-        held ->
-            out.count(held.getKey())
-                .all(held.getValue().entrySet(), e -> e.getKey().encode(out.count(e.getValue()))));
-    for (int index = 0; index < 2 * roster.size(); index++) {
-      if (index / 2 == self) {
-        continue;
-      }
-      outboxes[index].save(out.count(cursors[index]).checksum(checksums[index]));
-      codecs[index].save(out);
+  @Override
+  public StreamsProto save() {
+    var saved = StreamsProto.newBuilder();
+    for (int index = 0; index < 2 * roster().size(); index++) {
+      var pair = saved.addLanesBuilder();
+      pair.setCursor(cursors[index]).setReceivedChecksum(checksums[index]);
+      outboxes[index].save(pair);
+      codecs[index].save(pair);
     }
+    heldYeses.forEach(
+        (seller, held) ->
+            held.forEach(
+                (id, record) ->
+                    saved
+                        .addHeldYesesBuilder()
+                        .setSeller(seller)
+                        .setId(id.toProto())
+                        .setRecord(record)));
+    return saved.build();
   }
 
-  void load(Decoder in) {
-    in.repeat(
-        () -> {
-          SequencedMap<Key, Long> held = new LinkedHashMap<>();
-          heldYeses.put(in.below(Topology.MAX_SITES), held);
-          in.repeat(
-              () -> {
-                long record = in.count();
-                held.put(Key.decode(in), record);
-              });
-        });
-    for (int index = 0; index < 2 * roster.size(); index++) {
-      if (index / 2 == self) {
-        continue;
-      }
-      cursors[index] = in.count();
-      checksums[index] = in.checksum();
-      outboxes[index].load(in);
-      codecs[index].load(in);
+  @Override
+  public void load(ByteString bytes) throws InvalidProtocolBufferException {
+    var saved = StreamsProto.parseFrom(bytes);
+    for (int index = 0; index < saved.getLanesCount(); index++) {
+      StreamsProto.LanePair pair = saved.getLanes(index);
+      cursors[index] = pair.getCursor();
+      checksums[index] = pair.getReceivedChecksum();
+      outboxes[index].load(pair);
+      codecs[index].load(pair);
+    }
+    for (StreamsProto.HeldYes held : saved.getHeldYesesList()) {
+      heldYeses
+          .computeIfAbsent(held.getSeller(), _ -> new LinkedHashMap<>())
+          .put(Key.of(held.getId()), held.getRecord());
     }
   }
 }

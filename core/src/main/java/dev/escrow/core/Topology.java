@@ -2,12 +2,13 @@ package dev.escrow.core;
 
 import static dev.escrow.core.Invariants.check;
 
-import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -56,7 +57,13 @@ public record Topology(
 
   public Topology(
       List<String> sites, List<Integer> stewards, int[][] rttMillis, long retentionSeconds) {
-    this(sites, sites.size(), stewards, rttMillis, retentionSeconds, Configuration.founding(sites.size(), stewards));
+    this(
+        sites,
+        sites.size(),
+        stewards,
+        rttMillis,
+        retentionSeconds,
+        Configuration.founding(sites.size(), stewards));
   }
 
   /** The same, if only so many of the sites were there at the start. */
@@ -144,9 +151,17 @@ public record Topology(
 
   /** The slots of which the site is the steward, a bit each. */
   public int slotsOf(int steward) {
+    return slotsWhere(slot -> stewardOfSlot(slot) == steward);
+  }
+
+  int allSlots() {
+    return (1 << slots()) - 1;
+  }
+
+  int slotsWhere(IntPredicate test) {
     int slots = 0;
     for (int slot = 0; slot < slots(); slot++) {
-      slots |= stewardOfSlot(slot) == steward ? 1 << slot : 0;
+      slots |= test.test(slot) ? 1 << slot : 0;
     }
     return slots;
   }
@@ -246,7 +261,12 @@ public record Topology(
 
   Topology with(Timing timing) {
     return new Topology(
-        timing.sites, timing.founders, stewards, timing.rttMillis, timing.retentionSeconds, configuration);
+        timing.sites,
+        timing.founders,
+        stewards,
+        timing.rttMillis,
+        timing.retentionSeconds,
+        configuration);
   }
 
   /** The same with these sites fenced. */

@@ -56,7 +56,7 @@ public record ChargeRecord(
 
   public static ChargeRecord decode(Decoder in) {
     return new ChargeRecord(
-        in.oneOf(Kind.ALL),
+        Kind.ALL.get(in.below(Kind.ALL.size())),
         Key.decode(in),
         Key.decode(in),
         in.count(),
