@@ -5,7 +5,6 @@ import static dev.escrow.core.Invariants.check;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Bequest;
@@ -17,7 +16,6 @@ import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Drain;
-import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Grant;
@@ -25,20 +23,16 @@ import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
-import dev.escrow.core.Message.Inquired;
-import dev.escrow.core.Message.Inquiry;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lease;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Listed;
 import dev.escrow.core.Message.Offer;
-import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
-import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Refuse;
@@ -57,7 +51,6 @@ import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
-import dev.escrow.core.Message.Unpaid;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Watch;
 import dev.escrow.core.Message.Withdraw;
@@ -96,8 +89,6 @@ public final class Ledger {
   private final HeldLeases heldLeases;
   private final Subscriptions subscriptions;
   private final Purchases purchases;
-  private final Inquiries inquiries;
-  private final Keepers keepers;
   private final Claims claims;
   private final Steward steward;
   private final Reads reads;
@@ -134,9 +125,7 @@ public final class Ledger {
     redemptionIds = components.add("redemption IDs", new RequestIds(site, shelf));
     purchaseIds = components.add("purchase IDs", new PurchaseIds(site, shelf));
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
-    inquiries = new Inquiries(site, redemptionIds);
     int idSpools = Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES;
-    keepers = new Keepers(site, redemptionIds, shelf.spool(idSpools), shelf.spool(idSpools + 1));
     var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2));
     deferrals = new Deferrals(site, shelf, Streams.SPOOLS + 3);
     Names names = new Names(shelf.spool(Streams.SPOOLS));
@@ -244,7 +233,6 @@ public final class Ledger {
     site.backpressure.measure(entry.receipts());
     estates.bequests.beginEntry();
     estates.ownPayments.beginEntry();
-    keepers.beginEntry();
     deferrals.release(holdings::reportDeferred);
     holdings.sweep();
     estates.sweep();
@@ -271,17 +259,11 @@ public final class Ledger {
       redemptions.flush();
       asks.flush();
       receiveFromSelf();
-      inquiries.catchUpWithLostPayers(steward::onFound);
-      if (inquiries.takeNews()) {
-        steward.reviewInherited();
-      }
       steward.flush();
       site.takeGivenBack().forEach(subscriptions::announce);
-      inquiries.flush();
     } while (receiveFromSelf());
     redemptions.endEntry();
     estates.ownPayments.flush();
-    keepers.flush();
     estates.copies.flush();
     redemptionIds.dropForgotten();
     site.streams.sealAll();
@@ -620,18 +602,9 @@ public final class Ledger {
       case Bequest m -> estates.onBequest(m);
       case Voided m -> {
         estates.onVoided(from, m);
-        keepers.onVoided(from, m);
       }
       case Settled m -> estates.onSettled(m);
-      case Paid m -> keepers.onPaid(from, m);
-      case Message.IdCopy m -> keepers.onCopy(from, m);
       case Message.RecountedFor m -> steward.onRecountedFor(from, m);
-      case Inquiry m -> inquiries.onInquiry(from, m);
-      case Found m -> inquiries.onFound(from, m, steward::onFound);
-      case Probe m -> inquiries.onProbe(from, m);
-      case Unpaid m -> inquiries.onUnpaid(from, m);
-      case Inquired m -> site.send(from, new Answered(m.round()));
-      case Answered m -> inquiries.onAnswered(from, m);
       case Message.Adopted m -> quorum.onAdopted(from, m);
       case Message.Restated m -> onRestated(from, m);
     }
@@ -733,7 +706,6 @@ public final class Ledger {
             || heldLeases.wantsTicks()
             || deferrals.areDue()
             || estates.ownPayments.areDue()
-            || keepers.wantsTicks()
             || estates.bequests.areDue())
         && !stopped();
   }
@@ -893,7 +865,6 @@ public final class Ledger {
           estates.table,
           estates.attested,
           estates.credits,
-          inquiries.rounds,
           deferrals.sales,
           headroom.large,
           losses.table);
@@ -917,8 +888,6 @@ public final class Ledger {
       heldLeases.save(out);
       subscriptions.save(out);
       purchases.save(out);
-      inquiries.save(out);
-      keepers.save(out);
       claims.save(out);
       steward.save(out);
       reads.save(out);
@@ -944,8 +913,6 @@ public final class Ledger {
       heldLeases.load(in);
       subscriptions.load(in);
       purchases.load(in);
-      inquiries.load(in);
-      keepers.load(in);
       claims.load(in);
       steward.load(in);
       reads.load(in);

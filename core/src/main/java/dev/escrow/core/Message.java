@@ -153,55 +153,7 @@ sealed interface Message {
   /** The first that a lost steward's heir hears of a holding, with the holder's totals so far. */
   record Holding(Key account, long held, long sold, long spent) implements About, Leisurely {}
 
-  /**
-   * The reply to an {@link Inquiry} from a site that knows of a payment.
-   *
-   * @param bulkEnd how long the sender's bulk lane then was
-   * @param lapsedSecond that of the inquiry
-   */
-  record Found(Key account, Key id, int payer, long units, Age age, long bulkEnd, long lapsedSecond)
-      implements Payment {
-    void encode(Encoder out) {
-      id.encode(out);
-      age.encode(out.count(payer).count(units));
-      out.count(bulkEnd).signed(lapsedSecond);
-    }
-
-    static Found decode(Key account, Decoder in) {
-      Key id = Key.decode(in);
-      int payer = in.below(Topology.MAX_SITES);
-      long units = Units.decodePositive(in);
-      return new Found(account, id, payer, units, Age.decode(in), in.count(), in.signed());
-    }
-  }
-
-  /** The reply to a {@link Probe} from a site that no {@link Inquiry} could learn anything from. */
-  record Unpaid(Key id) implements Message {}
-
-  /** The reply to {@link Inquired}. */
-  record Answered(long round) implements Message {}
-
   // From a steward to its heir.
-
-  /**
-   * The steward itself has paid for a caller's own ID. Its account's totals follow in time.
-   *
-   * @param second when, on the steward's clock, since this may be sent long afterwards
-   */
-  record Paid(Key id, long units, long second) implements Leisurely {
-    /** It keeps only the bits of the ID that a {@link Shelf} tells keys apart by. */
-    public Paid {
-      id = id.shortened();
-    }
-
-    void encode(Encoder out) {
-      out.word(id.high()).checksum((int) id.low()).count(units).count(second);
-    }
-
-    static Paid decode(Decoder in) {
-      return new Paid(new Key(in.word(), in.checksum()), Units.decodePositive(in), in.count());
-    }
-  }
 
   /**
    * A duplicate: see {@link Payments}.
@@ -521,17 +473,6 @@ sealed interface Message {
     }
   }
 
-  /**
-   * A lost steward's heir asks who has paid for an own ID: see {@link Inquiries}.
-   *
-   * @param lapsedSecond on the heir's timeline. Its records from then on have no payment for the ID
-   * @param missing the sites that may never answer, a bit each, for which {@link Keepers} should
-   */
-  record Inquiry(Key account, Key id, long lapsedSecond, int missing) implements About, Leisurely {}
-
-  /** Ends a round of inquiries. */
-  record Inquired(long round) implements Message {}
-
   /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
   record Ping() implements Message {}
 
@@ -545,40 +486,6 @@ sealed interface Message {
 
   /** Tells a new site of such an account, and whether it is the last that the sender knows. */
   record Large(Key account, boolean last) implements About {}
-
-  /**
-   * A payment for an own ID, for the receiver to keep: see {@link Keepers}.
-   *
-   * @param steward the site that its payer took for the account's steward
-   * @param ageSeconds it was made at least so long ago
-   * @param again whether the receiver may have it already
-   */
-  record IdCopy(Key id, long units, int payer, int steward, long ageSeconds, boolean again)
-      implements Leisurely {
-    /** It keeps only the bits of the ID that a {@link Shelf} tells keys apart by. */
-    public IdCopy {
-      id = id.shortened();
-    }
-
-    IdCopy olderBy(long seconds) {
-      return new IdCopy(id, units, payer, steward, ageSeconds + seconds, again);
-    }
-
-    void encode(Encoder out) {
-      out.word(id.high()).checksum((int) id.low()).count(units);
-      out.count(payer).count(steward).count(ageSeconds);
-    }
-
-    static IdCopy decode(Decoder in, boolean again) {
-      return new IdCopy(
-          new Key(in.word(), in.checksum()),
-          Units.decodePositive(in),
-          in.below(Topology.MAX_SITES),
-          in.below(Topology.MAX_SITES),
-          in.count(),
-          again);
-    }
-  }
 
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}
@@ -682,11 +589,6 @@ sealed interface Message {
 
   /** To a subscriber: the sender has credited a purchase, so an earlier refusal may not hold. */
   record ToppedUp(Key account, long units) implements About {}
-
-  /**
-   * The sender has asked an heir to pay for this own ID, and an {@link Inquiry} would come late.
-   */
-  record Probe(Key account, Key id, int missing) implements About {}
 
   /**
    * In a partition: a caller at the sender wants this ID of the receiver's, so a refusal should be

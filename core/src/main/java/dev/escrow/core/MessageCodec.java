@@ -3,7 +3,6 @@ package dev.escrow.core;
 import static dev.escrow.core.Invariants.check;
 
 import dev.escrow.core.Message.About;
-import dev.escrow.core.Message.Answered;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Borrow;
@@ -12,7 +11,6 @@ import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
-import dev.escrow.core.Message.Found;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Grant;
@@ -20,19 +18,15 @@ import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Holding;
-import dev.escrow.core.Message.Inquired;
-import dev.escrow.core.Message.Inquiry;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lease;
 import dev.escrow.core.Message.Lend;
 import dev.escrow.core.Message.Offer;
-import dev.escrow.core.Message.Paid;
 import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Poll;
 import dev.escrow.core.Message.Polled;
 import dev.escrow.core.Message.Pong;
-import dev.escrow.core.Message.Probe;
 import dev.escrow.core.Message.Race;
 import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Refuse;
@@ -51,7 +45,6 @@ import dev.escrow.core.Message.Taken;
 import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
-import dev.escrow.core.Message.Unpaid;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Watch;
 import dev.escrow.core.Message.Withdraw;
@@ -198,7 +191,6 @@ final class MessageCodec {
       case Bound m -> out.tag(22).count(m.ticket());
       case Tally m -> begin(25, m).count(m.spent());
       case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.sold()).count(m.spent());
-      case Message.IdCopy m -> m.encode(out.tag(CENSUS).tag(m.again() ? 31 : 30));
       case Voided m -> m.encode(begin(CENSUS, m).tag(4));
       case Settled m ->
           out.tag(CENSUS)
@@ -215,14 +207,6 @@ final class MessageCodec {
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(18).count(m.forwarders()));
       case Gifted m -> begin(CENSUS, m).tag(8).count(m.count()).signed(m.change());
       case Copy m -> m.encode(begin(CENSUS, m.latest()).tag(9));
-      case Paid m -> m.encode(out.tag(CENSUS).tag(12));
-      case Inquiry m ->
-          m.id().encode(begin(CENSUS, m).tag(13).signed(m.lapsedSecond()).count(m.missing()));
-      case Found m -> m.encode(begin(CENSUS, m).tag(14));
-      case Probe m -> m.id().encode(begin(CENSUS, m).tag(7).count(m.missing()));
-      case Unpaid m -> m.id().encode(out.tag(CENSUS).tag(17));
-      case Inquired m -> out.tag(CENSUS).tag(15).count(m.round());
-      case Answered m -> out.tag(CENSUS).tag(16).count(m.round());
       case Trace _ -> out.tag(29);
       case ToppedUp m -> begin(30, m).count(m.units());
       case Intent m -> begin(RARE, m).tag(4).count(m.ticket()).flag(m.insists());
@@ -423,10 +407,6 @@ final class MessageCodec {
       case 5 ->
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
-      case 7 -> {
-        int missing = decodeSites(in);
-        yield new Probe(named(account), Key.decode(in), missing);
-      }
       case 8 -> new Gifted(named(account), in.count(), in.signed());
       case 9 -> Copy.decode(named(account), in);
       case 10 -> Sale.decode(named(account), in);
@@ -435,18 +415,6 @@ final class MessageCodec {
         int forwarders = in.below(1 << Topology.MAX_SITES);
         yield new Attest(Sale.decode(named(account), in), forwarders);
       }
-      case 12 -> Paid.decode(in);
-      case 13 -> {
-        long lapsedSecond = in.signed();
-        int missing = decodeSites(in);
-        yield new Inquiry(named(account), Key.decode(in), lapsedSecond, missing);
-      }
-      case 14 -> Found.decode(named(account), in);
-      case 15 -> new Inquired(in.count());
-      case 16 -> new Answered(in.count());
-      case 17 -> new Unpaid(Key.decode(in));
-      case 30 -> Message.IdCopy.decode(in, /* again= */ false);
-      case 31 -> Message.IdCopy.decode(in, /* again= */ true);
       default -> throw new MalformedException("unknown kind of message in a census");
     };
   }
