@@ -19,9 +19,6 @@ final class SizeCommand implements Runnable {
   /** The launcher's share of a machine's memory for the heap. */
   private static final double HEAP_SHARE = 0.75;
 
-  /** A site lists each own ID that it has, so that it can copy it again after a fence. */
-  private static final long LISTED_BYTES = 17;
-
   private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
 
   private record Needs(
@@ -62,7 +59,7 @@ final class SizeCommand implements Runnable {
     text.append(
         "Each node stores up to %,d million IDs, and needs a disk of %,d GB.%n"
             .formatted(sizing.ids() / 1_000_000, Math.ceilDiv(sizing.diskBytes(), 1_000_000_000)));
-    long listBytes = sizing.ids() * LISTED_BYTES;
+    long listBytes = sizing.ids() * Sizing.MORE_BYTES_PER_OWN_ID;
     text.append(
         "Add %,d GB if they are callers' own IDs, or a share of that if only some are.%n%n"
             .formatted(Math.ceilDiv(listBytes, 1_000_000_000)));

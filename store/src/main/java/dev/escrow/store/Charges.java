@@ -4,6 +4,7 @@ import static dev.escrow.core.Invariants.check;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.escrow.core.Charge;
+import dev.escrow.core.IdKind;
 import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
 import dev.escrow.core.bytes.Decoder;
@@ -278,8 +279,8 @@ final class Charges implements Shelf.Charges {
     return sealedCapacity >= MAX_SEALED_CAPACITY;
   }
 
-  Forecast forecast(long nowSecond) {
-    return new Forecast(runs.expiring(), nowSecond, runs.policy().keptSeconds());
+  Forecast forecast(IdKind kind, long nowSecond) {
+    return new Forecast(kind, runs.expiring(), nowSecond, runs.policy().keptSeconds());
   }
 
   List<Run> searchedRuns() {

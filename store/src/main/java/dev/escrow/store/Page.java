@@ -1,7 +1,7 @@
 package dev.escrow.store;
 
-import dev.escrow.core.dedup.Position;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.dedup.Position;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -18,8 +18,8 @@ import java.util.List;
  * run's earliest, and its units. The gap and the units are in Exp-Golomb codes. A larger run has
  * smaller gaps but more seconds, so a charge takes between 11 and 12 bytes in a run of any size.
  *
- * <p>One more bit says whether a position follows, which takes up to 4 bytes at any real rate. It is
- * the change of generation since the page's last position, the width of the sequence number, and
+ * <p>One more bit says whether a position follows, which takes up to 5 bytes at any real rate. It
+ * is the change of generation since the page's last position, the width of the sequence number, and
  * that number.
  */
 final class Page {

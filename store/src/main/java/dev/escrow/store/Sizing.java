@@ -16,6 +16,12 @@ public record Sizing(double idsPerSecond, long keptSeconds) {
   /** A charge with its share of fences and filter. It measures between 13 and 14.5. */
   static final double DISK_BYTES_PER_ID = 14;
 
+  /** What a caller's own ID takes in its payer's stream. */
+  static final int STREAM_BYTES_PER_ID = 21;
+
+  /** What a caller's own ID takes beyond a minted one: that, and its position in the stream. */
+  public static final int MORE_BYTES_PER_OWN_ID = STREAM_BYTES_PER_ID + 5;
+
   /** What an ordinary SSD sustains with room to spare. Beyond this, callers begin to wait. */
   public static final double MOST_READS_PER_SECOND = 50_000;
 

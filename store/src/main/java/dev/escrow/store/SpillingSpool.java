@@ -6,9 +6,10 @@ import dev.escrow.core.Shelf;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
-import java.util.ArrayDeque;
+import dev.escrow.store.SpoolCache.Block;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A spool whose older records lie in blocks on disk, and whose tail is in memory. One that is
@@ -23,8 +24,8 @@ final class SpillingSpool implements Shelf.Spool {
   /** A tail this far ahead of the disk makes the loop wait for it, so that memory stays bounded. */
   private static final int MAX_ALLOWANCES = 4;
 
-  /** More than an entry of a census reads at once. */
-  private static final int BLOCKS_AHEAD = 8;
+  /** This share of each spill stays in memory, for the readers that follow the end closely. */
+  private static final int KEPT_PER_SPILL = 8;
 
   /** What the heap spends on an array and a reference to it. */
   private static final int RECORD_OVERHEAD_BYTES = 24;
@@ -55,18 +56,6 @@ final class SpillingSpool implements Shelf.Spool {
     }
   }
 
-  private record OpenBlock(long start, List<byte[]> records) {
-    static final OpenBlock NONE = new OpenBlock(0, List.of());
-
-    boolean holds(long number) {
-      return number >= start && number < end();
-    }
-
-    long end() {
-      return start + records.size();
-    }
-  }
-
   private final int spoolNumber;
   private final int allowanceBytes;
   private Workspace workspace;
@@ -77,20 +66,18 @@ final class SpillingSpool implements Shelf.Spool {
   private long end;
   private boolean spilling;
 
-  // Two, since a stream is read both where it sends and where it waits for an acknowledgement.
-  private OpenBlock lastRead = OpenBlock.NONE;
-  private OpenBlock readBefore = OpenBlock.NONE;
+  private SpoolCache cache;
 
-  /** The blocks that the foremost reader will want next, read in the background. */
-  private final ArrayDeque<OpenBlock> ahead = new ArrayDeque<>();
+  /** The newest records that have left the tail. It is kept only for readers that cannot wait. */
+  private Block justSpilled = Block.NONE;
 
-  private long aheadEnd;
-  private boolean readingAhead;
+  private boolean isReadWithoutWaiting;
 
   SpillingSpool(int spoolNumber, Workspace workspace, int allowanceBytes) {
     this.spoolNumber = spoolNumber;
     this.workspace = workspace;
     this.allowanceBytes = allowanceBytes;
+    cache = new SpoolCache(workspace, this::spanIfOnDisk);
   }
 
   @Override
@@ -117,15 +104,19 @@ final class SpillingSpool implements Shelf.Spool {
   @Override
   public byte[] read(long number) {
     check(number >= start && number < end, "only kept records are read");
+    return number >= tailStart()
+        ? tail.get((int) (number - tailStart()))
+        : cache.read(spanOf(number), number);
+  }
+
+  @Override
+  public byte @Nullable [] readWithoutWaiting(long number) {
+    check(number >= start && number < end, "only kept records are read");
+    isReadWithoutWaiting = true;
     if (number >= tailStart()) {
-      return tail.get((int) (number - tailStart()));
+      return read(number);
     }
-    if (!lastRead.holds(number)) {
-      OpenBlock wanted = readBefore.holds(number) ? readBefore : openBlockOf(number);
-      readBefore = lastRead;
-      lastRead = wanted;
-    }
-    return lastRead.records().get((int) (number - lastRead.start()));
+    return justSpilled.holds(number) ? justSpilled.get(number) : cache.readWithoutWaiting(number);
   }
 
   @Override
@@ -136,7 +127,7 @@ final class SpillingSpool implements Shelf.Spool {
       spans.removeFirst().file().release();
     }
     dropTailBefore(number);
-    dropAheadBefore(number);
+    cache.dropBefore(number);
   }
 
   Snapshot snapshot() {
@@ -152,11 +143,8 @@ final class SpillingSpool implements Shelf.Spool {
     start = 0;
     end = 0;
     spilling = false;
-    lastRead = OpenBlock.NONE;
-    readBefore = OpenBlock.NONE;
-    ahead.clear();
-    aheadEnd = 0;
-    readingAhead = false;
+    cache = new SpoolCache(fresh, this::spanIfOnDisk);
+    justSpilled = Block.NONE;
   }
 
   /** Reads what {@link Snapshot#save} wrote after the spool's number. */
@@ -211,6 +199,12 @@ final class SpillingSpool implements Shelf.Spool {
   private void replaceTail(Span packed) {
     if (packed.end() > tailStart()) {
       keep(packed);
+      if (isReadWithoutWaiting) {
+        int spilled = (int) (packed.end() - tailStart());
+        int kept = Math.ceilDiv(spilled, KEPT_PER_SPILL);
+        justSpilled =
+            new Block(packed.end() - kept, List.copyOf(tail.subList(spilled - kept, spilled)));
+      }
       dropTailBefore(packed.end());
     }
   }
@@ -247,76 +241,8 @@ final class SpillingSpool implements Shelf.Spool {
     return new Span(file, file.add(index.take()), firstNumber, firstNumber + records.size());
   }
 
-  private OpenBlock openBlockOf(long number) {
-    dropAheadBefore(number);
-    OpenBlock block;
-    if (!ahead.isEmpty() && ahead.getFirst().holds(number)) {
-      block = ahead.removeFirst();
-    } else {
-      Span span = spanOf(number);
-      try {
-        block = readBlock(span.file(), span, number);
-      } catch (MalformedException damage) {
-        throw workspace.fatal(damage);
-      }
-      // Unless this reader trails another, it has overtaken the blocks or has started again.
-      if (number >= aheadEnd || number == start) {
-        ahead.clear();
-        aheadEnd = block.end();
-      }
-    }
-    readAhead();
-    return block;
-  }
-
-  private void dropAheadBefore(long number) {
-    while (!ahead.isEmpty() && ahead.getFirst().end() <= number) {
-      ahead.removeFirst();
-    }
-  }
-
-  private void readAhead() {
-    long next = aheadEnd;
-    if (readingAhead || ahead.size() >= BLOCKS_AHEAD || next < start || next >= tailStart()) {
-      return;
-    }
-    readingAhead = true;
-    Span span = spanOf(next);
-    FrameFile own = span.file().reopened();
-    workspace.read(
-        () -> {
-          try {
-            return readBlock(own, span, next);
-          } finally {
-            own.close();
-          }
-        },
-        block -> {
-          readingAhead = false;
-          if (aheadEnd == next) {
-            ahead.add(block);
-            aheadEnd = block.end();
-          }
-          readAhead();
-        });
-  }
-
-  private static OpenBlock readBlock(FrameFile file, Span span, long number) {
-    var index = new Decoder(file.read(span.indexPosition()));
-    long position;
-    long first;
-    long next = span.start();
-    do {
-      position = index.count();
-      first = next;
-      next += index.below(Integer.MAX_VALUE);
-    } while (next <= number);
-    var block = new Decoder(file.read(position));
-    List<byte[]> records = new ArrayList<>();
-    while (first + records.size() < next) {
-      records.add(block.blob());
-    }
-    return new OpenBlock(first, records);
+  private @Nullable Span spanIfOnDisk(long number) {
+    return number >= start && number < tailStart() ? spanOf(number) : null;
   }
 
   private Span spanOf(long number) {

@@ -159,25 +159,43 @@ public final class Store {
 
   /** The time is the ledger's. */
   public Usage usage(long nowSecond, long freeDiskBytes) {
-    Charges redemptions = chargesByKind.get(IdKind.REDEMPTION.ordinal());
-    Forecast forecast = redemptions.forecast(nowSecond);
+    List<IdKind> redemptions = List.of(IdKind.OWN, IdKind.MINTED);
+    List<Forecast> forecasts =
+        redemptions.stream()
+            .map(kind -> chargesByKind.get(kind.ordinal()).forecast(kind, nowSecond))
+            .toList();
     return new Usage(
         chargesByKind.stream().mapToLong(Charges::size).sum(),
-        forecast.idsPerSecond(),
+        forecasts.stream().mapToDouble(Forecast::idsPerSecond).sum(),
         chargesByKind.stream()
             .flatMap(charges -> charges.runs().stream())
             .mapToLong(run -> run.file().size())
             .sum(),
-        forecast.secondsToGrowBy(freeDiskBytes),
+        Forecast.secondsToGrowBy(forecasts, freeDiskBytes),
         chargesByKind.stream()
             .flatMap(charges -> charges.searchedRuns().stream())
             .mapToLong(run -> run.filter().bytes())
             .sum(),
         settings.filterBytes(),
-        Search.falseMatches(redemptions.searchedRuns()),
+        readsPerNewId(forecasts),
         filters.isLoading(),
         reads.offLoop,
         reads.onLoop);
+  }
+
+  /** Each kind counts by its recent rate. If none has had an ID lately, the worst kind counts. */
+  private double readsPerNewId(List<Forecast> forecasts) {
+    double ids = 0;
+    double pages = 0;
+    double worst = 0;
+    for (Forecast forecast : forecasts) {
+      Charges charges = chargesByKind.get(forecast.kind().ordinal());
+      double each = Search.falseMatches(charges.searchedRuns());
+      ids += forecast.idsPerSecond();
+      pages += forecast.idsPerSecond() * each;
+      worst = Math.max(worst, each);
+    }
+    return ids > 0 ? pages / ids : worst;
   }
 
   /**

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.escrow.core.Charge;
 import dev.escrow.core.IdKind;
 import dev.escrow.core.Key;
+import dev.escrow.core.Shelf;
+import dev.escrow.core.dedup.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,6 +112,26 @@ class ManyIdsTest {
 
     assertThat(rig.disk.usedBytes()).isLessThan(16 * IDS);
     assertThat(rig.usage().ids()).isEqualTo(IDS);
+  }
+
+  @Test
+  void anOwnIdsPositionTakesUnderFiveMoreBytesAtTheBusiestSite() {
+    var rig = new Rig(1, new Store.Settings(4096, IDS, 64, 0));
+    Shelf.Charges own = rig.shelf().charges(IdKind.OWN);
+    own.keepFor(RETENTION_SECONDS);
+    for (long id = 0; id < IDS; id++) {
+      Charge plain = chargeOf(id);
+      long position = Position.of(5_000 + 16 * id / IDS, 500_000_000 + id);
+      own.put(key(id), new Charge(plain.units(), plain.site(), plain.second(), position));
+      if (id % PER_SECOND == 0) {
+        rig.world.runFor(Duration.ofSeconds(1));
+      }
+    }
+    rig.settle();
+
+    assertThat(rig.disk.usedBytes() - filled(4096, 8).disk.usedBytes()).isBetween(IDS, 5 * IDS);
+    assertThat(rig.store().usage(RETENTION_SECONDS, 0).idsPerSecond())
+        .isCloseTo(PER_SECOND, withinPercentage(10));
   }
 
   @Test

@@ -8,11 +8,13 @@ import dev.escrow.core.Charge;
 import dev.escrow.core.IdKind;
 import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
+import dev.escrow.core.dedup.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -79,11 +81,17 @@ final class Model {
     Id id = pickId(random);
     verify(shelf, id);
     long units = random.nextLong() >>> (random.nextInt(4) == 0 ? random.nextInt(1, 64) : 60);
-    var charge = new Charge(units, random.nextInt(30), second);
+    var charge = new Charge(units, random.nextInt(30), second, anyPosition(id.key));
     shelf.charges(id.kind).put(id.key, charge);
     if (charges.put(id, charge) == null) {
       ids.add(id);
     }
+  }
+
+  /** A third of the charges have none, and the others have one of any width. */
+  private long anyPosition(Key key) {
+    var random = new SplittableRandom(key.high() + key.low() + second);
+    return random.nextInt(3) == 0 ? Position.START : random.nextLong() >>> random.nextInt(1, 64);
   }
 
   static IdKind pickKind(RandomGenerator random) {

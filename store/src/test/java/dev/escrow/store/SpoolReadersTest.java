@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,7 +27,53 @@ class SpoolReadersTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void everyReaderGetsEachRecordAsItWasAppended(long seed) {
-    new History(seed).run();
+    new History(seed, true).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void readersThatDoNotWaitGetEachRecordAsItWasAppended(long seed) {
+    new History(seed, false).run();
+  }
+
+  @Test
+  void sixReadersFarApartAllFinishABacklogAndSeldomMiss() {
+    var rig = new Rig(1, new Store.Settings(256, 1 << 20, 1 << 20, 0));
+    Shelf.Spool spool = rig.shelf().spool(0);
+    int records = 60_000;
+    LongStream.range(0, records).forEach(number -> spool.append(History.record(number)));
+    rig.settle();
+    rig.disk.delayReads(100_000);
+    assertThat(spool.readWithoutWaiting(0)).as("a record that is only on the disk").isNull();
+
+    long[] cursors = LongStream.range(0, 6).map(reader -> reader * 5_000).toArray();
+    int misses = 0;
+    for (int round = 0; round < 1_100; round++) {
+      for (int reader = 0; reader < cursors.length; reader++) {
+        long end = Math.min(records, cursors[reader] + 60);
+        while (cursors[reader] < end && spool.readWithoutWaiting(cursors[reader]) != null) {
+          cursors[reader]++;
+        }
+        misses += cursors[reader] < end ? 1 : 0;
+      }
+      rig.world.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(cursors).containsOnly(records);
+    assertThat(misses).isLessThan(60);
+  }
+
+  @Test
+  void aReaderThatFollowsTheEndMissesNothingWhenTheTailSpills() {
+    var rig = new Rig(1, new Store.Settings(256, 1 << 20, 1 << 20, 0));
+    Shelf.Spool spool = rig.shelf().spool(0);
+    for (long number = 0; number < 5_000; number++) {
+      spool.append(History.record(number));
+      rig.world.runFor(Duration.ofMillis(5));
+      long behind = Math.max(0, number - 50);
+      assertArrayEquals(History.record(behind), spool.readWithoutWaiting(behind));
+    }
+    assertThat(rig.workingFiles("spool")).hasSizeGreaterThan(3);
   }
 
   private static final class History {
@@ -34,11 +81,13 @@ class SpoolReadersTest {
 
     private final SplittableRandom random;
     private final Rig rig;
+    private final boolean waits;
     private final long[] readers = new long[3];
     private Saved saved = new Saved(null, 0, 0);
     private boolean saving;
 
-    History(long seed) {
+    History(long seed, boolean waits) {
+      this.waits = waits;
       random = new SplittableRandom(seed);
       rig = new Rig(seed, new Store.Settings(256, 1 << 20, 1 << random.nextInt(12, 20), 0));
       rig.disk.delayReads(random.nextLong(5_000_000));
@@ -72,7 +121,11 @@ class SpoolReadersTest {
       int reader = random.nextInt(3);
       long next = Math.max(readers[reader], spool().start());
       for (long end = Math.min(spool().end(), next + random.nextInt(300)); next < end; next++) {
-        assertArrayEquals(record(next), spool().read(next));
+        byte[] read = waits ? spool().read(next) : spool().readWithoutWaiting(next);
+        if (read == null) {
+          break;
+        }
+        assertArrayEquals(record(next), read);
       }
       readers[reader] = next;
     }
