@@ -45,11 +45,24 @@ public sealed interface Answer {
   }
 
   /**
-   * What was bought and is not held has been redeemed. Unless the balance is complete, {@code
-   * purchased} is only what this site has heard of, and a site's rights may be {@link #UNKNOWN}.
+   * What was bought and is not held has been redeemed. Unless the balance {@link #hasTotals},
+   * {@code purchased} is only what this site has heard of, and a site's rights may be {@link
+   * #UNKNOWN}.
+   *
+   * @param unchecked at most how many of the redeemed units may yet come back as duplicates
    */
-  record Balance(long purchased, List<Long> heldBySite, boolean complete) implements Answer {
+  record Balance(long purchased, List<Long> heldBySite, boolean complete, long unchecked)
+      implements Answer {
     public static final long UNKNOWN = -1;
+
+    public Balance(long purchased, List<Long> heldBySite, boolean complete) {
+      this(purchased, heldBySite, complete, 0);
+    }
+
+    /** Whether every site has replied, even if some of their IDs have yet to be compared. */
+    public boolean hasTotals() {
+      return complete || unchecked > 0;
+    }
   }
 
   record Held(long units) implements Answer {}
@@ -64,7 +77,11 @@ public sealed interface Answer {
       case Yes yes -> out.tag(0).count(yes.units).count(yes.site).flag(yes.replayed);
       case No no -> out.tag(1).count(no.ordinal());
       case Balance b ->
-          out.tag(2).count(b.purchased).all(b.heldBySite, out::signed).flag(b.complete);
+          out.tag(2)
+              .count(b.purchased)
+              .all(b.heldBySite, out::signed)
+              .flag(b.complete)
+              .count(b.unchecked);
       case Held held -> out.tag(3).count(held.units);
     }
   }
@@ -73,7 +90,7 @@ public sealed interface Answer {
     return switch (in.tag()) {
       case 0 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag());
       case 1 -> in.oneOf(No.ALL);
-      case 2 -> new Balance(in.count(), in.all(in::signed), in.flag());
+      case 2 -> new Balance(in.count(), in.all(in::signed), in.flag(), in.count());
       case 3 -> new Held(in.count());
       default -> throw new MalformedException("unknown kind of answer");
     };

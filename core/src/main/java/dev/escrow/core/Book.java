@@ -1,9 +1,9 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Message.Report;
-import java.util.function.IntToLongFunction;
 import static dev.escrow.core.Invariants.check;
 
+import dev.escrow.core.Message.Report;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,19 +19,24 @@ public final class Book {
   static final int INTRODUCED_AT = 3;
   private static final int RECALLING = 4;
 
+  // These belong to Names, TotalsSweep and Losses.
+  static final int NAMED = 5;
+  static final int UNTOLD = 6;
+  static final int CREDITED = 7;
+
   // From here on, the columns are repeated for each site.
-  private static final int OUT = 5;
+  private static final int OUT = 8;
 
   /** What the pool has lent the site, less what it has taken back. It may wrap round. */
-  private static final int LENT = 6;
+  private static final int LENT = 9;
 
-  private static final int SOLD = 7;
-  private static final int SPENT = 8;
-  private static final int RETURNED = 9;
-  private static final int POSITION = 10;
+  private static final int SOLD = 10;
+  private static final int SPENT = 11;
+  private static final int RETURNED = 12;
+  private static final int POSITION = 13;
 
   /** See {@link Report#fromFenced}. */
-  private static final int FROM_FENCED = 11;
+  private static final int FROM_FENCED = 14;
 
   private static final int COLUMNS_PER_SITE = 7;
 
@@ -230,7 +235,9 @@ public final class Book {
   /** What the members hold or are sending each other, by their latest totals. */
   long remainder() {
     return poolsNetFromFenced()
-        + sum(members(), at -> get(SOLD, at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
+        + sum(
+            members(),
+            at -> get(SOLD, at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
   }
 
   /** The remainder and all that duplicates could add to it. Claims are yet to be taken off. */
@@ -254,16 +261,21 @@ public final class Book {
   }
 
   /**
-   * All that the sites are known to have sold. Members may also have had rights from a fenced site
-   * whose sale was lost with it, and those were bought too.
+   * All that the sites are known to have sold. If fenced sites have passed on more than that
+   * explains, the rest came from a sale whose news was lost with them.
    */
   long purchased() {
     int fenced = site.topology.roster().fenced();
-    long byFenced = sum(fenced, at -> get(SOLD, at));
-    if (fenced != 0 && site.reconfiguration.isComplete(site.topology.slotOf(account))) {
-      byFenced = Math.max(byFenced, netFromFenced());
+    int slot = site.topology.slotOf(account);
+    long sold = sum(members() | fenced, at -> get(SOLD, at));
+    if (fenced == 0 || !site.reconfiguration.isComplete(slot)) {
+      return sold;
     }
-    return byFenced + sum(members(), at -> get(SOLD, at));
+    long mayBeDuplicates =
+        site.comparisons.isRecovered(slot)
+            ? books.voids.dueTo(fenced, account)
+            : sum(fenced, at -> Long.signum(get(POSITION, at)) * get(SPENT, at));
+    return sold + Math.max(0, -lost() - mayBeDuplicates);
   }
 
   /**
@@ -271,7 +283,8 @@ public final class Book {
    * passed on more than they are known to have had.
    */
   long lost() {
-    return sum(site.topology.roster().fenced(), at -> totals(at).unspent() + totals(at).writtenOff())
+    return sum(
+            site.topology.roster().fenced(), at -> totals(at).unspent() + totals(at).writtenOff())
         - netFromFenced();
   }
 
@@ -279,7 +292,7 @@ public final class Book {
     return poolsNetFromFenced() + sum(members(), at -> get(FROM_FENCED, at));
   }
 
-  long poolsNetFromFenced() {
+  private long poolsNetFromFenced() {
     return -sum(site.topology.roster().fenced(), at -> get(LENT, at) + getRare(GRANTED, at));
   }
 

@@ -13,7 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Every {@link Book} at this site. It enters what holders report and hand in, and gives {@link
@@ -35,7 +35,7 @@ final class Books implements Component {
   private final Site site;
   private final Placement placement;
   private final Settling settling = new Settling();
-  private Consumer<Key> reportListener = _ -> {};
+  private ObjIntConsumer<Key> reportListener = (_, _) -> {};
 
   /** This lasts only until the end of an entry. */
   private Set<Key> changed = new LinkedHashSet<>();
@@ -66,7 +66,7 @@ final class Books implements Component {
   }
 
   /** Has the listener told of each account whose totals a holder's report has raised. */
-  void onReported(Consumer<Key> listener) {
+  void onReported(ObjIntConsumer<Key> listener) {
     reportListener = listener;
   }
 
@@ -76,7 +76,7 @@ final class Books implements Component {
     changed.add(report.account());
     long spent = Math.max(0, report.totals().spent() - book.totals(from).spent());
     if (book.learn(from, report.totals())) {
-      reportListener.accept(report.account());
+      reportListener.accept(report.account(), from);
     }
     book.setTransfers(from, report);
     if (report.bought()) {
@@ -93,7 +93,7 @@ final class Books implements Component {
     changed.add(account);
     book.learn(site.self, Totals.ofSold(sold));
     book.row.add(Book.POOL, units);
-    reportListener.accept(account);
+    reportListener.accept(account, site.self);
     // A new site may forward a purchase before this one has heard that it joined.
     notePurchase(book, site.topology.roster().has(madeAt) ? madeAt : site.self);
   }
@@ -189,6 +189,8 @@ final class Books implements Component {
     var state = BooksState.parseFrom(saved);
     notes.load(state);
     settling.load(state);
-    state.getOfferedList().forEach(each -> offered.put(Key.of(each.getAccount()), each.getMillis()));
+    state
+        .getOfferedList()
+        .forEach(each -> offered.put(Key.of(each.getAccount()), each.getMillis()));
   }
 }

@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
  * older total waits here for the index, beside the last that was checked. Without such a row,
  * unchecked totals count as no spending at all, which can only delay a refusal.
  *
- * <p>Only accounts in use need rows. Writing moves a row to the younger of two tables, and the older
- * is dropped whole once all the totals that it was written for are checked.
+ * <p>Only accounts in use need rows. Writing moves a row to the younger of two tables, and the
+ * older is dropped whole once all the totals that it was written for are checked.
  */
 final class CheckedSpending implements Component {
   private static final int CHECKED = 0;
@@ -139,6 +139,7 @@ final class CheckedSpending implements Component {
   }
 
   private static void fill(long[] positions, List<Highest> saved) {
-    saved.forEach(each -> positions[streamOf(each.getSlot(), each.getPayer())] = each.getPosition());
+    saved.forEach(
+        each -> positions[streamOf(each.getSlot(), each.getPayer())] = each.getPosition());
   }
 }

@@ -1,10 +1,14 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Pong;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.DeferralsState;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -15,7 +19,7 @@ import java.util.function.Consumer;
  * <p>The totals leave in batches once the site is no longer cut off. A {@link Pong} says that
  * everything has been sent, so it waits for the last of them.
  */
-final class Deferrals {
+final class Deferrals implements Component {
   /** While totals are leaving, the ledger should get an entry this often. */
   static final long BATCH_MILLIS = 10;
 
@@ -28,7 +32,7 @@ final class Deferrals {
   private static final int RECEIVERS = 1;
 
   /** The latest total of each sale that waits, by its account and its seller. */
-  final Table sales = new Table();
+  private final Table sales = new Table();
 
   private final Site site;
 
@@ -37,19 +41,14 @@ final class Deferrals {
 
   private final long[] owedPongs = new long[Topology.MAX_SITES];
 
-  /** It takes one spool for each site, from that number on. */
-  Deferrals(Site site, Shelf shelf, int firstSpool) {
+  Deferrals(Site site, Shelf shelf) {
     this.site = site;
-    Arrays.setAll(waiting, to -> shelf.spool(firstSpool + to));
+    Arrays.setAll(waiting, to -> Spools.DEFERRALS.on(shelf, to));
   }
 
-  /**
-   * Whether news for the site should be held back. A census counts on a strict site's news leaving
-   * at once, and a site that does not know of this one would not ask for a {@link Pong}. A sale
-   * that is held back is acknowledged without its steward, which must first have noticed the cut.
-   */
+  /** Whether news for the site should be held back. A barrier or a poll still brings it out. */
   boolean applyTo(int to) {
-    return site.view.knowsItIsCut(to) && !site.strict && !site.mayBeUnknownTo(to);
+    return site.view.of(to) == Reach.CUT;
   }
 
   /** Has the account's holding reported to its steward after the cut. */
@@ -143,13 +142,25 @@ final class Deferrals {
     }
   }
 
-  void save(Encoder out) {
-    Arrays.stream(owedPongs, 0, site.topology.size()).forEach(out::count);
+  @Override
+  public List<Table> tables() {
+    return List.of(sales);
   }
 
-  void load(Decoder in) {
-    for (int to = 0; to < site.topology.size(); to++) {
-      owedPongs[to] = in.count();
-    }
+  @Override
+  public boolean wantsTicks() {
+    return areDue();
+  }
+
+  @Override
+  public DeferralsState save() {
+    var state = DeferralsState.newBuilder();
+    Arrays.stream(owedPongs).forEach(state::addOwedPongs);
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    Arrays.setAll(owedPongs, DeferralsState.parseFrom(saved)::getOwedPongs);
   }
 }

@@ -1,15 +1,10 @@
 package dev.escrow.core;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.Message.VoidCharge;
-import dev.escrow.core.Message.Voided;
-import dev.escrow.core.dedup.ChargeRecord;
-import dev.escrow.core.dedup.Position;
-import dev.escrow.core.proto.HoldingsState;
 import static dev.escrow.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Confirm;
@@ -21,7 +16,12 @@ import dev.escrow.core.Message.Recall;
 import dev.escrow.core.Message.Release;
 import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
+import dev.escrow.core.Message.VoidCharge;
+import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Table.Row;
+import dev.escrow.core.dedup.ChargeRecord;
+import dev.escrow.core.dedup.Position;
+import dev.escrow.core.proto.HoldingsState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -153,7 +153,9 @@ final class Holdings implements Component {
   }
 
   private int stewardOf(Key account, Row row) {
-    return row.get(STEWARD) == 0 ? site.topology.firstStewardOf(account) : (int) row.get(STEWARD) - 1;
+    return row.get(STEWARD) == 0
+        ? site.topology.firstStewardOf(account)
+        : (int) row.get(STEWARD) - 1;
   }
 
   /** Charges the request if its units are all here. */
@@ -294,8 +296,13 @@ final class Holdings implements Component {
     }
   }
 
+  @Override
+  public List<Restatement> restatements() {
+    return List.of(Restatement.of(table, this::restate));
+  }
+
   /** Reports whatever a fence has changed: the account's steward, or its transfers that count. */
-  void restate(Key account) {
+  private void restate(Key account) {
     Row row = table.findOrBlank(account);
     int fenced = site.topology.roster().fenced();
     for (int rest = fenced; rest != 0; rest &= rest - 1) {
@@ -358,6 +365,11 @@ final class Holdings implements Component {
     }
   }
 
+  /** What this holder has sent to other sites and to a pool, less what it has had from them. */
+  long partOfLoss(Key account) {
+    return totals(account).unspent() - held(account);
+  }
+
   /** Counts a sale, and returns all that this site has sold to the account. */
   long addSold(Key account, long units) {
     Row row = open(account);
@@ -395,9 +407,12 @@ final class Holdings implements Component {
     raise(row, UNREPORTED);
   }
 
-  /** No more loans will come from these stewards, and no release. */
-  void forgetPledgesTo(int stewards) {
-    pledges.keySet().removeIf(account -> (stewards >> site.topology.stewardOf(account) & 1) != 0);
+  /** No more loans will come from a fenced steward, and no release. */
+  @Override
+  public void onReconfigured(Topology before) {
+    pledges
+        .keySet()
+        .removeIf(account -> site.topology.roster().isFenced(before.stewardOf(account)));
   }
 
   void onLend(Lend loan) {

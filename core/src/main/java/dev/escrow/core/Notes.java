@@ -1,7 +1,7 @@
 package dev.escrow.core;
 
-import dev.escrow.core.proto.BooksState;
 import dev.escrow.core.Table.Row;
+import dev.escrow.core.proto.BooksState;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -15,14 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
- * The duplicates that this steward has told their payers to take back. Their units are <em>due</em>,
- * and count towards the ceiling, until the payer's reply has brought totals that include them.
+ * The duplicates that this steward has told their payers to take back. Their units are
+ * <em>due</em>, and count towards the ceiling, until the payer's reply has brought totals that
+ * include them.
  *
- * <p>A payer voids a charge only up to the amount stated, however often it is told. So nothing needs
- * to be remembered of a void that has been answered.
+ * <p>A payer voids a charge only up to the amount stated, however often it is told. So nothing
+ * needs to be remembered of a void that has been answered.
  */
 final class Voids implements Component {
   /** Identifies a charge. */
@@ -39,6 +41,8 @@ final class Voids implements Component {
   /** The units of the open voids, by account and payer. */
   private final Map<Key, Map<Integer, Long>> due = new HashMap<>();
 
+  private Consumer<Match> matchListener = _ -> {};
+
   Voids(Site site) {
     this.site = site;
   }
@@ -48,9 +52,14 @@ final class Voids implements Component {
     return Math.min(match.earlier().units(), match.later().units());
   }
 
+  /** Has the listener told of every match, even one whose void is open already. */
+  void tellMatchesTo(Consumer<Match> listener) {
+    matchListener = listener;
+  }
+
   void onMatch(Match match) {
-    VoidCharge sent = open.get(placeOf(match.later()));
-    if (sent == null || sent.upTo() < unitsOf(match)) {
+    matchListener.accept(match);
+    if (dueOn(match.later()) < unitsOf(match)) {
       var order = new VoidCharge(match.later(), unitsOf(match));
       add(order);
       site.send(match.later().payer(), order);
@@ -63,6 +72,12 @@ final class Voids implements Component {
     if (sent != null && sent.upTo() <= reply.upTo()) {
       remove(sent);
     }
+  }
+
+  /** The units of the charge's open void, or 0. */
+  long dueOn(ChargeRecord charge) {
+    VoidCharge sent = open.get(placeOf(charge));
+    return sent == null ? 0 : sent.upTo();
   }
 
   /** At most how many of the account's units these sites are about to take back. */
@@ -87,7 +102,9 @@ final class Voids implements Component {
       return;
     }
     List<VoidCharge> unanswerable =
-        openIn(slot).values().stream().filter(each -> roster.isFenced(each.charge().payer())).toList();
+        openIn(slot).values().stream()
+            .filter(each -> roster.isFenced(each.charge().payer()))
+            .toList();
     for (VoidCharge order : unanswerable) {
       remove(order);
       taker.accept(order.charge(), order.upTo());
@@ -127,7 +144,9 @@ final class Voids implements Component {
     for (VoidCharge order : open.values()) {
       order.charge().encode(out);
       state.addDue(
-          VoidsState.Due.newBuilder().setCharge(ByteString.copyFrom(out.lend())).setUpTo(order.upTo()));
+          VoidsState.Due.newBuilder()
+              .setCharge(ByteString.copyFrom(out.lend()))
+              .setUpTo(order.upTo()));
     }
     return state.build();
   }
