@@ -4,18 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.dedup.IndexReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Ledgers joined by hand-cranked streams, with no nodes or logs in between. */
+/**
+ * Ledgers joined by hand-cranked streams, with no nodes or logs in between.
+ *
+ * <p>Each site has one {@link IndexNode} for each slot. It gets another site's charges whenever
+ * that site's bulk lane is delivered, and its reports are logged at once, in entries of their own.
+ */
 final class Sites {
   static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  /** About what a charge takes between sites. */
+  private static final int CHARGE_BYTES = 24;
 
   /** An answer, once there is one. */
   static final class Pending {
@@ -37,7 +47,11 @@ final class Sites {
   /** The sites whose disks are full even if the others' are not, a bit each. */
   int fullSites;
 
+  /** The sites whose indexes stand still, a bit each. */
+  int stoppedIndexes;
+
   private final Placement placement;
+  private final List<List<IndexNode>> indexes = new ArrayList<>();
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<Shelf> shelves = new ArrayList<>();
   private final List<Map<Long, Pending>> pending = new ArrayList<>();
@@ -68,6 +82,10 @@ final class Sites {
     shelves.add(new MemoryShelf());
     pending.add(new HashMap<>());
     ledgers.add(ledgerFor(site));
+    indexes.add(
+        IntStream.range(0, topology.slots())
+            .mapToObj(slot -> new IndexNode(slot, 0, 1, ledger(site).indexInput()))
+            .toList());
   }
 
   /** Gives every site a new leader whose cluster file names one more, and starts that one. */
@@ -101,6 +119,7 @@ final class Sites {
                 List.of(),
                 List.of(),
                 List.of()));
+    runIndexes(site);
   }
 
   int count() {
@@ -136,6 +155,10 @@ final class Sites {
 
   Ledger ledger(int site) {
     return ledgers.get(site);
+  }
+
+  IndexNode index(int site, int slot) {
+    return indexes.get(site).get(slot);
   }
 
   Pending send(int site, Request request) {
@@ -255,20 +278,80 @@ final class Sites {
   }
 
   boolean deliver(int from, int to, Lane lane, int maxBytes) {
-    Outbox outbox = ledger(from).streams().outbox(to, lane);
-    long first = ledger(to).streams().cursor(from, lane);
-    if (first < outbox.start() || first >= outbox.sendableEnd() || !views.get(from).up(to)) {
+    boolean taken = deliverMessages(from, to, lane, maxBytes);
+    return (lane == Lane.BULK && deliverCharges(from, to, 1 + maxBytes / CHARGE_BYTES)) || taken;
+  }
+
+  /** Brings the receiver's indexes about so many of the sender's charges and recovered records. */
+  boolean deliverCharges(int from, int to, int records) {
+    if (from == to || !views.get(from).up(to) || !runsIndexes(to)) {
       return false;
     }
-    Frame frame = outbox.frameToSend(first, maxBytes);
+    boolean moved = runIndexes(to);
+    for (int slot = 0; slot < topology.slots(); slot++) {
+      moved |= index(to, slot).fetch(from, ledger(from).indexInput().ownStreams(), records);
+      moved |= runsIndexes(from) && index(to, slot).recoverFrom(index(from, slot), records);
+    }
+    if (moved) {
+      runIndexes(to);
+    }
+    return moved;
+  }
+
+  private boolean runsIndexes(int site) {
+    return (stoppedIndexes >> site & 1) == 0 && !ledger(site).stopped();
+  }
+
+  /** Lets the site's indexes follow its log until they have nothing to add to it. */
+  private boolean runIndexes(int site) {
+    List<IndexReport> last = List.of();
+    while (runsIndexes(site)) {
+      List<IndexReport> reports =
+          indexes.get(site).stream()
+              .map(node -> report(site, node))
+              .filter(Objects::nonNull)
+              .toList();
+      if (reports.isEmpty()) {
+        break;
+      }
+      Invariants.check(!reports.equals(last), "the log takes an up-to-date index's report");
+      log(site, reports);
+      last = reports;
+    }
+    return !last.isEmpty();
+  }
+
+  private @Nullable IndexReport report(int site, IndexNode node) {
+    do {
+      node.catchUp(ledger(site).indexInput());
+    } while (node.recoverFrom(node, Integer.MAX_VALUE));
+    return node.index.report();
+  }
+
+  void log(int site, List<IndexReport> reports) {
+    apply(site, 0, List.of(), List.of(), List.of(), reports, List.of());
+  }
+
+  /** Delivers the lane's own messages, without any charges. */
+  boolean deliverMessages(int from, int to, Lane lane, int maxBytes) {
+    Outbox outbox = ledger(from).streams().outbox(to, lane);
+    long first = ledger(to).streams().cursor(from, lane);
+    if (first < outbox.start() || first >= outbox.end() || !views.get(from).up(to)) {
+      return false;
+    }
+    Frame frame = outbox.frame(first, maxBytes);
+    Frame header = ledger(to).headerNews(frame);
+    if (header != null) {
+      apply(to, 0, List.of(), List.of(header), List.of());
+    }
     if (!ledger(to).isReadyFor(frame)) {
-      return false; // As on a node.
+      return header != null && !ledger(to).stopped(); // As on a node.
     }
     if (first > outbox.start()) {
       // The sender has had no receipt for the last record, so it may send that again.
       List<byte[]> records = new ArrayList<>(outbox.frame(first - 1, 0).records());
       records.addAll(frame.records());
-      frame = new Frame(from, lane, first - 1, records, frame.checksum(), frame.newestDate());
+      frame = new Frame(from, lane, first - 1, records, frame.checksum(), frame.header());
     }
     apply(to, 0, List.of(), List.of(frame, frame), List.of());
     return ledger(to).streams().cursor(from, lane) > first;
@@ -277,7 +360,7 @@ final class Sites {
   void deliverOneRecord(int from, int to, Lane lane) {
     Outbox outbox = ledger(from).streams().outbox(to, lane);
     long first = ledger(to).streams().cursor(from, lane);
-    if (first < outbox.sendableEnd()) {
+    if (first < outbox.end()) {
       apply(to, 0, List.of(), List.of(outbox.frame(first, 0)), List.of());
     }
   }
@@ -304,19 +387,14 @@ final class Sites {
     }
   }
 
-  /** Runs the work that is paced by receipts too, such as a census, until it has none left. */
+  /** Runs the work that is paced by receipts too, such as restating, until it has none left. */
   void runUntilSettled() {
-    for (int idleRounds = 0; idleRounds < Census.Stage.ALL.length; ) {
+    for (int idleRounds = 0; idleRounds < 2; ) {
       long before = recordsSent();
       runUntilQuiet();
       for (int link = 0; link < count() * count(); link++) {
         if (views.get(link / count()).up(link % count())) {
           confirm(link / count(), link % count(), Lane.URGENT);
-        }
-      }
-      for (int site = 0; site < count(); site++) {
-        while (ledger(site).nextUnsettled(disksFull) != null) {
-          apply(site, 0, List.of(), List.of(), List.of()); // As its leader would at once.
         }
       }
       idleRounds = recordsSent() == before ? idleRounds + 1 : 0;
@@ -337,6 +415,7 @@ final class Sites {
   /** Puts another history's ledger in place of a site's own. */
   void replace(int site, Sites other) {
     ledgers.set(site, other.ledger(site));
+    indexes.set(site, other.indexes.get(site));
     pending.set(site, other.pending.get(site));
   }
 
@@ -367,6 +446,18 @@ final class Sites {
       List<Frame> frames,
       List<Request> requests,
       List<Confirmation> confirmations) {
+    apply(site, elapsedMillis, receipts, frames, requests, List.of(), confirmations);
+    runIndexes(site);
+  }
+
+  private void apply(
+      int site,
+      long elapsedMillis,
+      List<Receipt> receipts,
+      List<Frame> frames,
+      List<Request> requests,
+      List<IndexReport> reports,
+      List<Confirmation> confirmations) {
     boolean full = disksFull || (fullSites >> site & 1) != 0;
     Entry entry =
         new Entry(
@@ -382,14 +473,8 @@ final class Sites {
             full,
             null,
             Map.of(),
-            nextUnsettled(site, full),
+            reports,
             confirmations);
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
-  }
-
-  /** As on a node, only the records that the census has use for enter the log. */
-  private @Nullable Unsettled nextUnsettled(int site, boolean full) {
-    Unsettled next = ledger(site).nextUnsettled(full);
-    return next == null ? null : ledger(site).abridge(next, id -> remembers(site, id));
   }
 }
