@@ -53,7 +53,7 @@ final class Books implements Component {
     this.placement = placement;
     this.checked = checked;
     this.voids = voids;
-    notes = new Notes(placement.notes(site.topology.size()));
+    notes = new Notes(() -> placement.notes(site.topology.size()));
   }
 
   /** The account's book. One that was never bought gets a blank that is not kept. */
@@ -107,6 +107,11 @@ final class Books implements Component {
     }
   }
 
+  void onVoided(int payer, Message.Voided reply) {
+    changed.add(reply.account());
+    voids.onVoided(payer, reply);
+  }
+
   void onReturn(int from, Return returned) {
     changed.add(returned.account());
     read(returned.account()).recalled(from, returned.units());
@@ -150,10 +155,6 @@ final class Books implements Component {
     if (!offered.containsKey(book.account) && book.hasRightsToPlace()) {
       placement.place(book);
     }
-  }
-
-  void fitNotesToRoster() {
-    notes.setWords(placement.notes(site.topology.size()));
   }
 
   /** A hint that the book and the notes of an account with this prefix will soon be needed. */

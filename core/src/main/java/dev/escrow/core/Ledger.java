@@ -11,18 +11,15 @@ import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
-import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Drain;
 import dev.escrow.core.Message.Gift;
-import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
-import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lease;
@@ -45,10 +42,7 @@ import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
-import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Stale;
-import dev.escrow.core.Message.Taken;
-import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Voided;
@@ -81,6 +75,7 @@ public final class Ledger {
   private final RequestIds redemptionIds;
   private final PurchaseIds purchaseIds;
   private final Deferrals deferrals;
+  private final Books books;
   private final Holdings holdings;
   private final Asks asks;
   private final Redemptions redemptions;
@@ -109,8 +104,8 @@ public final class Ledger {
       Topology topology, int self, Placement placement, Shelf plainShelf, Observer observer) {
     var digest = new RunningDigest();
     Shelf shelf = new DigestedShelf(plainShelf, digest);
-    Table books = new Table();
-    Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, books);
+    Table bookRows = new Table();
+    Nicknames nicknames = new Nicknames(this::topology, self, this::holdings, bookRows);
     Streams streams = new Streams(this::topology, self, shelf, nicknames, this::headerFor);
     site = new Site(topology, self, streams, observer, digest, shelf, () -> holdings().table);
     components.add("site", new OwnState());
@@ -126,8 +121,12 @@ public final class Ledger {
     purchaseIds = components.add("purchase IDs", new PurchaseIds(site, shelf));
     Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
     int idSpools = Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES;
-    var ownPayments = new OwnPayments(site, shelf.spool(Streams.SPOOLS + 2));
-    deferrals = new Deferrals(site, shelf, Streams.SPOOLS + 3);
+    deferrals = components.add("deferrals", new Deferrals(site, shelf));
+    Voids voids = components.add("voids", new Voids(site));
+    var checked = components.add("checked spending", new CheckedSpending(site));
+    books = components.add("books", new Books(site, bookRows, placement, checked, voids));
+    holdings =
+        components.add("holdings", new Holdings(site, placement, redemptionIds, books, deferrals));
     Names names = new Names(shelf.spool(Streams.SPOOLS));
     var copies = new Copies(site, deferrals, shelf, Streams.SPOOLS + 3 + Topology.MAX_SITES);
     estates =
@@ -136,13 +135,12 @@ public final class Ledger {
     claims =
         new Claims(
             site, redemptionIds, new Payments(site, redemptionIds, estates), inquiries, keepers);
-    holdings = new Holdings(site, placement, claims, ownPayments, keepers, deferrals);
     steward =
         new Steward(
             site, books, placement, claims, estates, redemptionIds, shelf.spool(idSpools + 2));
     asks = new Asks(site, holdings);
     suspensions = new Suspensions(site, purchaseIds);
-    reads = new Reads(site, holdings, steward, claims, redemptionIds, inquiries);
+    reads = components.add("reads", new Reads(site, holdings, books, claims, redemptionIds));
     lateRefusals = new LateRefusals(reads::heldHere);
     var recentRefusals = new RecentRefusals();
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
@@ -232,7 +230,6 @@ public final class Ledger {
     site.congestion.measure();
     site.backpressure.measure(entry.receipts());
     estates.bequests.beginEntry();
-    estates.ownPayments.beginEntry();
     deferrals.release(holdings::reportDeferred);
     holdings.sweep();
     estates.sweep();
@@ -241,14 +238,13 @@ public final class Ledger {
     entry.confirmations().forEach(redemptions::onConfirmation);
     entry.frames().forEach(this::receive);
     site.comparisons.take(entry.indexReports(), indexPort);
-    steward.postponements.bookSomeIfDue();
+    books.advance();
     headroom.flush();
     heldLeases.flush();
     if (givenLeases.flush()) {
       purchases.reviewSoon();
     }
     purchases.flush();
-    reads.followTrails(entry.disksFull());
     Lookahead.over(
         entry.requests(),
         this::expect,
@@ -262,13 +258,12 @@ public final class Ledger {
       steward.flush();
       site.takeGivenBack().forEach(subscriptions::announce);
     } while (receiveFromSelf());
+    reads.flush();
     redemptions.endEntry();
-    estates.ownPayments.flush();
     estates.copies.flush();
     redemptionIds.dropForgotten();
     site.streams.sealAll();
     estates.copies.endEntry();
-    site.returns.endEntry();
     site.congestion.endEntry();
     site.backpressure.endEntry();
   }
@@ -325,15 +320,14 @@ public final class Ledger {
     if (request instanceof Request.Redeem) {
       holdings.table.expect(prefix);
     } else if (request instanceof Request.Purchase purchase) {
-      (purchase.id().minted() ? holdings.table : steward.books).expect(prefix);
+      (purchase.id().minted() ? holdings.table : books.table).expect(prefix);
     }
   }
 
   private void expect(Message message, int prefix) {
     switch (message) {
-      case Charged _ -> steward.books.expect(prefix);
       case Bequest _, Sale _ -> estates.table.expect(prefix);
-      case Ask _, Report _, Return _, Offer _, Bought _, Sold _ -> steward.expect(prefix);
+      case Ask _, Report _, Return _, Offer _, Bought _ -> books.expect(prefix);
       default -> holdings.table.expect(prefix);
     }
   }
@@ -531,9 +525,12 @@ public final class Ledger {
 
   private void receive(int from, Message message) {
     switch (message) {
-      case Charged m -> steward.onCharged(from, m);
-      case Taken m -> steward.onTaken(from, m);
-      case Report m -> steward.onReport(from, m);
+      case Message.VoidCharge m -> holdings.onVoid(from, m);
+      case Voided m -> {
+        books.onVoided(from, m);
+        reads.onVoided(from, m);
+      }
+      case Report m -> books.onReport(from, m);
       case Ask m -> steward.onAsk(from, m);
       case Confirm m -> steward.onConfirm(from, m);
       case Bound m -> steward.onBound(from, m);
@@ -543,17 +540,11 @@ public final class Ledger {
       case Offer m -> steward.onOffer(from, m);
       case Bought m -> {
         steward.onBought(from, m);
-        reads.onSold(from, m.account(), m.units());
-      }
-      case Sold m -> {
-        steward.onSold(from, m, "");
-        reads.onSold(from, m.account(), m.units());
       }
       case Pong _ -> steward.onPong(from);
       case Message.Audit m -> holdings.onAudit(from, m);
       case Message.Audited m -> steward.onAudited(from, m);
       case Lend m -> holdings.onLend(m);
-      case Message.Read m -> site.returns.onRead(m);
       case Recall m -> holdings.onRecall(from, m);
       case Race m -> race(m.account());
       case Drain m -> drain(m.account());
@@ -596,13 +587,7 @@ public final class Ledger {
       case Message.Ready m -> site.generations.onReady(from, m);
       case Listed m -> site.listings.record(from, m.sites());
       case Message.Expected m -> site.listings.onExpected(m.sites());
-      case Tally m -> estates.onTally(from, m);
-      case Gifted m -> losses.onGifted(m);
-      case Holding m -> steward.onHolding(from, m);
       case Bequest m -> estates.onBequest(m);
-      case Voided m -> {
-        estates.onVoided(from, m);
-      }
       case Settled m -> estates.onSettled(m);
       case Message.RecountedFor m -> steward.onRecountedFor(from, m);
       case Message.Adopted m -> quorum.onAdopted(from, m);
@@ -698,14 +683,11 @@ public final class Ledger {
   boolean wantsTicks() {
     return (components.wantTicks()
             || steward.wantsTicks()
-            || reads.wantsTicks()
             || purchases.wantsTicks()
             || headroom.wantsTicks()
             || redemptions.wantsTicks()
             || givenLeases.wantsTicks()
             || heldLeases.wantsTicks()
-            || deferrals.areDue()
-            || estates.ownPayments.areDue()
             || estates.bequests.areDue())
         && !stopped();
   }
@@ -857,31 +839,18 @@ public final class Ledger {
     @Override
     public List<Table> tables() {
       return List.of(
-          holdings.table,
-          holdings.gifts.table,
-          steward.books,
-          steward.notes.young,
-          steward.notes.old,
-          estates.table,
-          estates.attested,
-          estates.credits,
-          deferrals.sales,
-          headroom.large,
-          losses.table);
+          estates.table, estates.attested, estates.credits, headroom.large, losses.table);
     }
 
     @Override
     public BytesValue save() {
       Encoder out = new Encoder();
-      site.returns.save(out);
       headroom.save(out);
       losses.save(out);
       estates.save(out);
       suspensions.save(out);
       site.congestion.save(out);
       site.backpressure.save(out);
-      deferrals.save(out);
-      holdings.save(out);
       asks.save(out);
       redemptions.save(out);
       givenLeases.save(out);
@@ -890,7 +859,6 @@ public final class Ledger {
       purchases.save(out);
       claims.save(out);
       steward.save(out);
-      reads.save(out);
       site.digest.save(out);
       return BytesValue.of(ByteString.copyFrom(out.take()));
     }
@@ -898,15 +866,12 @@ public final class Ledger {
     @Override
     public void load(ByteString saved) throws InvalidProtocolBufferException {
       Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
-      site.returns.load(in);
       headroom.load(in);
       losses.load(in);
       estates.load(in);
       suspensions.load(in);
       site.congestion.load(in);
       site.backpressure.load(in);
-      deferrals.load(in);
-      holdings.load(in);
       asks.load(in);
       redemptions.load(in);
       givenLeases.load(in);
@@ -915,7 +880,6 @@ public final class Ledger {
       purchases.load(in);
       claims.load(in);
       steward.load(in);
-      reads.load(in);
       site.digest.load(in);
     }
   }

@@ -3,13 +3,13 @@ package dev.escrow.core;
 import com.google.protobuf.MessageLite;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.proto.AdoptedProto;
 import dev.escrow.core.proto.ClockProto;
 import dev.escrow.core.proto.ListedProto;
 import dev.escrow.core.proto.ReadyProto;
 import dev.escrow.core.proto.RestatedProto;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,30 +30,56 @@ sealed interface Message {
     MessageLite toProto();
   }
 
-  /** The sender has said yes to a caller's own ID, and put the units in its {@link Tally}. */
-  sealed interface Payment extends About, Leisurely {
-    Key id();
-
-    long units();
-  }
-
   // From a holder to the account's steward.
 
-  /** Paid from local rights. It takes the bulk lane, unless a census has made the site strict. */
-  record Charged(Key account, Key id, long units) implements Payment {}
+  /**
+   * All that a holder has done to an account.
+   *
+   * @param received its net transfers from everywhere but this steward's loans. It may wrap round
+   * @param fromFenced its net transfers from the sites that it knows to be fenced
+   * @param requests how many it has served from its own rights since its last report
+   * @param bought whether it has sold under a minted ID since then
+   */
+  record Report(
+      Key account, Totals totals, long received, long fromFenced, long requests, boolean bought)
+      implements About, Leisurely {
+    private static final int RECEIVED = 1;
+    private static final int FROM_FENCED = 2;
+    private static final int BOUGHT = 4;
+    private static final int FLAG_BITS = 3;
 
-  /** Paid from an open {@link Grant}, which other sites may share. Its {@link Confirm} follows. */
-  record Taken(Key account, Key id, long units) implements Payment {}
+    void encode(Encoder out) {
+      int flags =
+          (received == 0 ? 0 : RECEIVED)
+              | (fromFenced == 0 ? 0 : FROM_FENCED)
+              | (bought ? BOUGHT : 0);
+      totals.encode(out.count(requests << FLAG_BITS | flags));
+      if (received != 0) {
+        out.anySigned(received);
+      }
+      if (fromFenced != 0) {
+        out.anySigned(fromFenced);
+      }
+    }
+
+    static Report decode(Key account, Decoder in) {
+      long head = in.count();
+      return new Report(
+          account,
+          Totals.decode(in),
+          (head & RECEIVED) == 0 ? 0 : in.anySigned(),
+          (head & FROM_FENCED) == 0 ? 0 : in.anySigned(),
+          head >> FLAG_BITS,
+          (head & BOUGHT) != 0);
+    }
+  }
 
   /**
-   * What has happened to a holder's rights since it last said.
+   * The reply to a {@link VoidCharge}. It follows the {@link Report} of what has come back.
    *
-   * @param change the net change, leaving out loans and returns, which the steward knows
-   * @param spentUnnamed what went on IDs that no {@link Charged} names
-   * @param spentNamed what went on the others
+   * @param units how many more of the charge's units this void has returned
    */
-  record Report(Key account, long change, long spentUnnamed, long spentNamed, long requests)
-      implements About, Leisurely {}
+  record Voided(Key account, long position, long upTo, long units) implements About {}
 
   record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}
 
@@ -86,37 +112,49 @@ sealed interface Message {
    */
   record Bought(Key account, Key id, String name, long units, long sold) implements About {}
 
-  /** Stands for several {@link Bought}s of a cut, and gets no reply: see {@link Deferrals}. */
-  record Sold(Key account, long units, long sold) implements About {}
-
   /**
-   * The reply to a {@link Poll}, with where the account's IDs end in the holder's bulk lane, and
-   * its rights.
+   * The reply to a {@link Poll}. For a balance, it follows the {@link Report} of these totals.
    *
    * @param undecided whether the holder may yet charge the ID that the poll asked about
    * @param charged the largest charge of that ID that it knows of
    */
   record Polled(
-      long ticket, long bulkEnd, long held, boolean undecided, Cost charged, List<Exchange> gifts)
+      long number, Totals totals, long held, boolean undecided, Cost charged, List<Exchange> gifts)
       implements Message {
-    /** What a site has charged an ID. */
-    record Cost(long units, int site) {
-      static final Cost NONE = new Cost(0, 0);
+    void encode(Encoder out) {
+      charged.encode(totals.encode(out.count(number)).count(held).flag(undecided));
+      out.all(gifts, each -> each.encode(out));
+    }
 
+    static Polled decode(Decoder in) {
+      return new Polled(
+          in.count(),
+          Totals.decode(in),
+          in.count(),
+          in.flag(),
+          Cost.decode(in),
+          in.all(() -> Exchange.decode(in)));
+    }
+
+    /** What a site has charged an ID, and whether that charge is known to be a duplicate. */
+    record Cost(long units, int site, boolean voided) {
+      static final Cost NONE = new Cost(0, 0, false);
+
+      /** Of two equal charges, it prefers the one that has stood. */
       Cost orLarger(Cost other) {
-        return other.units > units ? other : this;
+        return other.units > units || (other.units == units && voided) ? other : this;
       }
 
       void encode(Encoder out) {
         out.count(units);
         if (units > 0) {
-          out.count(site);
+          out.count(site).flag(voided);
         }
       }
 
       static Cost decode(Decoder in) {
         long units = in.count();
-        return units == 0 ? NONE : new Cost(units, in.below(Topology.MAX_SITES));
+        return units == 0 ? NONE : new Cost(units, in.below(Topology.MAX_SITES), in.flag());
       }
     }
 
@@ -141,65 +179,7 @@ sealed interface Message {
   /** The reply to that seller's {@link Intent}: what the holder's waiting purchases may add. */
   record Intents(Key account, int seller, long ticket, long units) implements About {}
 
-  /** All that a holder has ever spent of an account, for the steward to pass on to its heir. */
-  record Tally(Key account, long spent) implements About, Leisurely {}
-
-  /**
-   * Its {@link Report} includes this change, which is one end of a gift that was made in that
-   * count.
-   */
-  record Gifted(Key account, long count, long change) implements About, Leisurely {}
-
-  /** The first that a lost steward's heir hears of a holding, with the holder's totals so far. */
-  record Holding(Key account, long held, long sold, long spent) implements About, Leisurely {}
-
   // From a steward to its heir.
-
-  /**
-   * A duplicate: see {@link Payments}.
-   *
-   * @param second it had been paid by then, on the steward's clock
-   * @param payersSecond and by then on its payer's
-   * @param countedPayer who made the payment that it gave way to, or else its own payer
-   * @param countedSecond that one had been made by then, on the steward's clock
-   * @param countedPayersSecond and by then on its payer's
-   * @param total all that the steward has now made void of the account
-   */
-  record Voided(
-      Key account,
-      Key id,
-      int payer,
-      long units,
-      long second,
-      long payersSecond,
-      int countedPayer,
-      long countedUnits,
-      long countedSecond,
-      long countedPayersSecond,
-      long total)
-      implements About, Leisurely {
-    void encode(Encoder out) {
-      id.encode(out);
-      out.count(payer).count(units).signed(second).count(payersSecond);
-      out.count(countedPayer).count(countedUnits).signed(countedSecond);
-      out.count(countedPayersSecond).count(total);
-    }
-
-    static Voided decode(Key account, Decoder in) {
-      return new Voided(
-          account,
-          Key.decode(in),
-          in.below(Topology.MAX_SITES),
-          Units.decodePositive(in),
-          in.signed(),
-          in.count(),
-          in.below(Topology.MAX_SITES),
-          Units.decodePositive(in),
-          in.signed(),
-          in.count(),
-          in.count());
-    }
-  }
 
   /**
    * The heir has been told what came of the payments in so many of the holder's records. It passes
@@ -340,36 +320,6 @@ sealed interface Message {
 
   record Lend(Key account, long units) implements About, Leisurely {}
 
-  /**
-   * The steward has returned a duplicate, and had then read so many records of each site's lanes.
-   * If it is fenced, the members tell each other the same: see {@link Returns}.
-   *
-   * @param fenced the sites that it had fenced, a bit each, none of which has heard of more
-   */
-  record Read(int steward, int fenced, List<Long> cursors) implements Leisurely {
-    long cursor(int index) {
-      return index < cursors.size() ? cursors.get(index) : 0;
-    }
-
-    Read furthest(Read other) {
-      return new Read(
-          steward,
-          fenced | other.fenced,
-          IntStream.range(0, Math.max(cursors.size(), other.cursors.size()))
-              .mapToObj(index -> Math.max(cursor(index), other.cursor(index)))
-              .toList());
-    }
-
-    void encode(Encoder out) {
-      out.count(steward).count(fenced).all(cursors, out::count);
-    }
-
-    static Read decode(Decoder in) {
-      return new Read(
-          in.below(Topology.MAX_SITES), in.below(1 << Topology.MAX_SITES), in.all(in::count));
-    }
-  }
-
   record Recall(Key account, long units) implements About {}
 
   /**
@@ -443,35 +393,22 @@ sealed interface Message {
   /** Passes on a holder's {@link Intents}, with all that the account has purchased. */
   record Room(long ticket, int holder, long purchased, long intended) implements Message {}
 
-  /**
-   * Asks for a {@link Report} on behalf of a read. A lookup's poll names the ID, and the lost sites
-   * for which their {@link Keepers} should answer.
-   */
-  record Poll(Key account, long ticket, @Nullable Key id, int lost) implements About {
-    Poll(long ticket, Request read, int lost) {
-      this(
-          read.account(),
-          ticket,
-          read instanceof Request.Lookup l ? l.id().key() : null,
-          read instanceof Request.Lookup ? lost : 0);
-    }
-
+  /** Asks for a holder's figures on behalf of a read. A lookup's poll names the ID. */
+  record Poll(Key account, long number, @Nullable Key id) implements About {
     void encode(Encoder out) {
-      out.count(ticket).flag(id != null);
+      out.count(number).flag(id != null);
       if (id != null) {
-        id.encode(out.count(lost));
+        id.encode(out);
       }
     }
 
     static Poll decode(Key account, Decoder in) {
-      long ticket = in.count();
-      if (!in.flag()) {
-        return new Poll(account, ticket, null, 0);
-      }
-      int lost = in.below(1 << Topology.MAX_SITES);
-      return new Poll(account, ticket, Key.decode(in), lost);
+      return new Poll(account, in.count(), in.flag() ? Key.decode(in) : null);
     }
   }
+
+  /** An earlier charge of the same ID has paid for so many of this charge's units. */
+  record VoidCharge(ChargeRecord charge, long upTo) implements Message {}
 
   /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
   record Ping() implements Message {}
@@ -631,8 +568,7 @@ sealed interface Message {
       implements About {}
 
   /**
-   * @param count the {@linkplain Site#strictCount count} for which the sender is strict, or 0
    * @param left the sender's stock once it had given these units
    */
-  record Gift(Key account, long round, long units, long count, Stock left) implements About {}
+  record Gift(Key account, long round, long units, Stock left) implements About {}
 }

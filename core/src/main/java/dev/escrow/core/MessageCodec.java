@@ -8,16 +8,13 @@ import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
-import dev.escrow.core.Message.Charged;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Gift;
-import dev.escrow.core.Message.Gifted;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
-import dev.escrow.core.Message.Holding;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
 import dev.escrow.core.Message.Lease;
@@ -39,10 +36,7 @@ import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Message.Settled;
-import dev.escrow.core.Message.Sold;
 import dev.escrow.core.Message.Stale;
-import dev.escrow.core.Message.Taken;
-import dev.escrow.core.Message.Tally;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Voided;
@@ -53,6 +47,7 @@ import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.proto.StreamsProto;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -78,10 +73,6 @@ final class MessageCodec {
   /** So do those about time, and those about an account that is nearly full. */
   private static final int RARE = 31;
 
-  private static final int NONE_UNNAMED = 0;
-  private static final int ALL_UNNAMED = 1;
-  private static final int SOME_UNNAMED = 2;
-  private static final int NOT_ONLY_SPENDING = 3;
   private static final Form[] FORMS = Form.values();
   private static final Key ANYONE = new Key(0, 1);
 
@@ -138,22 +129,16 @@ final class MessageCodec {
 
   void encode(Message message) {
     switch (message) {
-      case Charged m when m.units() == 1 -> m.id().encode(begin(23, m));
-      case Charged m -> m.id().encode(begin(0, m).count(m.units()));
-      case Taken m -> m.id().encode(begin(26, m).count(m.units()));
-      case Report m -> encodeReport(m);
+      case Message.VoidCharge m -> m.charge().encode(out.tag(0).count(m.upTo()));
+      case Voided m -> begin(26, m).count(m.position()).count(m.upTo()).count(m.units());
+      case Report m -> m.encode(begin(1, m));
       case Ask m -> m.id().encode(begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()));
       case Confirm m -> out.tag(3).count(m.ticket());
       case Withdraw m -> out.tag(4).count(m.ticket());
       case Return m -> encodeReturn(m);
       case Offer m -> begin(6, m).count(m.units()).count(m.pledges());
       case Bought m -> m.id().encode(begin(7, m).text(m.name()).count(m.units()).count(m.sold()));
-      case Sold m -> begin(RARE, m).tag(20).count(m.units()).count(m.sold());
-      case Polled m -> {
-        out.tag(8).count(m.ticket()).count(m.bulkEnd()).count(m.held()).flag(m.undecided());
-        m.charged().encode(out);
-        out.all(m.gifts(), each -> each.encode(out));
-      }
+      case Polled m -> m.encode(out.tag(8));
       case Pong _ -> out.tag(9);
       case Lend m -> begin(10, m).count(m.units());
       case Recall m -> {
@@ -170,8 +155,7 @@ final class MessageCodec {
       case Help m -> begin(18, m).count(m.units());
       case Borrow m ->
           begin(19, m).count(m.round()).count(m.units()).flag(m.first()).flag(m.insistent());
-      case Gift m ->
-          m.left().encode(begin(20, m).count(m.round()).count(m.units()).count(m.count()));
+      case Gift m -> m.left().encode(begin(20, m).count(m.round()).count(m.units()));
       case Race m -> begin(21, m);
       case Stale m -> out.tag(RARE).tag(40).count(m.ticket()).count(m.waitMillis());
       case Yield m -> out.tag(RARE).tag(41).count(m.ticket());
@@ -189,9 +173,6 @@ final class MessageCodec {
       case Message.Subscribed m -> out.tag(RARE).tag(61).count(m.knownMillis());
       case Message.Unsubscribe _ -> out.tag(RARE).tag(62);
       case Bound m -> out.tag(22).count(m.ticket());
-      case Tally m -> begin(25, m).count(m.spent());
-      case Holding m -> begin(CENSUS, m).tag(1).count(m.held()).count(m.sold()).count(m.spent());
-      case Voided m -> m.encode(begin(CENSUS, m).tag(4));
       case Settled m ->
           out.tag(CENSUS)
               .tag(5)
@@ -205,7 +186,6 @@ final class MessageCodec {
       case Sale m -> m.encode(begin(CENSUS, m).tag(10));
       case Attest m when m.forwarders() == 0 -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
       case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(18).count(m.forwarders()));
-      case Gifted m -> begin(CENSUS, m).tag(8).count(m.count()).signed(m.change());
       case Copy m -> m.encode(begin(CENSUS, m.latest()).tag(9));
       case Trace _ -> out.tag(29);
       case ToppedUp m -> begin(30, m).count(m.units());
@@ -219,45 +199,10 @@ final class MessageCodec {
               .count(m.holder())
               .count(m.purchased())
               .count(m.intended());
-      case Message.Read m -> m.encode(out.tag(RARE).tag(33));
       case Message.Drain m -> begin(RARE, m).tag(7);
       case Message.Audit m -> begin(RARE, m).tag(24).count(m.millis());
       case Message.Audited m -> begin(RARE, m).tag(25).count(m.millis()).count(m.bulkEnd());
     }
-  }
-
-  /** Mostly nothing but spending has happened, and all of it on one sort of ID. */
-  private void encodeReport(Report report) {
-    int unnamed = report.spentUnnamed() == 0 ? NONE_UNNAMED : SOME_UNNAMED;
-    unnamed = report.spentUnnamed() == -report.change() ? ALL_UNNAMED : unnamed;
-    if (report.spentNamed() != impliedNamed(report.change(), report.spentUnnamed())) {
-      unnamed = NOT_ONLY_SPENDING;
-    }
-    begin(1, report).signed(report.change()).count(report.requests() << 2 | unnamed);
-    if (unnamed >= SOME_UNNAMED) {
-      out.count(report.spentUnnamed());
-    }
-    if (unnamed == NOT_ONLY_SPENDING) {
-      out.count(report.spentNamed());
-    }
-  }
-
-  private static long impliedNamed(long change, long spentUnnamed) {
-    return Math.max(0, -change - spentUnnamed);
-  }
-
-  private static Report decodeReport(Key account, Decoder in) {
-    long change = in.signed();
-    long requests = in.count();
-    long spentUnnamed =
-        switch ((int) requests & 3) {
-          case NONE_UNNAMED -> 0;
-          case ALL_UNNAMED -> -change;
-          default -> in.count();
-        };
-    long spentNamed =
-        (requests & 3) == NOT_ONLY_SPENDING ? in.count() : impliedNamed(change, spentUnnamed);
-    return new Report(account, change, spentUnnamed, spentNamed, requests >> 2);
   }
 
   private void encodeReturn(Return returned) {
@@ -340,10 +285,10 @@ final class MessageCodec {
   private static Message decode(int kind, @Nullable Key account, Decoder in, Memory memory) {
     return switch (kind) {
       case 0 -> {
-        long units = Units.decodePositive(in);
-        yield new Charged(named(account), Key.decode(in), units);
+        long upTo = Units.decodePositive(in);
+        yield new Message.VoidCharge(ChargeRecord.decode(in), upTo);
       }
-      case 1 -> decodeReport(named(account), in);
+      case 1 -> Report.decode(named(account), in);
       case 2 -> {
         long ticket = in.count();
         boolean minted = in.flag();
@@ -363,14 +308,7 @@ final class MessageCodec {
         long sold = in.count();
         yield new Bought(named(account), Key.decode(in), name, units, sold);
       }
-      case 8 ->
-          new Polled(
-              in.count(),
-              in.count(),
-              in.count(),
-              in.flag(),
-              Polled.Cost.decode(in),
-              in.all(() -> Polled.Exchange.decode(in)));
+      case 8 -> Polled.decode(in);
       case 9 -> new Pong();
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());
@@ -382,15 +320,10 @@ final class MessageCodec {
       case 17 -> new Ping();
       case 18 -> new Help(named(account), in.count());
       case 19 -> new Borrow(named(account), in.count(), in.count(), in.flag(), in.flag());
-      case 20 -> new Gift(named(account), in.count(), in.count(), in.count(), Stock.decode(in));
+      case 20 -> new Gift(named(account), in.count(), in.count(), Stock.decode(in));
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
-      case 23 -> new Charged(named(account), Key.decode(in), 1);
-      case 25 -> new Tally(named(account), in.count());
-      case 26 -> {
-        long units = Units.decodePositive(in);
-        yield new Taken(named(account), Key.decode(in), units);
-      }
+      case 26 -> new Voided(named(account), in.count(), in.count(), in.count());
       case CENSUS -> decodeCensus(account, in);
       case PROTO -> RareMessages.decode(account, in);
       case 29 -> new Trace();
@@ -402,12 +335,9 @@ final class MessageCodec {
 
   private static Message decodeCensus(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 1 -> new Holding(named(account), in.count(), in.count(), in.count());
-      case 4 -> Voided.decode(named(account), in);
       case 5 ->
           new Settled(
               in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
-      case 8 -> new Gifted(named(account), in.count(), in.signed());
       case 9 -> Copy.decode(named(account), in);
       case 10 -> Sale.decode(named(account), in);
       case 11 -> new Attest(Sale.decode(named(account), in), 0);
@@ -425,7 +355,6 @@ final class MessageCodec {
 
   private static Message decodeRare(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 33 -> Message.Read.decode(in);
       case 4 -> new Intent(named(account), in.count(), in.flag());
       case 26 -> new Message.Large(named(account), in.flag());
       case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
@@ -433,7 +362,6 @@ final class MessageCodec {
       case 7 -> new Message.Drain(named(account));
       case 24 -> new Message.Audit(named(account), in.count());
       case 25 -> new Message.Audited(named(account), in.count(), in.count());
-      case 20 -> new Sold(named(account), Units.decodePositive(in), in.count());
       case 40 -> new Stale(in.count(), in.count());
       case 41 -> new Yield(in.count());
       case 42 -> new GrantCopy(in.below(Topology.MAX_SITES), in.count());

@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.Table.Row;
 import dev.escrow.core.proto.BooksState;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,17 +20,13 @@ final class Notes {
   Table old;
 
   private final long[] sightings = new long[Topology.MAX_SITES];
-  private int words;
+  private final IntSupplier words;
   private long turnedMillis;
 
-  Notes(int words) {
+  Notes(IntSupplier words) {
     this.words = words;
     young = new Table();
     old = new Table();
-  }
-
-  void setWords(int words) {
-    this.words = words;
   }
 
   void expect(int prefix) {
@@ -45,14 +42,14 @@ final class Notes {
     if (row == null) {
       return null;
     }
-    long[] notes = new long[words];
+    long[] notes = new long[words.getAsInt()];
     Arrays.setAll(notes, row::get);
     return notes;
   }
 
   void write(Key account, long[] notes) {
     Row row = young.findOrAdd(account);
-    for (int word = 0; word < words; word++) {
+    for (int word = 0; word < notes.length; word++) {
       row.set(word, notes[word]);
     }
   }

@@ -49,7 +49,15 @@ final class OwnIds {
   }
 
   static Key returnedKey(ChargeRecord charge) {
-    return new Key(charge.id().high() + charge.position() * KEY_STRIDE, ~charge.id().low());
+    return returnedKey(charge.id(), charge.position());
+  }
+
+  static Key returnedKey(Key id, long position) {
+    return new Key(id.high() + position * KEY_STRIDE, ~id.low());
+  }
+
+  boolean isVoided(Key id, Charge charge) {
+    return charge.site() == site.self && charges.get(returnedKey(id, charge.position())) != null;
   }
 
   /** The ID's charges that still replay, with the latest generation first. */

@@ -44,6 +44,11 @@ final class RequestIds implements Component {
     return id.minted() ? minted.settled(id, units) : own.settled(id.key(), units);
   }
 
+  /** Whether this site has taken back any of that charge of an own ID. */
+  boolean isVoided(Key id, Charge charge) {
+    return own.isVoided(id, charge);
+  }
+
   boolean expired(RequestId id) {
     return minted.expired(id);
   }

@@ -18,7 +18,6 @@ final class Site {
   final Listings listings;
   final Reconfiguration reconfiguration;
   final Comparisons comparisons;
-  final Returns returns = new Returns(this);
   final WallClock wallClock;
   final Generations generations;
   final ChargeStreams chargeStreams;
@@ -35,9 +34,6 @@ final class Site {
 
   /** This lasts only until the end of an entry. */
   private Map<Key, Long> givenBack = new LinkedHashMap<>();
-
-  /** The sites whose reports are among this steward's {@link Postponements}, a bit each. */
-  int postponedPayers;
 
   Site(
       Topology topology,

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -41,8 +40,6 @@ final class Voids implements Component {
   /** The units of the open voids, by account and payer. */
   private final Map<Key, Map<Integer, Long>> due = new HashMap<>();
 
-  private Consumer<Match> matchListener = _ -> {};
-
   Voids(Site site) {
     this.site = site;
   }
@@ -52,13 +49,7 @@ final class Voids implements Component {
     return Math.min(match.earlier().units(), match.later().units());
   }
 
-  /** Has the listener told of every match, even one whose void is open already. */
-  void tellMatchesTo(Consumer<Match> listener) {
-    matchListener = listener;
-  }
-
   void onMatch(Match match) {
-    matchListener.accept(match);
     if (dueOn(match.later()) < unitsOf(match)) {
       var order = new VoidCharge(match.later(), unitsOf(match));
       add(order);

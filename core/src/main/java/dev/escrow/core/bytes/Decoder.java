@@ -66,6 +66,11 @@ public final class Decoder {
     return (folded >>> 1) ^ -(folded & 1);
   }
 
+  public long anySigned() {
+    long folded = bits();
+    return (folded >>> 1) ^ -(folded & 1);
+  }
+
   /** A count that must be less than the bound. */
   public int below(int bound) {
     long value = count();

@@ -77,6 +77,11 @@ public final class Encoder {
     return count((value << 1) ^ (value >> 63));
   }
 
+  /** The same for a value of any size, such as a sum that may have wrapped round. */
+  public Encoder anySigned(long value) {
+    return bits((value << 1) ^ (value >> 63));
+  }
+
   /** Bytes preceded by their length. */
   public Encoder blob(byte[] value) {
     count(value.length).reserve(value.length);
