@@ -1,5 +1,9 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.proto.HeadroomState;
+import dev.escrow.core.proto.HeadroomState.WaitingPurchase;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
@@ -28,7 +32,7 @@ import java.util.function.BiPredicate;
  * <p>A member's first messages to a new site name the accounts that are that large. The new site
  * sells nothing before the account's steward has spoken to it, and has named them all.
  */
-final class Headroom {
+final class Headroom implements Component {
   private static final long FREE_SHARE = Units.MAX / (2 * Topology.MAX_SITES);
   private static final int SHARED_WAITING = 256;
   private static final int MAX_WAITING = 1_024;
@@ -57,12 +61,12 @@ final class Headroom {
   }
 
   /** The accounts that may be near the most that they can buy. Its rows have no columns. */
-  final Table large = new Table();
+  private final Table large = new Table();
 
   private final Site site;
-  private final RequestIds ids;
+  private final PurchaseIds ids;
   private final Holdings holdings;
-  private final Steward steward;
+  private final Books books;
   private final Losses losses;
   private final Purchases purchases;
   private final Map<Long, Waiting> waiting = new LinkedHashMap<>();
@@ -77,15 +81,15 @@ final class Headroom {
 
   Headroom(
       Site site,
-      RequestIds ids,
+      PurchaseIds ids,
       Holdings holdings,
-      Steward steward,
+      Books books,
       Losses losses,
       Purchases purchases) {
     this.site = site;
     this.ids = ids;
     this.holdings = holdings;
-    this.steward = steward;
+    this.books = books;
     this.losses = losses;
     this.purchases = purchases;
   }
@@ -95,7 +99,7 @@ final class Headroom {
     Key account = request.account();
     long units = unitsOf(request);
     boolean minted = request instanceof Purchase purchase && purchase.id().minted();
-    long soFar = minted ? holdings.mintedTotal(account) : steward.purchased(account);
+    long soFar = minted ? holdings.mintedTotal(account) : books.read(account).purchased();
     boolean mustAsk = large.find(account) != null || soFar + units > FREE_SHARE;
     if ((!mustAsk && !awaitsStewardsWord(account))
         || soFar + units > Units.MAX
@@ -189,7 +193,8 @@ final class Headroom {
     listeners = named < large.size() ? listeners : 0;
   }
 
-  boolean wantsTicks() {
+  @Override
+  public boolean wantsTicks() {
     return listeners != 0;
   }
 
@@ -231,7 +236,7 @@ final class Headroom {
   }
 
   void onIntents(int holder, Intents news) {
-    long purchased = steward.purchased(news.account());
+    long purchased = books.read(news.account()).purchased();
     site.send(news.seller(), new Room(news.ticket(), holder, purchased, news.units()));
   }
 
@@ -290,30 +295,45 @@ final class Headroom {
     return purchase != null && haveSameId(purchase.request, request);
   }
 
-  void save(Encoder out) {
-    out.count(listeners).count(named).count(tellers);
-    out.all(
-        waiting.entrySet(),
-        entry -> {
-          Waiting purchase = entry.getValue();
-          purchase.request.encode(out.count(entry.getKey()));
-          out.flag(purchase.disksFull).count(purchase.awaitedSites);
-          out.flag(purchase.insists).count(purchase.purchased).count(purchase.intended);
-        });
+  @Override
+  public List<Table> tables() {
+    return List.of(large);
   }
 
-  void load(Decoder in) {
-    listeners = (int) in.count();
-    named = (int) in.count();
-    tellers = (int) in.count();
-    in.repeat(
-        () -> {
-          long ticket = in.count();
-          var purchase = new Waiting(Request.decode(in), in.flag(), (int) in.count());
-          purchase.insists = in.flag();
-          purchase.purchased = in.count();
-          purchase.intended = in.count();
-          hold(ticket, purchase);
+  @Override
+  public HeadroomState save() {
+    var state =
+        HeadroomState.newBuilder().setListeners(listeners).setNamed(named).setTellers(tellers);
+    waiting.forEach(
+        (ticket, purchase) -> {
+          Encoder request = new Encoder();
+          purchase.request.encode(request);
+          state.addWaiting(
+              WaitingPurchase.newBuilder()
+                  .setTicket(ticket)
+                  .setRequest(ByteString.copyFrom(request.take()))
+                  .setDisksFull(purchase.disksFull)
+                  .setAwaitedSites(purchase.awaitedSites)
+                  .setInsists(purchase.insists)
+                  .setPurchased(purchase.purchased)
+                  .setIntended(purchase.intended));
         });
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    HeadroomState state = HeadroomState.parseFrom(saved);
+    listeners = state.getListeners();
+    named = state.getNamed();
+    tellers = state.getTellers();
+    for (WaitingPurchase each : state.getWaitingList()) {
+      Request request = Request.decode(new Decoder(each.getRequest().toByteArray()));
+      var purchase = new Waiting(request, each.getDisksFull(), each.getAwaitedSites());
+      purchase.insists = each.getInsists();
+      purchase.purchased = each.getPurchased();
+      purchase.intended = each.getIntended();
+      hold(each.getTicket(), purchase);
+    }
   }
 }

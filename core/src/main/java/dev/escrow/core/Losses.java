@@ -1,11 +1,7 @@
 package dev.escrow.core;
 
 import dev.escrow.core.Answer.No;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,105 +9,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * What this site's accounts have lost with fenced sites. Nobody can know how much of it those sites
  * spent, so it counts as redeemed, and comes back only as an operator's credit.
+ *
+ * <p>A write-off is not stored. It is {@link Book#lost}, which follows from the totals: what the
+ * fenced sites sold, less their known spending and what the members have had from them. A credit is
+ * one of the steward's sales, so it is written off in turn if it is lost with that steward.
  */
 final class Losses {
-  private static final int WRITTEN_OFF = 0;
-  private static final int CREDITED = 1;
-
-  /** The sites that were fenced at the account's latest write-off. */
-  private static final int FENCED_THEN = 2;
-
   /** A page is read on the node's one thread, while callers wait. */
   private static final int PAGE_ACCOUNTS = 5_000;
 
-  final Table table = new Table();
-
   private final Site site;
   private final Holdings holdings;
-  private final Steward steward;
-  private final Claims claims;
-  private final Estates estates;
+  private final Books books;
   private final Names names;
+  private final Handover handover;
 
-  /** What the givers have reported of this count's gifts, less what their receivers have. */
-  private final Map<Key, Long> giftsInFlight = new LinkedHashMap<>();
-
-  Losses(
-      Site site, Holdings holdings, Steward steward, Claims claims, Estates estates, Names names) {
+  Losses(Site site, Holdings holdings, Books books, Names names, Handover handover) {
     this.site = site;
     this.holdings = holdings;
-    this.steward = steward;
-    this.claims = claims;
-    this.estates = estates;
+    this.books = books;
     this.names = names;
-  }
-
-  void endCensus() {
-    claims.forgetForfeitedGrants();
-    forgetGifts();
-  }
-
-  void onGifted(Message.Gifted end) {
-    if (site.counting && end.count() == site.strictCount()) {
-      giftsInFlight.merge(end.account(), -end.change(), Long::sum);
-      giftsInFlight.remove(end.account(), 0L);
-    }
-  }
-
-  /** A new count's markers flush out the gifts of the last, like any others. */
-  void forgetGifts() {
-    giftsInFlight.clear();
-  }
-
-  /** Writes off what no member holds, and gives the heir the book's figures afresh. */
-  void close(Key account) {
-    Book book = steward.read(account);
-    estates.inheritLostSales(book);
-    inheritCredits(book);
-    long lost = book.writeOff(giftsInFlight.getOrDefault(account, 0L));
-    long hidden = estates.takeHiddenDuplicates(account);
-    if (lost > 0) {
-      table.findOrAdd(account).add(WRITTEN_OFF, lost);
-      table.findOrAdd(account).set(FENCED_THEN, site.topology.roster().fenced());
-      steward.reviewLine(account);
-    } else if (lost < 0) {
-      long surplus = -lost - reverseWriteOff(account, -lost);
-      // Only a forgotten purchase explains a surplus beyond the hidden duplicates, or sites that
-      // hold more than was purchased.
-      long unbought = book.ceiling() - steward.purchased(account);
-      book.inherit(Math.max(0, Math.max(surplus - hidden, unbought)), 0);
-    }
-    // A grant is in nobody's tally until it is taken up, and a loss must outlive this site too.
-    long owed = Math.max(0, figure(account, WRITTEN_OFF) - credited(account));
-    long unspent = book.ceiling() + claims.untalliedUnits(account) + owed;
-    estates.restate(account, steward.purchased(account) - credited(account), unspent);
+    this.handover = handover;
   }
 
   /**
-   * Takes units that have turned up off the account's write-off, and returns how many. If no site
-   * has been fenced since that write-off, they were at a new site that its census did not know of.
+   * Whether the slot's books have all that any member knows of the fenced sites. Until then a
+   * write-off may be too large or too small. From then on, only a duplicate can add to it.
    */
-  private long reverseWriteOff(Key account, long found) {
-    boolean sameLoss = figure(account, FENCED_THEN) == site.topology.roster().fenced();
-    long units = sameLoss ? Math.min(found, figure(account, WRITTEN_OFF)) : 0;
-    if (units > 0) {
-      table.findOrAdd(account).add(WRITTEN_OFF, -units);
-    }
-    return units;
+  boolean isCounted(int slot) {
+    return site.reconfiguration.isComplete(slot) && handover.isReceived();
   }
 
-  /** A lost steward's credits count as purchases, and were part of what it had written off. */
-  private void inheritCredits(Book book) {
-    long more = estates.credited(book.account) - credited(book.account);
-    if (more > 0) {
-      table.findOrAdd(book.account).add(CREDITED, more);
-      table.findOrAdd(book.account).add(WRITTEN_OFF, more);
-      book.inherit(more, 0);
+  private boolean isFinal(int slot) {
+    return isCounted(slot) && site.comparisons.isRecovered(slot);
+  }
+
+  /** Whether the write-offs of all this site's accounts are final. */
+  boolean areFinal() {
+    for (int rest = site.topology.slotsOf(site.self); rest != 0; rest &= rest - 1) {
+      if (!isFinal(Integer.numberOfTrailingZeros(rest))) {
+        return false;
+      }
     }
+    return true;
   }
 
   long credited(Key account) {
-    return figure(account, CREDITED);
+    return books.read(account).row.get(Book.CREDITED);
   }
 
   long addedBy(Request.Credit order) {
@@ -120,59 +64,68 @@ final class Losses {
 
   /** Why the account's credits must not rise to this total, or null if they may. */
   @Nullable No objectionTo(Request.Credit order) {
-    Key account = order.account();
-    if (order.totalUnits() > figure(account, WRITTEN_OFF)) {
-      // A fenced site counts as cut off until its loss has been written off.
-      boolean mayGrow = (site.view.cut() & site.topology.roster().fenced()) != 0;
-      return mayGrow ? No.UNDECIDED : No.NOT_WRITTEN_OFF;
+    int slot = site.topology.slotOf(order.account());
+    Book book = books.read(order.account());
+    if (!isCounted(slot)) {
+      return No.UNDECIDED; // A member may yet tell of a lost steward's credit.
     }
-    return steward.purchased(account) > Units.MAX - addedBy(order) ? No.ACCOUNT_FULL : null;
-  }
-
-  void onCredit(Key account, long units) {
-    table.findOrAdd(account).add(CREDITED, units);
+    if (addedBy(order) > 0 && order.totalUnits() > book.lost()) {
+      return isFinal(slot) ? No.NOT_WRITTEN_OFF : No.UNDECIDED;
+    }
+    return book.purchased() > Units.MAX - addedBy(order) ? No.ACCOUNT_FULL : null;
   }
 
   Loss.Page writtenOff(long from) {
     List<Loss> losses =
-        namesFrom(from)
+        namesFrom(from, site.self)
+            .filter(name -> isCounted(site.topology.slotOf(name.account())))
             .map(
                 name ->
                     new Loss(
-                        name.text(), figure(name.account(), WRITTEN_OFF), credited(name.account())))
-            .filter(loss -> loss.units() > 0)
+                        name.text(), books.read(name.account()).lost(), credited(name.account())))
+            .filter(loss -> loss.units() > 0 || loss.credited() > 0)
             .toList();
     return new Loss.Page(losses, List.of(), next(from, names.size()));
   }
 
+  /**
+   * A steward knows what the holder has of its accounts. For the holder's own accounts, its heir
+   * gives its totals, and every site takes off what it has had from it.
+   */
   Loss.Page lastHeldAt(int holder, long from) {
     List<Loss> losses =
-        namesFrom(from)
+        namesFrom(from, site.self)
             .map(
                 name -> {
-                  Book book = steward.read(name.account());
-                  return new Loss(name.text(), Math.min(book.out(holder), book.ceiling()), 0);
+                  Book book = books.read(name.account());
+                  return new Loss(name.text(), Math.min(book.out(holder), book.remainder()), 0);
                 })
             .filter(loss -> loss.units() > 0)
             .toList();
-    Stream<Loss.Part> inEstates =
-        namesFrom(site.topology.heirOf(holder) == site.self ? from : names.size())
+    Stream<Loss.Part> inTotals =
+        namesFrom(site.topology.heirOf(holder) == site.self ? from : names.size(), holder)
             .map(
-                name ->
-                    new Loss.Part(name.account(), name.text(), estates.unspent(name.account())));
-    Stream<Loss.Part> inHoldings =
+                name -> {
+                  Totals known = books.read(name.account()).totals(holder);
+                  long unspent = known.sold() + known.returned() - known.spent();
+                  return new Loss.Part(name.account(), name.text(), unspent);
+                });
+    Stream<Loss.Part> inTransfers =
         page(from, holdings.table.size())
             .mapToObj(row -> holdings.table.key((int) row))
-            .map(account -> new Loss.Part(account, null, holdings.partOfLoss(account)));
-    List<Loss.Part> parts =
-        Stream.concat(inEstates, inHoldings)
-            .filter(part -> site.topology.stewardOf(part.account()) == holder)
-            .toList();
-    return new Loss.Page(losses, parts, next(from, Math.max(names.size(), holdings.table.size())));
+            .filter(account -> site.topology.stewardOf(account) == holder)
+            .map(account -> new Loss.Part(account, null, -holdings.netFrom(account, 1 << holder)));
+    return new Loss.Page(
+        losses,
+        Stream.concat(inTotals, inTransfers).toList(),
+        next(from, Math.max(names.size(), holdings.table.size())));
   }
 
-  private Stream<Names.Name> namesFrom(long from) {
-    return page(from, names.size()).mapToObj(names::get);
+  /** That steward's accounts among one page of the names. */
+  private Stream<Names.Name> namesFrom(long from, int steward) {
+    return page(from, names.size())
+        .mapToObj(names::get)
+        .filter(name -> site.topology.stewardOf(name.account()) == steward);
   }
 
   private static LongStream page(long from, long size) {
@@ -181,21 +134,5 @@ final class Losses {
 
   private static long next(long from, long size) {
     return size - from > PAGE_ACCOUNTS ? from + PAGE_ACCOUNTS : Loss.Page.END;
-  }
-
-  private long figure(Key account, int column) {
-    return table.findOrBlank(account).get(column);
-  }
-
-  void save(Encoder out) {
-    out.all(giftsInFlight.entrySet(), entry -> entry.getKey().encode(out.word(entry.getValue())));
-  }
-
-  void load(Decoder in) {
-    in.repeat(
-        () -> {
-          long units = in.word();
-          giftsInFlight.put(Key.decode(in), units);
-        });
   }
 }

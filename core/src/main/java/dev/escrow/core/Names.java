@@ -16,10 +16,14 @@ final class Names {
     this.spool = spool;
   }
 
-  void add(Key account, String text) {
-    Encoder out = new Encoder();
-    account.encode(out);
-    spool.append(out.text(text).take());
+  /** Keeps the account's name, unless it is empty or known. */
+  void learn(Book book, String text) {
+    if (!text.isEmpty() && book.row.get(Book.NAMED) == 0) {
+      book.row.set(Book.NAMED, 1);
+      Encoder out = new Encoder();
+      book.account.encode(out);
+      spool.append(out.text(text).take());
+    }
   }
 
   long size() {

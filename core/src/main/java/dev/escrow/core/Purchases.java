@@ -1,5 +1,10 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.proto.PurchasesState;
+import dev.escrow.core.proto.UnheardPurchase;
+import dev.escrow.core.proto.UnheardPurchase.HeldAnswer;
 import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Sale;
@@ -26,7 +31,7 @@ import java.util.Map;
  * no other is up and {@linkplain Witnesses prompt}, or if the distances or a partition leave no
  * time for two. Only a site that is cut off from all others says yes to a purchase of which it has
  * the sole copy, and a replay of that yes waits for witnesses if there are any by then. The yes
- * does not wait for the {@link Copies} that all the other sites are sent.
+ * does not wait for the {@link SaleCopies} that all the other sites are sent.
  *
  * <p>A site that has forwarded the purchase is a witness, which saves a second round trip. It is
  * answered at once, and must keep that yes from its caller until its own log has the {@link Attest}
@@ -35,7 +40,7 @@ import java.util.Map;
  * <p>An operator's credit is a purchase that the steward decides, and its yes waits in the same
  * way.
  */
-final class Purchases {
+final class Purchases implements Component {
   /** The room for answers that wait until another site has heard of their purchase. */
   private static final int SHARED_WAITING = 100_000;
 
@@ -89,11 +94,12 @@ final class Purchases {
   }
 
   private final Site site;
-  private final RequestIds ids;
+  private final PurchaseIds ids;
   private final Holdings holdings;
   private final Asks asks;
-  private final Steward steward;
-  private final Estates estates;
+  private final Books books;
+  private final Sales sales;
+  private final SaleCopies copies;
   private final Losses losses;
   private final Suspensions suspensions;
   private final GivenLeases leases;
@@ -111,11 +117,12 @@ final class Purchases {
 
   Purchases(
       Site site,
-      RequestIds ids,
+      PurchaseIds ids,
       Holdings holdings,
       Asks asks,
-      Steward steward,
-      Estates estates,
+      Books books,
+      Sales sales,
+      SaleCopies copies,
       Losses losses,
       Suspensions suspensions,
       GivenLeases leases,
@@ -124,8 +131,9 @@ final class Purchases {
     this.ids = ids;
     this.holdings = holdings;
     this.asks = asks;
-    this.steward = steward;
-    this.estates = estates;
+    this.books = books;
+    this.sales = sales;
+    this.copies = copies;
     this.losses = losses;
     this.suspensions = suspensions;
     this.leases = leases;
@@ -197,7 +205,7 @@ final class Purchases {
   void giveBack(long ticket, Request.Credit order, boolean disksFull) {
     Key account = order.account();
     long more = losses.addedBy(order);
-    Answer objection = more > 0 ? losses.objectionTo(order) : null;
+    Answer objection = losses.objectionTo(order);
     if (objection == null && more > 0 && disksFull) {
       objection = Answer.No.DISKS_FULL;
     }
@@ -206,13 +214,13 @@ final class Purchases {
       return;
     }
 
-    Sale sale = Sale.ofCredit(account, losses.credited(account) + more, site.self);
+    long total = losses.credited(account) + more;
+    Sale sale = Sale.ofCredit(account, total, site.self, holdings.addSold(account, more));
     Unheard credit =
         unheard.computeIfAbsent(sale.id(), _ -> new Unheard(sale, more == 0, wantedCopies()));
     if (more > 0) {
-      losses.onCredit(account, more);
-      steward.purchase(account, more, site.self);
-      estates.onOwnCredit(sale);
+      holdings.addToPool(account, more, site.self);
+      sales.onOwnSale(sale);
       endRefusals(credit, more);
     }
     hold(credit, ticket, new Answer.Yes(sale.units(), site.self, more == 0));
@@ -240,7 +248,14 @@ final class Purchases {
   private Sale saleOf(Purchase request, long sold) {
     RequestId id = request.id();
     return new Sale(
-        request.account(), request.name(), id.key(), id.minted(), request.units(), site.self, sold);
+        request.account(),
+        request.name(),
+        id.key(),
+        id.minted() ? Sale.Kind.MINTED_ID : Sale.Kind.OWN_ID,
+        request.units(),
+        site.self,
+        sold,
+        losses.credited(request.account()));
   }
 
   private void hold(Unheard purchase, long ticket, Answer answer) {
@@ -259,16 +274,16 @@ final class Purchases {
     Key account = request.account();
     long units = request.units();
     boolean minted = request.id().minted();
-    long soFar = minted ? holdings.mintedTotal(account) : steward.purchased(account);
+    long soFar = minted ? holdings.mintedTotal(account) : books.read(account).purchased();
     if (soFar > Units.MAX - units) {
       return Answer.No.ACCOUNT_FULL;
     }
 
-    ids.remember(request.id(), units, site.self);
     Sale sale = saleOf(request, holdings.addSold(account, units));
     Unheard purchase = new Unheard(sale, false, wantedCopies());
     unheard.put(sale.id(), purchase);
     if (minted) {
+      ids.remember(request.id(), units, site.self);
       boolean told =
           holdings.onBought(new Bought(account, sale.id(), sale.name(), units, sale.sold()));
       if (asks.isWanted(account)) {
@@ -278,10 +293,9 @@ final class Purchases {
         awaitSteward(purchase, site.topology.stewardOf(account));
       }
     } else {
-      steward.purchase(account, units, request.madeAt());
-      holdings.handIn(account);
+      holdings.addToPool(account, units, request.madeAt());
     }
-    estates.onOwnSale(sale);
+    sales.onOwnSale(sale);
     endRefusals(purchase, units);
     return new Answer.Yes(units, site.self, false);
   }
@@ -363,7 +377,7 @@ final class Purchases {
     purchase.forwarders |= forwarder;
     for (int rest = purchase.witnesses & ~forwarder; rest != 0; rest &= rest - 1) {
       int witness = Integer.numberOfTrailingZeros(rest);
-      site.streams.send(witness, Lane.URGENT, new Attest(purchase.sale, forwarder));
+      site.streams.send(witness, Lane.URGENT, copies.attest(purchase.sale, forwarder));
       site.streams.rush(witness, 0);
     }
   }
@@ -411,13 +425,13 @@ final class Purchases {
       purchase.urgent = true;
       urgentCount++;
     }
-    site.streams.send(witness, lane, new Attest(purchase.sale, purchase.forwarders));
+    site.streams.send(witness, lane, copies.attest(purchase.sale, purchase.forwarders));
     witnesses.await(1 << witness);
     if (lane == Lane.URGENT) {
       witnesses.time(witness, purchase.sale.id());
     }
     site.streams.rush(witness, 0);
-    estates.copies.onAttested(purchase.sale, witness);
+    copies.onAttested(purchase.sale, witness);
   }
 
   boolean isParked(long ticket, Purchase request) {
@@ -463,10 +477,7 @@ final class Purchases {
       stopAwaitingSteward(purchase);
     }
     boolean isSoleCopy = purchase.copiedAt == 0;
-    if (!purchase.replay && isSoleCopy) {
-      estates.onSoldAlone(purchase.sale);
-    }
-    if (!purchase.sale.isCredit() && (purchase.replay || isSoleCopy)) {
+    if (purchase.sale.kind() != Sale.Kind.CREDIT && (purchase.replay || isSoleCopy)) {
       ids.setSoleCopy(purchase.sale.id(), isSoleCopy);
     }
     purchase.answers.forEach(
@@ -492,51 +503,69 @@ final class Purchases {
     }
   }
 
-  boolean wantsTicks() {
+  @Override
+  public boolean wantsTicks() {
     return !unheard.isEmpty() && witnesses.mayBecomeOverdue();
   }
 
-  void save(Encoder out) {
-    witnesses.save(out);
-    out.all(
-        unheard.values(),
-        purchase -> {
-          purchase.sale.account().encode(out);
-          purchase.sale.encode(out);
-          out.flag(purchase.replay)
-              .count(purchase.wantedCopies)
-              .count(purchase.copiedAt)
-              .count(purchase.forwarders)
-              .count(purchase.revocation);
-          out.flag(purchase.askedByNewSite);
-          out.flag(purchase.urgent).count(purchase.witnesses).signed(purchase.steward);
-          out.count(purchase.announcedMillis);
-          out.all(
-              purchase.answers.entrySet(),
-              held -> held.getValue().encode(out.count(held.getKey())));
-        });
+  @Override
+  public PurchasesState save() {
+    return PurchasesState.newBuilder()
+        .setWitnesses(witnesses.save())
+        .addAllUnheard(unheard.values().stream().map(Purchases::toProto).toList())
+        .build();
   }
 
-  void load(Decoder in) {
-    witnesses.load(in);
-    in.repeat(
-        () -> {
-          Unheard purchase =
-              new Unheard(Sale.decode(Key.decode(in), in), in.flag(), (int) in.count());
-          unheard.put(purchase.sale.id(), purchase);
-          purchase.copiedAt = (int) in.count();
-          purchase.forwarders = (int) in.count();
-          purchase.revocation = in.count();
-          purchase.askedByNewSite = in.flag();
-          purchase.urgent = in.flag();
-          urgentCount += purchase.urgent ? 1 : 0;
-          purchase.witnesses = (int) in.count();
-          int told = (int) in.signed();
-          purchase.announcedMillis = in.count();
-          if (told != Topology.NOBODY) {
-            awaitSteward(purchase, told);
-          }
-          in.repeat(() -> hold(purchase, in.count(), Answer.decode(in)));
+  private static UnheardPurchase toProto(Unheard purchase) {
+    Encoder out = new Encoder();
+    purchase.sale.encode(out);
+    var saved =
+        UnheardPurchase.newBuilder()
+            .setAccount(purchase.sale.account().toProto())
+            .setSale(ByteString.copyFrom(out.take()))
+            .setReplay(purchase.replay)
+            .setWantedCopies(purchase.wantedCopies)
+            .setCopiedAt(purchase.copiedAt)
+            .setForwarders(purchase.forwarders)
+            .setRevocation(purchase.revocation)
+            .setAskedByNewSite(purchase.askedByNewSite)
+            .setUrgent(purchase.urgent)
+            .setWitnesses(purchase.witnesses)
+            .setSteward(purchase.steward)
+            .setAnnouncedMillis(purchase.announcedMillis);
+    purchase.answers.forEach(
+        (ticket, answer) -> {
+          answer.encode(out);
+          saved.addAnswers(
+              HeldAnswer.newBuilder().setTicket(ticket).setAnswer(ByteString.copyFrom(out.take())));
         });
+    return saved.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    PurchasesState state = PurchasesState.parseFrom(saved);
+    witnesses.load(state.getWitnesses());
+    state.getUnheardList().forEach(this::restore);
+  }
+
+  private void restore(UnheardPurchase saved) {
+    Sale sale = Sale.decode(Key.of(saved.getAccount()), new Decoder(saved.getSale().toByteArray()));
+    Unheard purchase = new Unheard(sale, saved.getReplay(), saved.getWantedCopies());
+    unheard.put(sale.id(), purchase);
+    purchase.copiedAt = saved.getCopiedAt();
+    purchase.forwarders = saved.getForwarders();
+    purchase.revocation = saved.getRevocation();
+    purchase.askedByNewSite = saved.getAskedByNewSite();
+    purchase.urgent = saved.getUrgent();
+    urgentCount += purchase.urgent ? 1 : 0;
+    purchase.witnesses = saved.getWitnesses();
+    purchase.announcedMillis = saved.getAnnouncedMillis();
+    if (saved.getSteward() != Topology.NOBODY) {
+      awaitSteward(purchase, saved.getSteward());
+    }
+    for (HeldAnswer held : saved.getAnswersList()) {
+      hold(purchase, held.getTicket(), Answer.decode(new Decoder(held.getAnswer().toByteArray())));
+    }
   }
 }

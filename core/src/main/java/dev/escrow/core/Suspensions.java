@@ -1,79 +1,117 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.proto.SuspensionsState;
+import dev.escrow.core.proto.SuspensionsState.Suspension;
 import dev.escrow.core.Answer.No;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an heir from crediting a purchase that a lost steward has credited already.
+ * Keeps two stewards of one slot from both crediting a purchase under a caller's own ID.
  *
- * <p>The heir cannot tell a retry of a purchase that it never heard of from a new purchase. So the
- * accounts that it takes over are <em>suspended</em>: they take no purchase under an own ID that it
- * does not know. An operator compares the payments with what it knows, <em>blocks</em> the IDs that
- * the lost site may have credited, and <em>reopens</em> the accounts. A suspension also ends after
- * the retention period of purchases, since the lost site's IDs then no longer count as retries.
+ * <p>Only the holder of the slot's {@link Message.Token} decides such purchases. A steward that
+ * gives a slot up sends the token behind the purchases' IDs, so its holder knows them all. A steward
+ * without the token has its accounts <em>suspended</em>: they take no own ID that it does not know.
  *
- * <p>None of this is passed on to the next heir, which suspends the accounts afresh.
+ * <p>A token is lost with its site, and so perhaps are some IDs. An operator then compares the
+ * payments with what the heir knows, <em>blocks</em> the IDs that the lost site may have credited,
+ * and <em>reopens</em> the accounts, which makes a new token. A suspension also ends after the
+ * retention period of purchases, since the lost site's IDs then no longer count as retries. Blocks
+ * are not passed on to the next heir, which suspends the accounts afresh.
  */
-final class Suspensions {
+final class Suspensions implements Component {
   private final Site site;
-  private final RequestIds ids;
+  private final PurchaseIds ids;
 
-  /** When this site took over each first steward's accounts, unless they have been reopened. */
+  /** The slots whose tokens are here. */
+  private int tokens;
+
+  /** When this site became the steward of each slot whose token it lacks. */
   private final Map<Integer, Long> sinceMillis = new TreeMap<>();
 
-  Suspensions(Site site, RequestIds ids) {
+  Suspensions(Site site, PurchaseIds ids) {
     this.site = site;
     this.ids = ids;
+    int foundedSlot = site.topology.stewards().indexOf(site.self);
+    tokens = foundedSlot < 0 ? 0 : 1 << foundedSlot;
   }
 
-  /** Suspends the accounts that this site stewards now, and did not under the earlier roster. */
-  void suspendInherited(Topology before) {
-    int inherited = site.topology.succeededBy(site.self) & ~before.succeededBy(site.self);
-    for (int rest = inherited; rest != 0; rest &= rest - 1) {
-      sinceMillis.put(Integer.numberOfTrailingZeros(rest), site.nowMillis);
+  void onReconfigured() {
+    int lacking = site.topology.slotsOf(site.self) & ~tokens;
+    sinceMillis.keySet().removeIf(slot -> (lacking >> slot & 1) == 0);
+    for (int rest = lacking; rest != 0; rest &= rest - 1) {
+      sinceMillis.putIfAbsent(Integer.numberOfTrailingZeros(rest), site.nowMillis);
     }
   }
 
-  /** The first stewards whose accounts are suspended at this site. */
-  List<Integer> suspended() {
-    return sinceMillis.keySet().stream().filter(this::isSuspended).toList();
+  boolean holdsToken(int slot) {
+    return (tokens >> slot & 1) != 0;
   }
 
-  private boolean isSuspended(int firstSteward) {
-    Long millis = sinceMillis.get(firstSteward);
-    return millis != null && site.isRetained(IdKind.PURCHASE, millis);
+  void takeToken(int slot) {
+    tokens |= 1 << slot;
+    sinceMillis.remove(slot);
+  }
+
+  /** Sends other stewards their tokens. Every ID that this site owes must have been sent. */
+  void passOnTokens() {
+    for (int rest = tokens & ~site.topology.slotsOf(site.self); rest != 0; rest &= rest - 1) {
+      int slot = Integer.numberOfTrailingZeros(rest);
+      tokens &= ~(1 << slot);
+      site.streams.send(site.topology.stewardOfSlot(slot), Lane.BULK, new Message.Token(slot));
+    }
+  }
+
+  /** Ends the suspensions that have lasted for the retention period. */
+  void endExpired() {
+    if (sinceMillis.isEmpty()) {
+      return;
+    }
+    long periodSeconds = IdKind.PURCHASE.retentionSeconds(site.wallClock.retentionSeconds());
+    Map.copyOf(sinceMillis)
+        .forEach(
+            (slot, millis) -> {
+              if ((site.nowMillis - millis) / 1000 > periodSeconds) {
+                takeToken(slot);
+              }
+            });
+  }
+
+  /** The first stewards, by which operators know the slots, of those that are suspended here. */
+  List<Integer> suspended() {
+    return sinceMillis.keySet().stream().map(site.topology.stewards()::get).toList();
   }
 
   /** Why a purchase that this site has no record of must not be credited, or null if it may be. */
   @Nullable No objectionTo(Request.Purchase purchase) {
-    if (purchase.id().minted() || !site.topology.isInherited(purchase.account())) {
+    if (purchase.id().minted()) {
       return null;
     }
-    if (ids.isBlocked(purchase.id())) {
+    if (site.topology.isInherited(purchase.account()) && ids.isBlocked(purchase.id())) {
       return No.BLOCKED;
     }
-    return isSuspended(site.topology.firstStewardOf(purchase.account())) ? No.SUSPENDED : null;
+    return holdsToken(site.topology.slotOf(purchase.account())) ? null : No.SUSPENDED;
   }
 
   /**
-   * Tells whether the purchase is credited, blocked or unknown, after blocking it if asked to. It
-   * is not unknown until the census has ended, since a witness may have yet to pass it on.
+   * Tells whether the purchase is credited, blocked or unknown, after blocking it if asked to.
+   *
+   * @param knowsLostSales false while a member may have yet to pass the purchase on
    */
-  Answer reconcile(Request.Reconcile order) {
-    Charge credit = ids.charge(order.id());
+  Answer reconcile(Request.Reconcile order, boolean knowsLostSales) {
+    Charge credit = ids.find(order.id());
     if (credit != null) {
       return Answer.replay(credit, credit.units());
     }
     if (ids.isBlocked(order.id())) {
       return No.BLOCKED;
     }
-    boolean suspended = isSuspended(site.topology.firstStewardOf(order.account()));
-    if (suspended && site.counting) {
+    boolean suspended = !holdsToken(site.topology.slotOf(order.account()));
+    if (suspended && !knowsLostSales) {
       return No.UNDECIDED;
     }
     if (!order.block()) {
@@ -87,21 +125,34 @@ final class Suspensions {
   }
 
   /**
-   * A site takes over a first steward's accounts at most once, so an order that is late or repeated
-   * cannot end a later suspension.
+   * A site inherits a slot at most once, so an order that is late or repeated cannot end a later
+   * suspension.
    */
   Answer reopen(int firstSteward) {
-    if ((site.topology.succeededBy(site.self) >> firstSteward & 1) == 0) {
+    int slot = site.topology.stewards().indexOf(firstSteward);
+    if (slot < 0 || site.topology.stewardOfSlot(slot) != site.self) {
       return No.NOT_SUSPENDED;
     }
-    return new Answer.Yes(0, site.self, sinceMillis.remove(firstSteward) == null);
+    boolean wasOpen = holdsToken(slot);
+    takeToken(slot);
+    return new Answer.Yes(0, site.self, wasOpen);
   }
 
-  void save(Encoder out) {
-    out.all(sinceMillis.entrySet(), entry -> out.count(entry.getKey()).count(entry.getValue()));
+  @Override
+  public SuspensionsState save() {
+    var state = SuspensionsState.newBuilder().setTokens(tokens);
+    sinceMillis.forEach(
+        (slot, millis) ->
+            state.addSuspensions(Suspension.newBuilder().setSlot(slot).setSinceMillis(millis)));
+    return state.build();
   }
 
-  void load(Decoder in) {
-    in.repeat(() -> sinceMillis.put(in.below(Topology.MAX_SITES), in.count()));
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    SuspensionsState state = SuspensionsState.parseFrom(saved);
+    tokens = state.getTokens();
+    for (Suspension each : state.getSuspensionsList()) {
+      sinceMillis.put(each.getSlot(), each.getSinceMillis());
+    }
   }
 }

@@ -1,7 +1,7 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.WitnessesState;
+import dev.escrow.core.proto.WitnessesState.TimedRequest;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -54,7 +54,7 @@ final class Witnesses {
   boolean twoFitInTime() {
     int limitMillis = site.partitioned() ? NEAR_MILLIS : TRAVEL_MILLIS;
     int near = 0;
-    for (int rest = site.partitioned() ? prompt() : site.clocks.others();
+    for (int rest = site.partitioned() ? prompt() : site.others();
         rest != 0;
         rest &= rest - 1) {
       int other = Integer.numberOfTrailingZeros(rest);
@@ -118,31 +118,31 @@ final class Witnesses {
     return overdue != before;
   }
 
-  void save(Encoder out) {
-    out.all(
-        timed.entrySet(),
-        each ->
-            each.getValue()
-                .sale
-                .encode(out.count(each.getKey()).count(each.getValue().askedMillis)));
-    out.count(lagging).count(awaited).count(overdue);
+  WitnessesState save() {
+    var state =
+        WitnessesState.newBuilder().setLagging(lagging).setAwaited(awaited).setOverdue(overdue);
+    timed.forEach(
+        (witness, request) ->
+            state.addTimed(
+                TimedRequest.newBuilder()
+                    .setWitness(witness)
+                    .setSale(request.sale.toProto())
+                    .setAskedMillis(request.askedMillis)));
     for (int rest = awaited; rest != 0; rest &= rest - 1) {
-      out.count(askedMillis[Integer.numberOfTrailingZeros(rest)]);
+      state.addAskedMillis(askedMillis[Integer.numberOfTrailingZeros(rest)]);
     }
+    return state.build();
   }
 
-  void load(Decoder in) {
-    in.repeat(
-        () -> {
-          int witness = in.below(Topology.MAX_SITES);
-          long millis = in.count();
-          timed.put(witness, new Timed(Key.decode(in), millis));
-        });
-    lagging = (int) in.count();
-    awaited = (int) in.count();
-    overdue = (int) in.count();
-    for (int rest = awaited; rest != 0; rest &= rest - 1) {
-      askedMillis[Integer.numberOfTrailingZeros(rest)] = in.count();
+  void load(WitnessesState state) {
+    for (TimedRequest each : state.getTimedList()) {
+      timed.put(each.getWitness(), new Timed(Key.of(each.getSale()), each.getAskedMillis()));
+    }
+    lagging = state.getLagging();
+    awaited = state.getAwaited();
+    overdue = state.getOverdue();
+    for (int rest = awaited, next = 0; rest != 0; rest &= rest - 1) {
+      askedMillis[Integer.numberOfTrailingZeros(rest)] = state.getAskedMillis(next++);
     }
   }
 }

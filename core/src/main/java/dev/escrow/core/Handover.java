@@ -1,0 +1,260 @@
+package dev.escrow.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.Message.BookCopy;
+import dev.escrow.core.Message.PassedOn;
+import dev.escrow.core.Message.Sale;
+import dev.escrow.core.proto.HandoverState;
+import dev.escrow.core.proto.HandoverState.Stage;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+
+/**
+ * After a fence or a join, copies again what lost sites knew and what new ones lack. It takes the
+ * bulk lane, in paced stages, and no redemption or refusal waits for it.
+ *
+ * <ol>
+ *   <li>Every member passes on the lost sites' latest sales, which some member may lack.
+ *   <li>It sends each steward the lost sites' totals as it knows them, and then {@link PassedOn}.
+ *   <li>A steward that has had all that, and every restatement, copies its books to the sites that
+ *       may lack them: new members, a new heir, and all members if it has inherited a slot.
+ *   <li>It sends the members that are not founders the IDs of its accounts' purchases.
+ * </ol>
+ *
+ * <p>Everything here may be sent twice, so a further change simply starts the stages again.
+ */
+final class Handover implements Component {
+  // The items that are visited in one lap of the links, and in one that found a queue.
+  private static final int BATCH = 8_000;
+  private static final int QUEUED_BATCH = 500;
+
+  /** A batch waits while a member has yet to confirm so many records, of a kilobyte at most. */
+  private static final int WINDOW = 1024;
+
+  private final Site site;
+  private final Books books;
+  private final Names names;
+  private final SaleCopies copies;
+  private final PurchaseList purchases;
+  private final Suspensions suspensions;
+  private final Deferrals deferrals;
+
+  /** By site, this one included, the fenced sites whose sales and totals it has passed on. */
+  private final int[] passedOn = new int[Topology.MAX_SITES];
+
+  private Stage stage = Stage.DONE;
+
+  /** How many of the stage's items have been visited. */
+  private long position;
+
+  // The sites to which this steward has yet to copy its books, and its purchases' IDs.
+  private int owedBooks;
+  private int owedIds;
+
+  /** The slots whose stewards have all sent this site their own spending as they reported it. */
+  private int wholeSlots;
+
+  Handover(
+      Site site,
+      Books books,
+      Names names,
+      SaleCopies copies,
+      PurchaseList purchases,
+      Suspensions suspensions,
+      Deferrals deferrals) {
+    this.site = site;
+    this.books = books;
+    this.names = names;
+    this.copies = copies;
+    this.purchases = purchases;
+    this.suspensions = suspensions;
+    this.deferrals = deferrals;
+  }
+
+  void onReconfigured(Topology before) {
+    Topology now = site.topology;
+    if (now.isSteward(site.self)) {
+      boolean inherits = (now.slotsOf(site.self) & ~before.slotsOf(site.self)) != 0;
+      int lacking = site.others() & (inherits ? ~0 : ~before.roster().members());
+      owedIds |= lacking & -(1 << now.founders());
+      owedBooks |= lacking | (heirIn(now) & ~heirIn(before));
+    }
+    owedBooks &= site.others();
+    owedIds &= site.others();
+    enter(Stage.LOST_SALES);
+  }
+
+  private int heirIn(Topology topology) {
+    int heir = topology.heirOf(site.self);
+    return heir == Topology.NOBODY ? 0 : 1 << heir;
+  }
+
+  void onPassedOn(int from, PassedOn marker) {
+    passedOn[from] = marker.fenced();
+    wholeSlots |= marker.wholeSlots();
+  }
+
+  /** Whether every other member has told this site all that it should know of the lost sites. */
+  boolean isReceived() {
+    for (int rest = site.others(); rest != 0; rest &= rest - 1) {
+      if (passedOn[Integer.numberOfTrailingZeros(rest)] != fenced()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether this site has sent all the sales and totals that it owes. */
+  boolean hasSentTotals() {
+    return stage == Stage.DONE || stage == Stage.PURCHASE_IDS;
+  }
+
+  /** The slots that have come to this site from a steward whose heir it was not known to be. */
+  int lostBooks() {
+    Topology topology = site.topology;
+    Topology founding = topology.with(new Roster(topology.founders(), 0));
+    int whole = wholeSlots;
+    for (int slot = 0; slot < topology.slots(); slot++) {
+      int first = topology.stewards().get(slot);
+      whole |= first == site.self || founding.heirOf(first) == site.self ? 1 << slot : 0;
+    }
+    return topology.slotsOf(site.self) & ~whole;
+  }
+
+  private int fenced() {
+    return site.topology.roster().fenced();
+  }
+
+  /** Does an entry's share of the work. */
+  void advance() {
+    if (stage == Stage.LOST_SALES && passOnLostSales()) {
+      enter(Stage.LOST_TOTALS);
+    }
+    // A witness's copies that a cut has held back must be ahead of the marker.
+    if (stage == Stage.LOST_TOTALS && passOnLostTotals() && deferrals.isEmpty()) {
+      passedOn[site.self] = fenced();
+      site.sendInBulk(fenced() == 0 ? 0 : site.others(), new PassedOn(fenced(), 0));
+      enter(Stage.BOOKS);
+    }
+    if (stage == Stage.BOOKS && (owedBooks == 0 || copyBooks())) {
+      int whole = site.topology.slotsOf(site.self) & ~lostBooks();
+      site.sendInBulk(owedBooks & heirIn(site.topology), new PassedOn(fenced(), whole));
+      owedBooks = 0;
+      enter(Stage.PURCHASE_IDS);
+    }
+    if (stage == Stage.PURCHASE_IDS && (owedIds == 0 || copyIds())) {
+      owedIds = 0;
+      enter(Stage.DONE);
+    }
+    if (stage == Stage.DONE) {
+      suspensions.passOnTokens();
+    }
+  }
+
+  private void enter(Stage next) {
+    stage = next;
+    position = 0;
+  }
+
+  private boolean passOnLostSales() {
+    return visit(position + copies.ofLostSites(), _ -> copies.passOnNext());
+  }
+
+  /**
+   * A steward that has been in place from the start knows the most of a single lost site. After a
+   * second loss, a sale may have been passed on to some members and not to it.
+   */
+  private boolean passOnLostTotals() {
+    boolean stewardsKnowAll =
+        Integer.bitCount(fenced()) == 1
+            && !site.topology.stewards().contains(Integer.numberOfTrailingZeros(fenced()));
+    return passedOn[site.self] == fenced()
+        || stewardsKnowAll
+        || visit(names.size(), each -> passOnLostTotals(names.get(each)));
+  }
+
+  private void passOnLostTotals(Names.Name name) {
+    Key account = name.account();
+    if (site.topology.isInherited(account) || Integer.bitCount(fenced()) > 1) {
+      site.sendInBulk(
+          site.others() & 1 << site.topology.stewardOf(account),
+          BookCopy.of(books.read(account), fenced(), name.text()));
+    }
+  }
+
+  private boolean copyBooks() {
+    for (int rest = site.topology.slotsOf(site.self); rest != 0; rest &= rest - 1) {
+      if (!site.reconfiguration.isComplete(Integer.numberOfTrailingZeros(rest))) {
+        return false;
+      }
+    }
+    return isReceived() && visit(names.size(), each -> copyBook(names.get(each)));
+  }
+
+  private void copyBook(Names.Name name) {
+    if (site.topology.stewardOf(name.account()) == site.self) {
+      site.sendInBulk(owedBooks, BookCopy.of(books.read(name.account()), ~0, name.text()));
+    }
+  }
+
+  private boolean copyIds() {
+    position = Math.max(position, purchases.start());
+    return visit(purchases.end(), each -> copyId(purchases.get(each)));
+  }
+
+  private void copyId(Sale sale) {
+    int slot = site.topology.slotOf(sale.account());
+    if (site.topology.stewardOfSlot(slot) == site.self || suspensions.holdsToken(slot)) {
+      site.sendInBulk(owedIds, sale);
+    }
+  }
+
+  /** Visits the next batch if the links can take one, and tells whether the end is reached. */
+  private boolean visit(long end, LongConsumer visitor) {
+    if (site.congestion.lapIsOver() && (position == 0 || longestBulkLane() < WINDOW)) {
+      long last = Math.min(end, position + (site.congestion.queued() ? QUEUED_BATCH : BATCH));
+      while (position < last) {
+        visitor.accept(position++);
+      }
+    }
+    return position >= end;
+  }
+
+  private long longestBulkLane() {
+    long longest = 0;
+    for (int rest = site.others(); rest != 0; rest &= rest - 1) {
+      Outbox outbox = site.streams.outbox(Integer.numberOfTrailingZeros(rest), Lane.BULK);
+      longest = Math.max(longest, outbox.end() - outbox.start());
+    }
+    return longest;
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return stage != Stage.DONE;
+  }
+
+  @Override
+  public HandoverState save() {
+    return HandoverState.newBuilder()
+        .setStage(stage)
+        .setPosition(position)
+        .addAllPassedOn(Arrays.stream(passedOn, 0, site.topology.size()).boxed().toList())
+        .setOwedBooks(owedBooks)
+        .setOwedIds(owedIds)
+        .setWholeSlots(wholeSlots)
+        .build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    HandoverState state = HandoverState.parseFrom(saved);
+    stage = state.getStage();
+    position = state.getPosition();
+    Arrays.setAll(passedOn, from -> from < state.getPassedOnCount() ? state.getPassedOn(from) : 0);
+    owedBooks = state.getOwedBooks();
+    owedIds = state.getOwedIds();
+    wholeSlots = state.getWholeSlots();
+  }
+}
