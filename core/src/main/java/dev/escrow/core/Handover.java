@@ -72,22 +72,22 @@ final class Handover implements Component {
     this.deferrals = deferrals;
   }
 
-  void onReconfigured(Topology before) {
+  @Override
+  public void onReconfigured(Topology before) {
     Topology now = site.topology;
     if (now.isSteward(site.self)) {
       boolean inherits = (now.slotsOf(site.self) & ~before.slotsOf(site.self)) != 0;
       int lacking = site.others() & (inherits ? ~0 : ~before.roster().members());
       owedIds |= lacking & -(1 << now.founders());
-      owedBooks |= lacking | (heirIn(now) & ~heirIn(before));
+      owedBooks |= lacking | (heirsIn(now) & ~heirsIn(before));
     }
     owedBooks &= site.others();
     owedIds &= site.others();
     enter(Stage.LOST_SALES);
   }
 
-  private int heirIn(Topology topology) {
-    int heir = topology.heirOf(site.self);
-    return heir == Topology.NOBODY ? 0 : 1 << heir;
+  private int heirsIn(Topology topology) {
+    return topology.heirsOf(topology.slotsOf(site.self));
   }
 
   void onPassedOn(int from, PassedOn marker) {
@@ -110,16 +110,18 @@ final class Handover implements Component {
     return stage == Stage.DONE || stage == Stage.PURCHASE_IDS;
   }
 
-  /** The slots that have come to this site from a steward whose heir it was not known to be. */
+  /** The first stewards of the slots that came to this site before it had their books as the heir. Its write-offs include all that the lost sites spent after their last sweep. */
   int lostBooks() {
     Topology topology = site.topology;
-    Topology founding = topology.with(new Roster(topology.founders(), 0));
-    int whole = wholeSlots;
-    for (int slot = 0; slot < topology.slots(); slot++) {
-      int first = topology.stewards().get(slot);
-      whole |= first == site.self || founding.heirOf(first) == site.self ? 1 << slot : 0;
+    var founding = Configuration.founding(topology.founders(), topology.stewards());
+    int firstStewards = 0;
+    for (int rest = topology.slotsOf(site.self) & ~wholeSlots; rest != 0; rest &= rest - 1) {
+      int slot = Integer.numberOfTrailingZeros(rest);
+      if (founding.stewardOf(slot) != site.self && founding.heirOf(slot) != site.self) {
+        firstStewards |= 1 << founding.stewardOf(slot);
+      }
     }
-    return topology.slotsOf(site.self) & ~whole;
+    return firstStewards;
   }
 
   private int fenced() {
@@ -139,7 +141,7 @@ final class Handover implements Component {
     }
     if (stage == Stage.BOOKS && (owedBooks == 0 || copyBooks())) {
       int whole = site.topology.slotsOf(site.self) & ~lostBooks();
-      site.sendInBulk(owedBooks & heirIn(site.topology), new PassedOn(fenced(), whole));
+      site.sendInBulk(owedBooks & heirsIn(site.topology), new PassedOn(fenced(), whole));
       owedBooks = 0;
       enter(Stage.PURCHASE_IDS);
     }
@@ -161,25 +163,18 @@ final class Handover implements Component {
     return visit(position + copies.ofLostSites(), _ -> copies.passOnNext());
   }
 
-  /**
-   * A steward that has been in place from the start knows the most of a single lost site. After a
-   * second loss, a sale may have been passed on to some members and not to it.
-   */
   private boolean passOnLostTotals() {
-    boolean stewardsKnowAll =
-        Integer.bitCount(fenced()) == 1
-            && !site.topology.stewards().contains(Integer.numberOfTrailingZeros(fenced()));
     return passedOn[site.self] == fenced()
-        || stewardsKnowAll
         || visit(names.size(), each -> passOnLostTotals(names.get(each)));
   }
 
+  /** An account's first steward was the source of all news of its spending, but not of its sales. */
   private void passOnLostTotals(Names.Name name) {
     Key account = name.account();
-    if (site.topology.isInherited(account) || Integer.bitCount(fenced()) > 1) {
-      site.sendInBulk(
-          site.others() & 1 << site.topology.stewardOf(account),
-          BookCopy.of(books.read(account), fenced(), name.text()));
+    boolean isInherited = site.topology.stewardOf(account) != site.topology.firstStewardOf(account);
+    var copy = BookCopy.of(books.read(account), fenced(), name.text());
+    if (copy.totals().stream().anyMatch(lost -> lost.sold() > 0 || (isInherited && lost.spent() > 0))) {
+      site.sendInBulk(site.others() & 1 << site.topology.stewardOf(account), copy);
     }
   }
 

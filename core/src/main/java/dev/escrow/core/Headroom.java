@@ -143,9 +143,9 @@ final class Headroom implements Component {
 
   private boolean awaitsStewardsWord(Key account) {
     int keeper = site.topology.stewardOf(account);
-    boolean isNew = site.self >= site.topology.founders() && !site.counted;
+    boolean isNew = site.self >= site.topology.founders() && !site.reconfiguration.hasCompletedAny();
     return (tellers >> keeper & 1) != 0
-        || (isNew && keeper != site.self && site.mayBeUnknownTo(keeper));
+        || (isNew && keeper != site.self && site.streams.cursor(keeper, Lane.URGENT) == 0);
   }
 
   /**
@@ -216,7 +216,7 @@ final class Headroom implements Component {
   void onIntent(int seller, Intent intent) {
     Key account = intent.account();
     var _ = large.findOrAdd(account);
-    holdings.tellOfSales(account);
+    holdings.report(account);
     if (intent.insists()
         && (seller == site.self ? waiting.containsKey(intent.ticket()) : seller < site.self)) {
       giveUp(

@@ -1,5 +1,9 @@
 package dev.escrow.core;
 
+import dev.escrow.core.dedup.ChargeRecord;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.proto.LossesState;
 import dev.escrow.core.Answer.No;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * fenced sites sold, less their known spending and what the members have had from them. A credit is
  * one of the steward's sales, so it is written off in turn if it is lost with that steward.
  */
-final class Losses {
+final class Losses implements Component {
   /** A page is read on the node's one thread, while callers wait. */
   private static final int PAGE_ACCOUNTS = 5_000;
 
@@ -23,20 +27,29 @@ final class Losses {
   private final Books books;
   private final Names names;
   private final Handover handover;
+  private final TotalsSweep sweep;
 
-  Losses(Site site, Holdings holdings, Books books, Names names, Handover handover) {
+  /** For each duplicate of a fenced payer, how much is written off. A match may come again. */
+  private Table duplicates = new Table();
+
+  // The slots of those duplicates, and the latest of their generations.
+  private int duplicatesSlots;
+  private long duplicatesGeneration;
+
+  Losses(Site site, Holdings holdings, Books books, Names names, Handover handover, TotalsSweep sweep) {
     this.site = site;
     this.holdings = holdings;
     this.books = books;
     this.names = names;
     this.handover = handover;
+    this.sweep = sweep;
   }
 
   /**
    * Whether the slot's books have all that any member knows of the fenced sites. Until then a
    * write-off may be too large or too small. From then on, only a duplicate can add to it.
    */
-  boolean isCounted(int slot) {
+  private boolean isCounted(int slot) {
     return site.reconfiguration.isComplete(slot) && handover.isReceived();
   }
 
@@ -52,6 +65,45 @@ final class Losses {
       }
     }
     return true;
+  }
+
+  /** Writes off the duplicates that fenced payers can no longer take back. */
+  void advance() {
+    if (site.topology.roster().fenced() == 0) {
+      return;
+    }
+    for (int rest = site.topology.slotsOf(site.self); rest != 0; rest &= rest - 1) {
+      int slot = Integer.numberOfTrailingZeros(rest);
+      if (isCounted(slot)) {
+        books.voids.takeDueToFenced(slot, this::writeOff);
+      }
+    }
+    int settled =
+        site.topology.slotsWhere(slot -> site.generations.settled(slot) >= duplicatesGeneration);
+    if (duplicatesSlots != 0 && (duplicatesSlots & ~settled) == 0) {
+      duplicates = new Table();
+      duplicatesSlots = 0;
+    }
+  }
+
+  /** A charge beyond its payer's known totals counts as unspent, and so is written off already. */
+  private void writeOff(ChargeRecord charge, long upTo) {
+    Book book = books.read(charge.account());
+    Totals known = book.totals(charge.payer());
+    if (charge.position() > known.position()) {
+      return;
+    }
+    Key id = charge.id();
+    Table.Row row =
+        duplicates.findOrAdd(new Key(id.high() + charge.payer(), id.low() + charge.position()));
+    long more = upTo - row.get(0);
+    if (more > 0) {
+      row.set(0, upTo);
+      duplicatesSlots |= 1 << site.topology.slotOf(charge.account());
+      duplicatesGeneration = Math.max(duplicatesGeneration, charge.generation());
+      book.learn(charge.payer(), new Totals(0, 0, 0, 0, known.writtenOff() + more));
+      sweep.noteChange(book);
+    }
   }
 
   long credited(Key account) {
@@ -83,7 +135,7 @@ final class Losses {
                 name ->
                     new Loss(
                         name.text(), books.read(name.account()).lost(), credited(name.account())))
-            .filter(loss -> loss.units() > 0 || loss.credited() > 0)
+            .filter(loss -> loss.units() > 0)
             .toList();
     return new Loss.Page(losses, List.of(), next(from, names.size()));
   }
@@ -105,11 +157,7 @@ final class Losses {
     Stream<Loss.Part> inTotals =
         namesFrom(site.topology.heirOf(holder) == site.self ? from : names.size(), holder)
             .map(
-                name -> {
-                  Totals known = books.read(name.account()).totals(holder);
-                  long unspent = known.sold() + known.returned() - known.spent();
-                  return new Loss.Part(name.account(), name.text(), unspent);
-                });
+                name -> new Loss.Part(name.account(), name.text(), books.read(name.account()).totals(holder).unspent()));
     Stream<Loss.Part> inTransfers =
         page(from, holdings.table.size())
             .mapToObj(row -> holdings.table.key((int) row))
@@ -134,5 +182,25 @@ final class Losses {
 
   private static long next(long from, long size) {
     return size - from > PAGE_ACCOUNTS ? from + PAGE_ACCOUNTS : Loss.Page.END;
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(duplicates);
+  }
+
+  @Override
+  public LossesState save() {
+    return LossesState.newBuilder()
+        .setDuplicatesSlots(duplicatesSlots)
+        .setDuplicatesGeneration(duplicatesGeneration)
+        .build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    LossesState state = LossesState.parseFrom(saved);
+    duplicatesSlots = state.getDuplicatesSlots();
+    duplicatesGeneration = state.getDuplicatesGeneration();
   }
 }

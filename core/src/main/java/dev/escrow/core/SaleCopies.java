@@ -21,8 +21,8 @@ import java.util.Map;
  *
  * <p>This is lazy reliable broadcast (Cachin, Guerraoui and Rodrigues, 2011). The seller sends each
  * member a {@link Copy}, which waits in the outbox or among the {@link Deferrals} for as long as
- * that member is cut off. Each member keeps a seller's latest copies, and the sales that it has attested, until the seller says that all
- * have them. If the seller is fenced first, the {@link Handover} passes those on.
+ * that member is cut off. Each member keeps a seller's latest own IDs, whether copied or attested, until the seller says that all
+ * have them. If the seller is fenced first, the {@link Handover} passes those on. A minted sale needs no keeping, since the seller's total stands for it.
  */
 final class SaleCopies implements Component {
   /** So that a copy is well below the size of a record. */
@@ -154,7 +154,9 @@ final class SaleCopies implements Component {
 
   void keep(Copy copy) {
     Kept ofSeller = kept[copy.latest().seller()];
-    ofSeller.add(copy, copy.number());
+    if (copy.latest().kind() == Sale.Kind.OWN_ID || !copy.earlier().isEmpty()) {
+      ofSeller.add(copy, copy.number());
+    }
     if (copy.spread() >= ofSeller.marked) {
       ofSeller.spool.trim(ofSeller.markedEnd);
       ofSeller.marked = ofSeller.highest;
@@ -163,12 +165,9 @@ final class SaleCopies implements Component {
   }
 
   void keep(Attest request) {
-    kept[request.sale().seller()].add(request.sale(), request.copy());
-  }
-
-  /** Such a sale has no number, but the next copy in its lane has a higher one. */
-  void keepDeferred(Sale sale) {
-    kept[sale.seller()].add(sale, 0);
+    if (request.sale().kind() == Sale.Kind.OWN_ID) {
+      kept[request.sale().seller()].add(request.sale(), request.copy());
+    }
   }
 
   /** How many copies from fenced sites some member may lack. */

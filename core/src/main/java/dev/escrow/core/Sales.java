@@ -59,8 +59,8 @@ final class Sales {
     Sale sale = request.sale();
     learn(sale);
     copies.keep(request);
-    int steward = site.topology.stewardOf(sale.account());
-    int sites = 1 << steward | 1 << site.topology.heirOf(steward);
+    int slot = site.topology.slotOf(sale.account());
+    int sites = 1 << site.topology.stewardOfSlot(slot) | site.topology.heirsOf(1 << slot);
     if (sale.minted()) {
       sites |= site.view.cut();
     }
@@ -89,25 +89,22 @@ final class Sales {
     learn(latest);
   }
 
-  void onSale(int from, Sale sale) {
-    if (from == sale.seller() && sale.minted()) {
-      copies.keepDeferred(sale);
-    }
-    learn(sale);
-  }
-
+  /** A steward takes a member's spending only from that member: see {@link Book#learn}. */
   void onBookCopy(BookCopy copy) {
     Book book = books.open(copy.account());
+    boolean isSteward = site.topology.stewardOf(copy.account()) == site.self;
     for (int holder = 0; holder < copy.totals().size(); holder++) {
-      book.learn(holder, copy.totals().get(holder));
+      if (!isSteward || site.topology.roster().isFenced(holder)) {
+        book.learn(holder, copy.totals().get(holder));
+      }
     }
     learnCredits(book, copy.credited());
     names.learn(book, copy.name());
   }
 
-  private void learn(Sale sale) {
+  void learn(Sale sale) {
     Book book = books.open(sale.account());
-    book.learn(sale.seller(), new Totals(sale.sold(), 0, 0, 0, 0));
+    book.learn(sale.seller(), Totals.ofSold(sale.sold()));
     learnCredits(book, sale.credited());
     names.learn(book, sale.name());
     if (sale.kind() == Sale.Kind.OWN_ID) {

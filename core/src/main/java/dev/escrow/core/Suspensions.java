@@ -40,7 +40,8 @@ final class Suspensions implements Component {
     tokens = foundedSlot < 0 ? 0 : 1 << foundedSlot;
   }
 
-  void onReconfigured() {
+  @Override
+  public void onReconfigured(Topology before) {
     int lacking = site.topology.slotsOf(site.self) & ~tokens;
     sinceMillis.keySet().removeIf(slot -> (lacking >> slot & 1) == 0);
     for (int rest = lacking; rest != 0; rest &= rest - 1) {
@@ -91,7 +92,7 @@ final class Suspensions implements Component {
     if (purchase.id().minted()) {
       return null;
     }
-    if (site.topology.isInherited(purchase.account()) && ids.isBlocked(purchase.id())) {
+    if (site.topology.roster().isFenced(site.topology.firstStewardOf(purchase.account())) && ids.isBlocked(purchase.id())) {
       return No.BLOCKED;
     }
     return holdsToken(site.topology.slotOf(purchase.account())) ? null : No.SUSPENDED;

@@ -40,9 +40,9 @@ final class TotalsSweep implements Component {
   void onReported(Key account, int from) {
     Book book = books.open(account);
     noteChange(book);
-    int heir = from == site.self ? site.topology.heirOf(site.self) : Topology.NOBODY;
-    if (heir != Topology.NOBODY && site.view.up(heir) && book.totals(from).spent() > 0) {
-      site.streams.send(heir, Lane.BULK, BookCopy.of(book, 1 << from, ""));
+    if (from == site.self && book.totals(from).spent() > 0) {
+      int heir = site.topology.heirsOf(1 << site.topology.slotOf(account));
+      site.sendInBulk(heir & site.uncutSites(), BookCopy.of(book, 1 << from, ""));
     }
   }
 
