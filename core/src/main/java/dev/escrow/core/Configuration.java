@@ -69,6 +69,11 @@ public final class Configuration {
     return ranked[slot].length == 0 ? Topology.NOBODY : ranked[slot][0];
   }
 
+  /** The site that takes the slot over if its steward is lost, or {@link Topology#NOBODY}. */
+  public int heirOf(int slot) {
+    return ranked[slot].length < 2 ? Topology.NOBODY : ranked[slot][1];
+  }
+
   /** The members in the slot's order of preference. */
   public IntStream ranking(int slot) {
     return IntStream.of(ranked[slot]);

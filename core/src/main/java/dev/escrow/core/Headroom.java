@@ -170,10 +170,12 @@ final class Headroom implements Component {
   }
 
   /**
-   * It comes before anything else is sent to these sites. The purchases that wait have not asked
-   * them, and a steward that has heard of them says so ahead of its answers.
+   * The first name shares the first record that a new site is sent. The purchases that wait have not asked
+   * that site, and a steward that has heard of it says so ahead of its answers.
    */
-  void onJoined(int sites) {
+  @Override
+  public void onReconfigured(Topology before) {
+    int sites = site.others() & ~before.roster().members();
     if (sites != 0) {
       giveUpAsking();
       listeners |= sites;

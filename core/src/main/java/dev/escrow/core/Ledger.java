@@ -7,7 +7,6 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Attest;
-import dev.escrow.core.Message.Bequest;
 import dev.escrow.core.Message.Borrow;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Bound;
@@ -87,7 +86,12 @@ public final class Ledger {
   private final Claims claims;
   private final Steward steward;
   private final Reads reads;
-  private final Estates estates;
+  private final SaleCopies saleCopies;
+  private final PurchaseList purchaseList;
+  private final Sales sales;
+  private final TotalsSweep totalsSweep;
+  private final Settlement settlement;
+  private final Handover handover;
   private final Losses losses;
   private final Suspensions suspensions;
   private final Quorum quorum;
@@ -119,7 +123,6 @@ public final class Ledger {
     components.add("charge streams", site.chargeStreams);
     redemptionIds = components.add("redemption IDs", new RequestIds(site, shelf));
     purchaseIds = components.add("purchase IDs", new PurchaseIds(site, shelf));
-    Bequests bequests = new Bequests(site, shelf.spool(Streams.SPOOLS + 1));
     int idSpools = Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES;
     deferrals = components.add("deferrals", new Deferrals(site, shelf));
     Voids voids = components.add("voids", new Voids(site));
@@ -127,11 +130,15 @@ public final class Ledger {
     books = components.add("books", new Books(site, bookRows, placement, checked, voids));
     holdings =
         components.add("holdings", new Holdings(site, placement, redemptionIds, books, deferrals));
-    Names names = new Names(shelf.spool(Streams.SPOOLS));
-    var copies = new Copies(site, deferrals, shelf, Streams.SPOOLS + 3 + Topology.MAX_SITES);
-    estates =
-        new Estates(
-            site, redemptionIds, purchaseIds, names, bequests, ownPayments, deferrals, copies);
+    Names names = new Names(Spools.NAMES.on(shelf));
+    saleCopies = components.add("sale copies", new SaleCopies(site, deferrals, shelf));
+    purchaseList = components.add("purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(shelf)));
+    sales = new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals);
+    suspensions = components.add("suspensions", new Suspensions(site, purchaseIds));
+    handover = components.add("handover", new Handover(site, books, names, saleCopies, purchaseList, suspensions, deferrals));
+    totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
+    books.onReported(totalsSweep::onReported);
+    settlement = new Settlement(site, voids, totalsSweep);
     claims =
         new Claims(
             site, redemptionIds, new Payments(site, redemptionIds, estates), inquiries, keepers);
@@ -139,26 +146,27 @@ public final class Ledger {
         new Steward(
             site, books, placement, claims, estates, redemptionIds, shelf.spool(idSpools + 2));
     asks = new Asks(site, holdings);
-    suspensions = new Suspensions(site, purchaseIds);
     reads = components.add("reads", new Reads(site, holdings, books, claims, redemptionIds));
     lateRefusals = new LateRefusals(reads::heldHere);
     var recentRefusals = new RecentRefusals();
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
-    losses = new Losses(site, holdings, steward, claims, estates, names);
+    losses = components.add("losses", new Losses(site, holdings, books, names, handover, totalsSweep));
     purchases =
         new Purchases(
             site,
             purchaseIds,
             holdings,
             asks,
-            steward,
-            estates,
+            books,
+            sales,
+            saleCopies,
             losses,
             suspensions,
             givenLeases,
             subscriptions);
+    components.add("purchases", purchases);
     redemptions =
         new Redemptions(
             site,
@@ -170,7 +178,7 @@ public final class Ledger {
             lateRefusals,
             recentRefusals,
             givenLeases);
-    headroom = new Headroom(site, purchaseIds, holdings, steward, losses, purchases);
+    headroom = components.add("headroom", new Headroom(site, purchaseIds, holdings, books, losses, purchases));
     components.add("packed", new PackedParts());
     components.add("comparisons", site.comparisons);
     indexPort = new IndexPort(site, claims, steward, reads, voids);
@@ -229,10 +237,10 @@ public final class Ledger {
     subscriptions.advance();
     site.congestion.measure();
     site.backpressure.measure(entry.receipts());
-    estates.bequests.beginEntry();
     deferrals.release(holdings::reportDeferred);
     holdings.sweep();
-    estates.sweep();
+    purchaseList.dropExpired();
+    suspensions.endExpired();
     steward.beginEntry();
     asks.beginEntry();
     entry.confirmations().forEach(redemptions::onConfirmation);
@@ -260,10 +268,14 @@ public final class Ledger {
     } while (receiveFromSelf());
     reads.flush();
     redemptions.endEntry();
-    estates.copies.flush();
+    saleCopies.flush();
+    losses.advance();
+    settlement.advance();
+    handover.advance();
+    totalsSweep.advance(handover.hasSentTotals());
     redemptionIds.dropForgotten();
     site.streams.sealAll();
-    estates.copies.endEntry();
+    saleCopies.endEntry();
     site.congestion.endEntry();
     site.backpressure.endEntry();
   }
@@ -326,7 +338,7 @@ public final class Ledger {
 
   private void expect(Message message, int prefix) {
     switch (message) {
-      case Bequest _, Sale _ -> estates.table.expect(prefix);
+      case Message.BookCopy _, Sale _ -> books.table.expect(prefix);
       case Ask _, Report _, Return _, Offer _, Bought _ -> books.expect(prefix);
       default -> holdings.table.expect(prefix);
     }
@@ -435,7 +447,7 @@ public final class Ledger {
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence -> site.answer(ticket, quorum.fence(fence, this::adopt));
-      case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order));
+      case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
       case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
       case Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
@@ -538,9 +550,7 @@ public final class Ledger {
       case Withdraw m -> steward.onWithdraw(from, m);
       case Return m -> steward.onReturn(from, m);
       case Offer m -> steward.onOffer(from, m);
-      case Bought m -> {
-        steward.onBought(from, m);
-      }
+      case Bought m -> sales.onBought(from, m);
       case Pong _ -> steward.onPong(from);
       case Message.Audit m -> holdings.onAudit(from, m);
       case Message.Audited m -> steward.onAudited(from, m);
@@ -572,9 +582,13 @@ public final class Ledger {
         site.streams.releaseYes(m.id());
         purchases.onHeard(from, m.id());
       }
-      case Attest m -> estates.onAttest(m);
-      case Sale m -> estates.onSale(from, m);
-      case Copy m -> estates.onCopy(from, m);
+      case Attest m -> sales.onAttest(m);
+      case Sale m -> sales.learn(m);
+      case Copy m -> sales.onCopy(from, m);
+      case Message.BookCopy m -> sales.onBookCopy(m);
+      case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
+      case Message.Token m -> suspensions.takeToken(m.slot());
+      case Message.PassedOn m -> handover.onPassedOn(from, m);
       case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
       case Polled m -> reads.onPolled(from, m);
       case Ping _ -> deferrals.onPing(from);
@@ -587,8 +601,6 @@ public final class Ledger {
       case Message.Ready m -> site.generations.onReady(from, m);
       case Listed m -> site.listings.record(from, m.sites());
       case Message.Expected m -> site.listings.onExpected(m.sites());
-      case Bequest m -> estates.onBequest(m);
-      case Settled m -> estates.onSettled(m);
       case Message.RecountedFor m -> steward.onRecountedFor(from, m);
       case Message.Adopted m -> quorum.onAdopted(from, m);
       case Message.Restated m -> onRestated(from, m);
@@ -674,7 +686,7 @@ public final class Ledger {
     }
     // A stopped ledger's clock stands still, so entries would bring no sweep nearer.
     long sweepMillis =
-        stopped() ? Long.MAX_VALUE : Math.min(holdings.maxIdleMillis(), estates.maxIdleMillis());
+        stopped() ? Long.MAX_VALUE : Math.min(holdings.maxIdleMillis(), totalsSweep.maxIdleMillis());
     long idsMillis = 1000 * site.wallClock.stepSeconds();
     long readyMillis = stopped() ? Long.MAX_VALUE : site.generations.millisUntilReady();
     return Math.min(readyMillis, wantsTicks() ? TICK_MILLIS : Math.min(idsMillis, sweepMillis));
@@ -683,12 +695,9 @@ public final class Ledger {
   boolean wantsTicks() {
     return (components.wantTicks()
             || steward.wantsTicks()
-            || purchases.wantsTicks()
-            || headroom.wantsTicks()
             || redemptions.wantsTicks()
             || givenLeases.wantsTicks()
-            || heldLeases.wantsTicks()
-            || estates.bequests.areDue())
+            || heldLeases.wantsTicks())
         && !stopped();
   }
 
@@ -713,17 +722,12 @@ public final class Ledger {
 
   /** Whether a change of the roster is still being settled, so that losses are not final. */
   public boolean isCounting() {
-    return !site.reconfiguration.isComplete();
+    return !site.reconfiguration.isComplete() || !losses.areFinal() || !handover.hasSentTotals();
   }
 
   /** Whether this site is the steward of any accounts, and so stores the IDs that it is told of. */
   public boolean isSteward() {
     return site.topology.isSteward(site.self);
-  }
-
-  /** Whether this site has sales or duplicates to tell its heir of that are in no stream yet. */
-  public boolean hasUnsentBequests() {
-    return !estates.bequests.isEmpty();
   }
 
   /** The time on the ledger's own clock, by which IDs expire. */
@@ -747,7 +751,7 @@ public final class Ledger {
 
   /** The first stewards whose books were lost with their heirs, so that losses are unknown. */
   public int lostBooks() {
-    return estates.lostBooks();
+    return handover.lostBooks();
   }
 
   /** The first stewards whose accounts take no new own-ID purchase here until they are reopened. */
@@ -837,18 +841,8 @@ public final class Ledger {
   /** The parts that are not yet components of their own. */
   private final class PackedParts implements Component {
     @Override
-    public List<Table> tables() {
-      return List.of(
-          estates.table, estates.attested, estates.credits, headroom.large, losses.table);
-    }
-
-    @Override
     public BytesValue save() {
       Encoder out = new Encoder();
-      headroom.save(out);
-      losses.save(out);
-      estates.save(out);
-      suspensions.save(out);
       site.congestion.save(out);
       site.backpressure.save(out);
       asks.save(out);
@@ -856,7 +850,6 @@ public final class Ledger {
       givenLeases.save(out);
       heldLeases.save(out);
       subscriptions.save(out);
-      purchases.save(out);
       claims.save(out);
       steward.save(out);
       site.digest.save(out);
@@ -866,10 +859,6 @@ public final class Ledger {
     @Override
     public void load(ByteString saved) throws InvalidProtocolBufferException {
       Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
-      headroom.load(in);
-      losses.load(in);
-      estates.load(in);
-      suspensions.load(in);
       site.congestion.load(in);
       site.backpressure.load(in);
       asks.load(in);
@@ -877,7 +866,6 @@ public final class Ledger {
       givenLeases.load(in);
       heldLeases.load(in);
       subscriptions.load(in);
-      purchases.load(in);
       claims.load(in);
       steward.load(in);
       site.digest.load(in);

@@ -1,5 +1,13 @@
 package dev.escrow.core;
 
+import dev.escrow.core.proto.IntentProto;
+import dev.escrow.core.proto.IntentsProto;
+import dev.escrow.core.proto.RoomProto;
+import dev.escrow.core.proto.LargeProto;
+import dev.escrow.core.proto.SettledProto;
+import dev.escrow.core.proto.TokenProto;
+import dev.escrow.core.proto.PassedOnProto;
+import java.util.ArrayList;
 import com.google.protobuf.MessageLite;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -177,99 +185,60 @@ sealed interface Message {
   record Audited(Key account, long millis, long bulkEnd) implements About {}
 
   /** The reply to that seller's {@link Intent}: what the holder's waiting purchases may add. */
-  record Intents(Key account, int seller, long ticket, long units) implements About {}
-
-  // From a steward to its heir.
-
-  /**
-   * The heir has been told what came of the payments in so many of the holder's records. It passes
-   * this on to the holder, which need keep them no longer.
-   */
-  record Settled(int steward, int holder, long bulk, long urgent) implements Leisurely {}
-
-  /**
-   * Adds to an account's {@linkplain Estates estate}.
-   *
-   * @param afresh whether it has sums, which include these totals and replace the estate's
-   * @param credited all that an operator has given back, or less. The sums leave that out
-   * @param name the account's, or empty
-   */
-  record Bequest(
-      Key account,
-      boolean afresh,
-      long purchased,
-      long unspent,
-      List<Totals> totals,
-      long credited,
-      String name)
-      implements About, Leisurely {
-    /**
-     * All that one site has ever sold to the account, spent of it, and made {@linkplain Payments
-     * void} as its steward, or less.
-     */
-    record Totals(int site, long sold, long spent, long voided) {
-      Totals(int site, long sold, long spent) {
-        this(site, sold, spent, 0);
-      }
+  record Intents(Key account, int seller, long ticket, long units) implements Rare, About {
+    @Override
+    public IntentsProto toProto() {
+      return IntentsProto.newBuilder().setSeller(seller).setTicket(ticket).setUnits(units).build();
     }
 
-    static Bequest ofName(Key account, String name) {
-      return new Bequest(account, false, 0, 0, List.of(), 0, name);
-    }
-
-    static Bequest ofTotals(Key account, Totals totals, String name) {
-      return new Bequest(account, false, 0, 0, List.of(totals), 0, name);
-    }
-
-    void encode(Encoder out) {
-      out.count(credited << 1 | (afresh ? 1 : 0))
-          .count(purchased)
-          .signed(purchased - unspent)
-          .text(name);
-      out.all(
-          totals,
-          each -> out.count(each.site).count(each.sold).count(each.spent).count(each.voided));
-    }
-
-    static Bequest decode(Key account, Decoder in) {
-      long head = in.count();
-      long purchased = in.count();
-      long unspent = purchased - in.signed();
-      String name = in.text();
-      List<Totals> totals =
-          in.all(
-              () -> new Totals(in.below(Topology.MAX_SITES), in.count(), in.count(), in.count()));
-      return new Bequest(account, (head & 1) != 0, purchased, unspent, totals, head >>> 1, name);
+    static Intents of(Key account, IntentsProto proto) {
+      return new Intents(account, Topology.checkSite(proto.getSeller()), proto.getTicket(), proto.getUnits());
     }
   }
+
+  // From a steward to its heir.
 
   // From the seller of a purchase, or its witness, to those who keep the account's figures.
 
   /**
    * The copy of a purchase that outlives its seller. It may come twice, and by any route.
    *
-   * @param sold all that the seller had sold to the account, with this purchase, or 0 in the copy
-   *     of an operator's credit
+   * @param sold all that the seller had sold to the account, with this purchase
+   * @param credited all that an operator had given back. It goes wherever {@code sold} does, since
+   *     a credit that was known only as a sale could be given again
    */
-  record Sale(Key account, String name, Key id, boolean minted, long units, int seller, long sold)
+  record Sale(Key account, String name, Key id, Kind kind, long units, int seller, long sold, long credited)
       implements About, Leisurely {
-    /** Its units are the total that has been credited. */
-    static Sale ofCredit(Key account, long total, int steward) {
-      Key id = new Request.Credit(account, total).key();
-      return new Sale(account, "", id, false, total, steward, 0);
+    enum Kind {
+      OWN_ID,
+      MINTED_ID,
+      CREDIT;
+
+      static final List<Kind> ALL = List.of(values());
     }
 
-    boolean isCredit() {
-      return sold == 0;
+    /** Its units are the total that has been credited. */
+    static Sale ofCredit(Key account, long total, int steward, long sold) {
+      Key id = new Request.Credit(account, total).key();
+      return new Sale(account, "", id, Kind.CREDIT, total, steward, sold, total);
+    }
+
+    /** It brings only a caller's own ID, and leaves the totals to other messages. */
+    static Sale ofId(Key account, Key id, long units, int seller) {
+      return new Sale(account, "", id, Kind.OWN_ID, units, seller, 0, 0);
+    }
+
+    boolean minted() {
+      return kind == Kind.MINTED_ID;
     }
 
     Sale withSold(long total) {
-      return new Sale(account, name, id, minted, units, seller, total);
+      return new Sale(account, name, id, kind, units, seller, total, credited);
     }
 
-    void encode(Encoder out) {
+    Encoder encode(Encoder out) {
       id.encode(out.text(name));
-      out.flag(minted).count(units).count(seller).count(sold);
+      return out.count(kind.ordinal()).count(units).count(seller).count(sold).count(credited);
     }
 
     static Sale decode(Key account, Decoder in) {
@@ -277,35 +246,40 @@ sealed interface Message {
           account,
           in.text(),
           Key.decode(in),
-          in.flag(),
+          in.oneOf(Kind.ALL),
           Units.decodePositive(in),
           in.below(Topology.MAX_SITES),
+          in.count(),
           in.count());
     }
   }
 
   /**
-   * Some sales to one account: see {@link Copies}.
+   * Some sales to one account: see {@link SaleCopies}.
    *
    * @param latest the last of them, whose total includes the others
    * @param earlier those of the others that have own IDs
-   * @param unspread how many of the seller's latest copies, with this one, some member may lack
+   * @param number its place among the seller's copies, from 1
+   * @param spread every member has the seller's copies up to this number
    */
-  record Copy(Sale latest, List<Credit> earlier, long unspread) implements Leisurely {
-    record Credit(Key id, long units) {}
+  record Copy(Sale latest, List<Earlier> earlier, long number, long spread) implements Leisurely {
+    record Earlier(Key id, long units) {}
 
     void encode(Encoder out) {
-      latest.encode(out);
-      out.all(earlier, credit -> credit.id.encode(out.count(credit.units))).count(unspread);
+      latest.encode(out).all(earlier, each -> each.id.encode(out.count(each.units)));
+      out.count(number).count(number - spread);
     }
 
     static Copy decode(Key account, Decoder in) {
-      return new Copy(Sale.decode(account, in), in.all(() -> decodeCredit(in)), in.count());
+      Sale latest = Sale.decode(account, in);
+      List<Earlier> earlier = in.all(() -> decodeEarlier(in));
+      long number = in.count();
+      return new Copy(latest, earlier, number, number - in.count());
     }
 
-    private static Credit decodeCredit(Decoder in) {
+    private static Earlier decodeEarlier(Decoder in) {
       long units = Units.decodePositive(in);
-      return new Credit(Key.decode(in), units);
+      return new Earlier(Key.decode(in), units);
     }
   }
 
@@ -313,8 +287,88 @@ sealed interface Message {
    * Asks a witness to pass the sale on, and to reply with {@link Heard}.
    *
    * @param forwarders the sites that keep its yes until they get a {@link Heard} too, a bit each
+   * @param copy every member has the sale once the {@link Copy} with this number has spread
    */
-  record Attest(Sale sale, int forwarders) implements Message {}
+  record Attest(Sale sale, int forwarders, long copy) implements Message {
+    void encode(Encoder out) {
+      sale.encode(out).count(forwarders).count(copy);
+    }
+
+    static Attest decode(Key account, Decoder in) {
+      return new Attest(Sale.decode(account, in), in.below(1 << Topology.MAX_SITES), in.count());
+    }
+  }
+
+  /**
+   * What the sender knows of an account: see {@link TotalsSweep} and {@link Handover}.
+   *
+   * @param name the account's, or empty
+   * @param credited all that an operator has given back
+   * @param totals by site. Those at the end may be left out
+   */
+  record BookCopy(Key account, String name, long credited, List<Totals> totals)
+      implements About, Leisurely {
+    /** Has the totals of those sites only. */
+    static BookCopy of(Book book, int sites, String name) {
+      List<Totals> totals = new ArrayList<>();
+      for (int holder = 0; holder < book.sites(); holder++) {
+        totals.add((sites >> holder & 1) == 0 ? Totals.ZERO : book.totals(holder));
+      }
+      while (!totals.isEmpty() && totals.getLast().equals(Totals.ZERO)) {
+        totals.removeLast();
+      }
+      return new BookCopy(book.account, name, book.row.get(Book.CREDITED), totals);
+    }
+
+    void encode(Encoder out) {
+      out.text(name).count(credited).all(totals, each -> each.encode(out));
+    }
+
+    static BookCopy decode(Key account, Decoder in) {
+      return new BookCopy(account, in.text(), in.count(), in.all(() -> Totals.decode(in)));
+    }
+  }
+
+  /** No charge of the slot up to this generation will be voided again: see {@link TotalsSweep}. */
+  record Settled(int slot, long generation) implements Rare, Leisurely {
+    @Override
+    public SettledProto toProto() {
+      return SettledProto.newBuilder().setSlot(slot).setGeneration(generation).build();
+    }
+
+    static Settled of(SettledProto proto) {
+      return new Settled(Topology.checkSite(proto.getSlot()), proto.getGeneration());
+    }
+  }
+
+  /** The right to decide the slot's purchases under callers' own IDs: see {@link Suspensions}. */
+  record Token(int slot) implements Rare {
+    @Override
+    public TokenProto toProto() {
+      return TokenProto.newBuilder().setSlot(slot).build();
+    }
+
+    static Token of(TokenProto proto) {
+      return new Token(Topology.checkSite(proto.getSlot()));
+    }
+  }
+
+  /**
+   * Ends a stage of a {@link Handover}.
+   *
+   * @param fenced the sites whose sales and totals the sender has passed on, a bit each
+   * @param wholeSlots the slots of which the receiver now has all that an heir needs, a bit each
+   */
+  record PassedOn(int fenced, int wholeSlots) implements Rare {
+    @Override
+    public PassedOnProto toProto() {
+      return PassedOnProto.newBuilder().setFenced(fenced).setWholeSlots(wholeSlots).build();
+    }
+
+    static PassedOn of(PassedOnProto proto) {
+      return new PassedOn(proto.getFenced(), proto.getWholeSlots());
+    }
+  }
 
   // From a steward to a holder.
 
@@ -391,7 +445,16 @@ sealed interface Message {
   record Heard(Key id) implements Message {}
 
   /** Passes on a holder's {@link Intents}, with all that the account has purchased. */
-  record Room(long ticket, int holder, long purchased, long intended) implements Message {}
+  record Room(long ticket, int holder, long purchased, long intended) implements Rare {
+    @Override
+    public RoomProto toProto() {
+      return RoomProto.newBuilder().setTicket(ticket).setHolder(holder).setPurchased(purchased).setIntended(intended).build();
+    }
+
+    static Room of(RoomProto proto) {
+      return new Room(proto.getTicket(), Topology.checkSite(proto.getHolder()), proto.getPurchased(), proto.getIntended());
+    }
+  }
 
   /** Asks for a holder's figures on behalf of a read. A lookup's poll names the ID. */
   record Poll(Key account, long number, @Nullable Key id) implements About {
@@ -419,10 +482,28 @@ sealed interface Message {
   // From one holder to another.
 
   /** The sender means to sell to an account that may be nearly full: see {@link Headroom}. */
-  record Intent(Key account, long ticket, boolean insists) implements About {}
+  record Intent(Key account, long ticket, boolean insists) implements Rare, About {
+    @Override
+    public IntentProto toProto() {
+      return IntentProto.newBuilder().setTicket(ticket).setInsists(insists).build();
+    }
+
+    static Intent of(Key account, IntentProto proto) {
+      return new Intent(account, proto.getTicket(), proto.getInsists());
+    }
+  }
 
   /** Tells a new site of such an account, and whether it is the last that the sender knows. */
-  record Large(Key account, boolean last) implements About {}
+  record Large(Key account, boolean last) implements Rare, About {
+    @Override
+    public LargeProto toProto() {
+      return LargeProto.newBuilder().setLast(last).build();
+    }
+
+    static Large of(Key account, LargeProto proto) {
+      return new Large(account, proto.getLast());
+    }
+  }
 
   /** Says nothing, but is remembered: see {@link Site#leaveTrace}. */
   record Trace() implements Leisurely {}

@@ -67,8 +67,8 @@ final class MessageCodec {
   /** The kind that all {@link RareMessages} share. */
   private static final int PROTO = 27;
 
-  /** Kinds are few, so the messages that only a fence or a join needs share one. */
-  private static final int CENSUS = 28;
+  /** Kinds are few, so the copies of sales and books share one. */
+  private static final int COPIES = 28;
 
   /** So do those about time, and those about an account that is nearly full. */
   private static final int RARE = 31;
@@ -173,32 +173,15 @@ final class MessageCodec {
       case Message.Subscribed m -> out.tag(RARE).tag(61).count(m.knownMillis());
       case Message.Unsubscribe _ -> out.tag(RARE).tag(62);
       case Bound m -> out.tag(22).count(m.ticket());
-      case Settled m ->
-          out.tag(CENSUS)
-              .tag(5)
-              .count(m.steward())
-              .count(m.holder())
-              .count(m.bulk())
-              .count(m.urgent());
       case Message.Rare m ->
           RareMessages.encode(
               m, message instanceof About about ? begin(PROTO, about) : out.tag(PROTO));
-      case Sale m -> m.encode(begin(CENSUS, m).tag(10));
-      case Attest m when m.forwarders() == 0 -> m.sale().encode(begin(CENSUS, m.sale()).tag(11));
-      case Attest m -> m.sale().encode(begin(CENSUS, m.sale()).tag(18).count(m.forwarders()));
-      case Copy m -> m.encode(begin(CENSUS, m.latest()).tag(9));
+      case Sale m -> m.encode(begin(COPIES, m).tag(10));
+      case Attest m -> m.encode(begin(COPIES, m.sale()).tag(11));
+      case Message.BookCopy m -> m.encode(begin(COPIES, m).tag(12));
+      case Copy m -> m.encode(begin(COPIES, m.latest()).tag(9));
       case Trace _ -> out.tag(29);
       case ToppedUp m -> begin(30, m).count(m.units());
-      case Intent m -> begin(RARE, m).tag(4).count(m.ticket()).flag(m.insists());
-      case Message.Large m -> begin(RARE, m).tag(26).flag(m.last());
-      case Intents m -> begin(RARE, m).tag(5).count(m.seller()).count(m.ticket()).count(m.units());
-      case Room m ->
-          out.tag(RARE)
-              .tag(6)
-              .count(m.ticket())
-              .count(m.holder())
-              .count(m.purchased())
-              .count(m.intended());
       case Message.Drain m -> begin(RARE, m).tag(7);
       case Message.Audit m -> begin(RARE, m).tag(24).count(m.millis());
       case Message.Audited m -> begin(RARE, m).tag(25).count(m.millis()).count(m.bulkEnd());
@@ -324,7 +307,7 @@ final class MessageCodec {
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
       case 26 -> new Voided(named(account), in.count(), in.count(), in.count());
-      case CENSUS -> decodeCensus(account, in);
+      case COPIES -> decodeCopy(account, in);
       case PROTO -> RareMessages.decode(account, in);
       case 29 -> new Trace();
       case 30 -> new ToppedUp(named(account), in.count());
@@ -333,19 +316,13 @@ final class MessageCodec {
     };
   }
 
-  private static Message decodeCensus(@Nullable Key account, Decoder in) {
+  private static Message decodeCopy(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 5 ->
-          new Settled(
-              in.below(Topology.MAX_SITES), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 9 -> Copy.decode(named(account), in);
       case 10 -> Sale.decode(named(account), in);
-      case 11 -> new Attest(Sale.decode(named(account), in), 0);
-      case 18 -> {
-        int forwarders = in.below(1 << Topology.MAX_SITES);
-        yield new Attest(Sale.decode(named(account), in), forwarders);
-      }
-      default -> throw new MalformedException("unknown kind of message in a census");
+      case 11 -> Attest.decode(named(account), in);
+      case 12 -> Message.BookCopy.decode(named(account), in);
+      default -> throw new MalformedException("unknown kind of copy");
     };
   }
 
@@ -355,10 +332,6 @@ final class MessageCodec {
 
   private static Message decodeRare(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 4 -> new Intent(named(account), in.count(), in.flag());
-      case 26 -> new Message.Large(named(account), in.flag());
-      case 5 -> new Intents(named(account), in.below(Topology.MAX_SITES), in.count(), in.count());
-      case 6 -> new Room(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count());
       case 7 -> new Message.Drain(named(account));
       case 24 -> new Message.Audit(named(account), in.count());
       case 25 -> new Message.Audited(named(account), in.count(), in.count());

@@ -3,6 +3,13 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import dev.escrow.core.proto.IntentProto;
+import dev.escrow.core.proto.IntentsProto;
+import dev.escrow.core.proto.RoomProto;
+import dev.escrow.core.proto.LargeProto;
+import dev.escrow.core.proto.SettledProto;
+import dev.escrow.core.proto.TokenProto;
+import dev.escrow.core.proto.PassedOnProto;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.escrow.core.Message.Rare;
@@ -28,6 +35,14 @@ final class RareMessages {
           // The expiry of request IDs.
           kind(10, Message.Clock.class, ClockProto.parser(), Message.Clock::of),
           kind(11, Message.Ready.class, ReadyProto.parser(), Message.Ready::of),
+          // Purchases, and the copies of books.
+          about(40, Message.Intent.class, IntentProto.parser(), Message.Intent::of),
+          about(41, Message.Intents.class, IntentsProto.parser(), Message.Intents::of),
+          kind(42, Message.Room.class, RoomProto.parser(), Message.Room::of),
+          about(43, Message.Large.class, LargeProto.parser(), Message.Large::of),
+          kind(44, Message.Settled.class, SettledProto.parser(), Message.Settled::of),
+          kind(45, Message.Token.class, TokenProto.parser(), Message.Token::of),
+          kind(46, Message.PassedOn.class, PassedOnProto.parser(), Message.PassedOn::of),
           // Fences and joins.
           kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of),
           kind(1, Message.Expected.class, ListedProto.parser(), Message.Expected::of),

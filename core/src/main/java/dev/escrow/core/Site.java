@@ -158,6 +158,12 @@ final class Site {
     }
   }
 
+  void sendInBulk(int sites, Message message) {
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      streams.send(Integer.numberOfTrailingZeros(rest), Lane.BULK, message);
+    }
+  }
+
   /** Sends a message that carries rights, which the sender has already given up. */
   void transfer(int to, Message.About message, long units) {
     send(to, message);

@@ -10,6 +10,9 @@ enum Spools {
   /** One for each peer and lane. */
   OUTBOXES(0),
   NAMES(1),
+  /** One for each seller. */
+  SALE_COPIES(8),
+  PURCHASE_LIST(9),
   /** One for each peer. */
   DEFERRALS(2),
   /** One for each slot. */

@@ -36,11 +36,20 @@ final class Sweep {
     }
   }
 
+  /** Begins a sweep without the delay. None may be under way. */
+  void begin() {
+    isNeeded = false;
+    unswept = table.size();
+  }
+
+  boolean isUnderWay() {
+    return unswept > 0;
+  }
+
   /** Visits this entry's share of the rows. */
   void advance(Consumer<Key> visit) {
     if (unswept == 0 && isNeeded && site.nowMillis >= dueMillis) {
-      isNeeded = false;
-      unswept = table.size();
+      begin();
     }
     if (unswept == 0
         || site.nowMillis - sweptMillis < Ledger.TICK_MILLIS

@@ -154,6 +154,16 @@ public record Topology(
     return slotsWhere(slot -> stewardOfSlot(slot) == steward);
   }
 
+  /** The {@linkplain Configuration#heirOf heirs} of these slots. Both are a bit each. */
+  int heirsOf(int slots) {
+    int heirs = 0;
+    for (int rest = slots; rest != 0; rest &= rest - 1) {
+      int heir = configuration.heirOf(Integer.numberOfTrailingZeros(rest));
+      heirs |= heir == NOBODY ? 0 : 1 << heir;
+    }
+    return heirs;
+  }
+
   int allSlots() {
     return (1 << slots()) - 1;
   }

@@ -68,7 +68,7 @@ final class TotalsSweep implements Component {
     if (mayAnnounce && !waiting.isEmpty() && !sweep.isUnderWay()) {
       following.putAll(waiting);
       waiting.clear();
-      sweep.scheduleNow();
+      sweep.begin();
     }
     sweep.advance(this::copyIfChanged);
     if (!following.isEmpty() && !sweep.isUnderWay()) {
