@@ -11,6 +11,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 
 /** Single calls and replies, to and from their gRPC form. */
 public final class Messages {
@@ -53,7 +54,17 @@ public final class Messages {
   }
 
   public static Balance toMessage(Reply.PartialBalance balance) {
-    return Balance.newBuilder().putAllHeld(balance.held()).build();
+    Balance.Builder message = Balance.newBuilder().putAllHeld(balance.held());
+    balance
+        .totals()
+        .ifPresent(
+            totals ->
+                message
+                    .setPurchased(totals.purchased())
+                    .setRedeemed(totals.redeemed())
+                    .setRemaining(totals.remaining())
+                    .setUnchecked(totals.unchecked()));
+    return message.build();
   }
 
   public static LocalBalance toMessage(Reply.LocalBalance balance) {
@@ -84,6 +95,12 @@ public final class Messages {
 
   static Reply toReply(Balance balance) {
     var held = Collections.unmodifiableMap(new LinkedHashMap<>(balance.getHeldMap()));
+    if (balance.hasUnchecked()) {
+      var totals =
+          new Reply.UncheckedTotals(
+              balance.getPurchased(), balance.getRedeemed(), balance.getUnchecked());
+      return new Reply.PartialBalance(held, Optional.of(totals));
+    }
     return balance.getComplete()
         ? new Reply.Balance(balance.getPurchased(), balance.getRedeemed(), held)
         : new Reply.PartialBalance(held);

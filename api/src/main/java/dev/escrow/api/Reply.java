@@ -1,6 +1,7 @@
 package dev.escrow.api;
 
 import java.util.Map;
+import java.util.Optional;
 
 /** What a {@link Call} gets back. */
 public sealed interface Reply {
@@ -27,12 +28,29 @@ public sealed interface Reply {
   }
 
   /**
-   * What a balance gets while a site is out of reach. That site may have sold and spent units, so
-   * the totals are not known.
+   * A balance that is not complete. A site that is out of reach may have sold and spent units, so
+   * then the totals are not known. If every site has replied, but some of their request IDs have
+   * yet to be checked for duplicates, it has totals.
    *
    * @param held the rights of only those sites that were asked and replied
    */
-  record PartialBalance(Map<String, Long> held) implements Reply {}
+  record PartialBalance(Map<String, Long> held, Optional<UncheckedTotals> totals) implements Reply {
+    public PartialBalance(Map<String, Long> held) {
+      this(held, Optional.empty());
+    }
+  }
+
+  /**
+   * Totals in which a request that two sites have charged may count twice. Any site can redeem what
+   * remains.
+   *
+   * @param unchecked at most how many of the redeemed units may yet come back as duplicates
+   */
+  record UncheckedTotals(long purchased, long redeemed, long unchecked) {
+    public long remaining() {
+      return purchased - redeemed;
+    }
+  }
 
   /** The rights that one site holds. */
   record LocalBalance(String site, long held) implements Reply {}

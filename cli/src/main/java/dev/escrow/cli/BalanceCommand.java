@@ -58,6 +58,17 @@ final class BalanceCommand implements Callable<Integer> {
   }
 
   private String describe(Reply.PartialBalance partial) {
+    if (partial.totals().isPresent()) {
+      Reply.UncheckedTotals totals = partial.totals().get();
+      return "%s: at least %d remaining (%d purchased, %d redeemed, %d not yet checked for duplicates)"
+              .formatted(
+                  account,
+                  totals.remaining(),
+                  totals.purchased(),
+                  totals.redeemed(),
+                  totals.unchecked())
+          + rows(partial.held());
+    }
     return account
         + ": the totals are not known while a site is out of reach; these sites' rights are"
         + rows(partial.held());

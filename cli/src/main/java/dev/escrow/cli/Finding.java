@@ -7,8 +7,13 @@ import java.util.Map;
 record Finding(String account, int exit, String detail) {
   /** Judges an account's balance against itself, and against what each site says that it holds. */
   static Finding of(String account, Reply global, Map<String, Reply> localBySite) {
-    if (global instanceof Reply.PartialBalance) {
-      return new Finding(account, Exit.UNDECIDED, "a site is out of reach");
+    if (global instanceof Reply.PartialBalance partial) {
+      String why =
+          partial
+              .totals()
+              .map(totals -> totals.unchecked() + " units are not yet checked for duplicates")
+              .orElse("a site is out of reach");
+      return new Finding(account, Exit.UNDECIDED, why);
     }
     if (!(global instanceof Reply.Balance balance)) {
       return unread(account, "the balance", global);

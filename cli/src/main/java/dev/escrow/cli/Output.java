@@ -25,8 +25,17 @@ final class Output {
           JSON.<ObjectNode>valueToTree(balance)
               .put("remaining", balance.remaining())
               .put("complete", true);
-      case Reply.PartialBalance partial ->
-          JSON.<ObjectNode>valueToTree(partial).put("complete", false);
+      case Reply.PartialBalance partial -> {
+        ObjectNode json =
+            partial
+                .totals()
+                .map(
+                    totals ->
+                        JSON.<ObjectNode>valueToTree(totals).put("remaining", totals.remaining()))
+                .orElseGet(Output::object);
+        json.set("held", JSON.valueToTree(partial.held()));
+        yield json.put("complete", false);
+      }
       case Reply.Problem problem ->
           object().put("code", problem.code().text()).put("detail", problem.detail());
     };

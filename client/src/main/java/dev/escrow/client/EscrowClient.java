@@ -101,8 +101,9 @@ public final class EscrowClient implements AutoCloseable {
   }
 
   /**
-   * Gives a {@link Reply.Balance}, or a {@link Reply.PartialBalance} while a site is out of reach.
-   * It asks every site by way of one, which can take over 450 ms: allow it at least a second.
+   * Gives a {@link Reply.Balance}, or a {@link Reply.PartialBalance} while a site is out of reach
+   * or a backlog of request IDs is unchecked. It asks every site by way of one, which can take over
+   * 450 ms: allow it at least a second.
    */
   public Reply balance(String account) {
     return call(Call.balance(account));

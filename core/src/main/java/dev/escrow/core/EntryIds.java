@@ -35,6 +35,8 @@ public final class EntryIds {
   private void add(Message message) {
     if (message instanceof Message.VoidCharge order) {
       own.add(OwnIds.returnedKey(order.charge()));
+    } else if (message instanceof Message.Poll poll && poll.id() != null) {
+      own.add(poll.id());
     }
   }
 
@@ -63,9 +65,12 @@ public final class EntryIds {
     }
     List<Key> further = new ArrayList<>();
     for (Key id : of(kind)) {
-      if (found.containsKey(id)) {
-        further.addAll(
-            kind == IdKind.OWN ? OwnIds.keysFollowing(id) : PurchaseIds.keysFollowing(id));
+      Charge charge = found.get(id);
+      if (charge != null && kind == IdKind.OWN) {
+        further.addAll(OwnIds.keysFollowing(id));
+        further.add(OwnIds.returnedKey(id, charge.position()));
+      } else if (charge != null) {
+        further.addAll(PurchaseIds.keysFollowing(id));
       }
     }
     return further;

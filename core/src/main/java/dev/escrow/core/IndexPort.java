@@ -6,7 +6,6 @@ import dev.escrow.core.dedup.IndexReport.AskMatch;
 import dev.escrow.core.dedup.IndexReport.Match;
 import dev.escrow.core.dedup.OpenAsk;
 import dev.escrow.core.dedup.Watermarks;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -31,6 +30,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   @Override
   public void onMatch(Match match) {
     voids.onMatch(match);
+    reads.onMatch(match);
   }
 
   @Override
@@ -81,19 +81,16 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
 
   @Override
   public List<OpenAsk> openAsks(int slot, long after) {
-    List<OpenAsk> open = new ArrayList<>(claims.openAsks(slot).tailMap(after, false).values());
-    open.addAll(reads.openAsks(slot).tailMap(after, false).values());
-    return open;
+    return List.copyOf(claims.openAsks(slot).tailMap(after, false).values());
   }
 
   @Override
   public int openAskCount(int slot) {
-    return claims.openAsks(slot).size() + reads.openAsks(slot).size();
+    return claims.openAsks(slot).size();
   }
 
   @Override
   public boolean isOpenAsk(int slot, long position) {
-    return claims.openAsks(slot).containsKey(position)
-        || reads.openAsks(slot).containsKey(position);
+    return claims.openAsks(slot).containsKey(position);
   }
 }

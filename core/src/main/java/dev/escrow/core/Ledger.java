@@ -40,7 +40,6 @@ import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Room;
 import dev.escrow.core.Message.Sale;
-import dev.escrow.core.Message.Settled;
 import dev.escrow.core.Message.Stale;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
@@ -132,10 +131,15 @@ public final class Ledger {
         components.add("holdings", new Holdings(site, placement, redemptionIds, books, deferrals));
     Names names = new Names(Spools.NAMES.on(shelf));
     saleCopies = components.add("sale copies", new SaleCopies(site, deferrals, shelf));
-    purchaseList = components.add("purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(shelf)));
+    purchaseList =
+        components.add(
+            "purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(shelf)));
     sales = new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals);
     suspensions = components.add("suspensions", new Suspensions(site, purchaseIds));
-    handover = components.add("handover", new Handover(site, books, names, saleCopies, purchaseList, suspensions, deferrals));
+    handover =
+        components.add(
+            "handover",
+            new Handover(site, books, names, saleCopies, purchaseList, suspensions, deferrals));
     totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
     books.onReported(totalsSweep::onReported);
     settlement = new Settlement(site, voids, totalsSweep);
@@ -152,7 +156,8 @@ public final class Ledger {
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
-    losses = components.add("losses", new Losses(site, holdings, books, names, handover, totalsSweep));
+    losses =
+        components.add("losses", new Losses(site, holdings, books, names, handover, totalsSweep));
     purchases =
         new Purchases(
             site,
@@ -178,7 +183,9 @@ public final class Ledger {
             lateRefusals,
             recentRefusals,
             givenLeases);
-    headroom = components.add("headroom", new Headroom(site, purchaseIds, holdings, books, losses, purchases));
+    headroom =
+        components.add(
+            "headroom", new Headroom(site, purchaseIds, holdings, books, losses, purchases));
     components.add("packed", new PackedParts());
     components.add("comparisons", site.comparisons);
     indexPort = new IndexPort(site, claims, steward, reads, voids);
@@ -447,7 +454,8 @@ public final class Ledger {
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence -> site.answer(ticket, quorum.fence(fence, this::adopt));
-      case Request.Reconcile order when ours -> site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
+      case Request.Reconcile order when ours ->
+          site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
       case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
       case Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
@@ -548,8 +556,14 @@ public final class Ledger {
       case Bound m -> steward.onBound(from, m);
       case Stale m -> steward.onStale(from, m);
       case Withdraw m -> steward.onWithdraw(from, m);
-      case Return m -> steward.onReturn(from, m);
-      case Offer m -> steward.onOffer(from, m);
+      case Return m -> {
+        books.onReturn(from, m);
+        steward.onReturn(from, m);
+      }
+      case Offer m -> {
+        books.onOffer(from, m);
+        steward.onOffer(from, m);
+      }
       case Bought m -> sales.onBought(from, m);
       case Pong _ -> steward.onPong(from);
       case Message.Audit m -> holdings.onAudit(from, m);
@@ -686,7 +700,9 @@ public final class Ledger {
     }
     // A stopped ledger's clock stands still, so entries would bring no sweep nearer.
     long sweepMillis =
-        stopped() ? Long.MAX_VALUE : Math.min(holdings.maxIdleMillis(), totalsSweep.maxIdleMillis());
+        stopped()
+            ? Long.MAX_VALUE
+            : Math.min(holdings.maxIdleMillis(), totalsSweep.maxIdleMillis());
     long idsMillis = 1000 * site.wallClock.stepSeconds();
     long readyMillis = stopped() ? Long.MAX_VALUE : site.generations.millisUntilReady();
     return Math.min(readyMillis, wantsTicks() ? TICK_MILLIS : Math.min(idsMillis, sweepMillis));

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,12 +152,18 @@ public final class Translator {
         held.put(name(site), balance.heldBySite().get(site));
       }
     }
-    if (!balance.complete()) {
+    if (!balance.hasTotals()) {
       return new Reply.PartialBalance(held);
     }
     long remaining = held.values().stream().mapToLong(Long::longValue).sum();
-    return new Reply.Balance(
-        balance.purchased(), Math.max(0, balance.purchased() - remaining), held);
+    long redeemed = Math.max(0, balance.purchased() - remaining);
+    if (balance.complete()) {
+      return new Reply.Balance(balance.purchased(), redeemed, held);
+    }
+    var totals =
+        new Reply.UncheckedTotals(
+            balance.purchased(), redeemed, Math.min(redeemed, balance.unchecked()));
+    return new Reply.PartialBalance(held, Optional.of(totals));
   }
 
   private static boolean lists(Answer.Balance balance, int site, Roster roster) {

@@ -64,6 +64,13 @@ final class Responses {
       case Reply.PartialBalance partial ->
           json(
               out -> {
+                if (partial.totals().isPresent()) {
+                  Reply.UncheckedTotals totals = partial.totals().get();
+                  out.writeNumberField("purchased", totals.purchased());
+                  out.writeNumberField("redeemed", totals.redeemed());
+                  out.writeNumberField("remaining", totals.remaining());
+                  out.writeNumberField("unchecked", totals.unchecked());
+                }
                 out.writeObjectField("held", partial.held());
                 out.writeBooleanField("complete", false);
               });
