@@ -6,8 +6,13 @@ import dev.escrow.host.Network.Channel;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 
-/** Sends one outbox in order, and goes back to the first missing record when one is lost. */
-final class LaneSender {
+/**
+ * Sends an outbox or a {@link Pipe} in order, and goes back to the first missing record when one is
+ * lost.
+ *
+ * @param <F> the frames in which the records travel
+ */
+final class LaneSender<F> {
   /**
    * It bounds what the receiver holds in memory for its log. With less, a far link would bring a
    * backlog more slowly than the log takes it in.
@@ -24,7 +29,38 @@ final class LaneSender {
 
   private record Sent(long end, int bytes, Window.Flight flight, Channel channel, long nanos) {}
 
-  private final Outbox outbox;
+  /** Numbered records, of which those from {@code start} and before {@code end} may be sent. */
+  interface Source<F> {
+    long start();
+
+    long end();
+
+    /** At least one record, and otherwise about so many bytes at most. */
+    Slice<F> slice(long first, int maxBytes);
+  }
+
+  /** A frame, with the number of the record after it and its sizes. */
+  record Slice<F>(F frame, long end, int bytes, int wireBytes) {}
+
+  private record Lane(Outbox outbox) implements Source<Frame> {
+    @Override
+    public long start() {
+      return outbox.start();
+    }
+
+    @Override
+    public long end() {
+      return outbox.sendableEnd();
+    }
+
+    @Override
+    public Slice<Frame> slice(long first, int maxBytes) {
+      Frame frame = outbox.frameToSend(first, maxBytes);
+      return new Slice<>(frame, frame.end(), frame.bytes(), frame.wireBytes());
+    }
+  }
+
+  private final Source<F> source;
   private final Window window;
   private final ArrayDeque<Sent> inFlight = new ArrayDeque<>();
 
@@ -40,15 +76,23 @@ final class LaneSender {
   private long next;
   private long taken;
 
-  LaneSender(Outbox outbox, Window window) {
-    this.outbox = outbox;
+  static LaneSender<Frame> of(Outbox outbox, Window window) {
+    return new LaneSender<>(new Lane(outbox), window);
+  }
+
+  LaneSender(Source<F> source, Window window) {
+    this.source = source;
     this.window = window;
-    next = outbox.start();
+    next = source.start();
     taken = next;
   }
 
+  long firstUnsent() {
+    return Math.max(next, source.start());
+  }
+
   boolean isDrained() {
-    return Math.max(next, outbox.start()) >= outbox.sendableEnd();
+    return firstUnsent() >= source.end();
   }
 
   boolean hasMore() {
@@ -70,16 +114,16 @@ final class LaneSender {
     if (!hasMore()) {
       return 0;
     }
-    Frame frame = outbox.frameToSend(Math.max(next, outbox.start()), limit);
-    return frame.end() == outbox.sendableEnd() && inFlightBytes <= FEW_BYTES
+    Slice<F> frame = source.slice(firstUnsent(), limit);
+    return frame.end() == source.end() && inFlightBytes <= FEW_BYTES
         ? frame.wireBytes()
         : limit + 1;
   }
 
   /** A record is never split, so a frame of one may be larger than it was asked to be. */
-  Frame nextFrame(Channel channel, int maxBytes, long nowNanos) {
-    next = Math.max(next, outbox.start());
-    Frame frame = outbox.frameToSend(next, Math.min(maxBytes, window.frameBytes()));
+  Slice<F> nextFrame(Channel channel, int maxBytes, long nowNanos) {
+    next = firstUnsent();
+    Slice<F> frame = source.slice(next, Math.min(maxBytes, window.frameBytes()));
     next = frame.end();
     int bytes = frame.bytes();
     inFlightBytes += bytes;

@@ -25,12 +25,14 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The packets between this leader and one other site's: heartbeats, both lanes of the stream each
- * way, and the attempts that one must decide for the other.
+ * way, a {@link Pipe} for the duplicate indexes, and the attempts that one must decide for the
+ * other.
  *
  * <p>What fits goes in one datagram, since a connection holds everything back behind one lost
  * packet and takes round trips to come back after a cut. The connection takes what does not fit,
@@ -45,6 +47,9 @@ final class Link {
   private static final int BURST_BYTES = 4 * DATAGRAM_LOAD_BYTES;
 
   private static final int CONNECTION_LOAD_BYTES = 320 << 10;
+
+  /** It lasts a fast link for a tick. More would only stand before the next awaited charges. */
+  private static final int PIPE_BACKLOG_BYTES = 128 << 10;
 
   private static final int MAX_FRAMES_AHEAD = 64;
   private static final int MAX_FRAMES_BRIEFED = 16;
@@ -96,6 +101,7 @@ final class Link {
    * @param departed see {@link Packet#departed}
    * @param entries see {@link Packet#entries}
    * @param toLedger takes attempts for the ledger here, the reads that could not be sent included
+   * @param fromPipe takes each message that comes through a pipe, with the site that sent it
    */
   record Home(
       Host host,
@@ -110,6 +116,7 @@ final class Link {
       Reachability reachability,
       Attempts attempts,
       Consumer<Attempt> toLedger,
+      ObjIntConsumer<byte[]> fromPipe,
       IntFunction<Link> linkTo,
       Couriers couriers,
       Supplier<List<Integer>> followers,
@@ -126,9 +133,14 @@ final class Link {
   private final Pacer pacer;
   private final Home home;
   private final Reachability reachability;
-  private final List<LaneSender> lanes;
-  private final LaneSender urgent;
-  private final LaneSender bulk;
+  private final LaneSender<Frame> urgent;
+  private final LaneSender<Frame> bulk;
+  private final Pipe pipe;
+  private final LaneSender<Pipe.Segment> piped;
+
+  /** All three senders, in order of priority. The last two carry IDs. */
+  private final List<LaneSender<?>> lanes;
+
   private final RemoteCalls calls;
 
   /** Urgent frames for the next leader, since the yes for a forwarded purchase waits for them. */
@@ -177,12 +189,11 @@ final class Link {
     losesDatagrams = new Symptom(UDP_ALARM_NANOS, now);
     losesLongDatagrams = new Symptom(MTU_ALARM_NANOS, now);
     pacer = new Pacer(home.host.loop(), this::send);
-    lanes =
-        Lane.ALL.stream()
-            .map(lane -> new LaneSender(home.streams.outbox(site, lane), new Window(lane)))
-            .toList();
-    urgent = lanes.get(Lane.URGENT.ordinal());
-    bulk = lanes.get(Lane.BULK.ordinal());
+    urgent = LaneSender.of(home.streams.outbox(site, Lane.URGENT), new Window(Lane.URGENT));
+    bulk = LaneSender.of(home.streams.outbox(site, Lane.BULK), new Window(Lane.BULK));
+    pipe = new Pipe(home.host.loop().random().nextInt(), now);
+    piped = new LaneSender<>(pipe, new Window(Lane.BULK));
+    lanes = List.of(urgent, piped, bulk);
     calls =
         new RemoteCalls(
             home.attempts, pacer, home.streams, site, this::rttNanos, this::addedDelayNanos, now);
@@ -256,7 +267,7 @@ final class Link {
   void tick(long nowNanos, boolean news) {
     Reach newReach = reachability.view().of(site);
     int newRelay = reachability.relayTo(site);
-    if (newRelay != relay && bulk.inFlightBytes() <= LaneSender.FEW_BYTES) {
+    if (newRelay != relay && bulk.inFlightBytes() + piped.inFlightBytes() <= LaneSender.FEW_BYTES) {
       lanes.forEach(LaneSender::rewind);
     } else if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
       // IDs wait for proof of a loss, since their window must be timed before it can grow.
@@ -312,6 +323,15 @@ final class Link {
     pacer.sendWithin(spareNanos);
   }
 
+  boolean pipeHasRoom() {
+    return reach != Reach.CUT && pipe.bytesFrom(piped.firstUnsent()) < PIPE_BACKLOG_BYTES;
+  }
+
+  /** The message leaves with the next packet that takes IDs. */
+  void writeToPipe(byte[] message) {
+    pipe.write(message);
+  }
+
   /** A heal must show soon, and lost packets must leave no silence, so then they go more often. */
   private boolean heartbeatIsDue(long nowNanos) {
     return nowNanos - beaconNanos
@@ -320,9 +340,13 @@ final class Link {
 
   /** Nothing is gained by gathering more than a datagram holds, except for IDs that are not due. */
   private boolean hasFullPacket(long nowNanos) {
-    int idBytes = nowNanos - idsDueNanos >= 0 ? bulk.waitingBytes(DATAGRAM_LOAD_BYTES) : 0;
+    int idBytes = nowNanos - idsDueNanos >= 0 ? waitingIdBytes(DATAGRAM_LOAD_BYTES) : 0;
     return reach != Reach.CUT
         && urgent.waitingBytes(DATAGRAM_LOAD_BYTES) + idBytes > DATAGRAM_LOAD_BYTES;
+  }
+
+  private int waitingIdBytes(int limit) {
+    return piped.waitingBytes(limit) + bulk.waitingBytes(limit);
   }
 
   private boolean echoIsSlow(long nowNanos) {
@@ -360,7 +384,9 @@ final class Link {
     }
     if (members != home.streams.members()) {
       members = home.streams.members();
-      bulk.expectBacklog(); // That of the census.
+      // Totals will be restated, and charges fetched by their new readers.
+      bulk.expectBacklog();
+      piped.expectBacklog();
     }
     pacer.sent();
     owesReceipt = false;
@@ -399,7 +425,7 @@ final class Link {
     boolean sent = false;
     if (datagramsArrive && urgentBytes <= limit) {
       int idLimit = idsAreDue ? limit : DATAGRAM_LOAD_BYTES;
-      boolean withIds = urgentBytes + bulk.waitingBytes(idLimit) <= idLimit;
+      boolean withIds = urgentBytes + waitingIdBytes(idLimit) <= idLimit;
       for (; hasMore(withIds); sent = true) {
         send(
             Envelope.Kind.EXPRESS, nextLoad(Channel.EXPRESS, sending(withIds), nowNanos), nowNanos);
@@ -410,7 +436,7 @@ final class Link {
       do {
         send(kind, nextLoad(Channel.SITES, sending(/* withIds= */ true), nowNanos), nowNanos);
       } while (hasMore(/* withIds= */ true));
-      idsDueNanos = nowNanos + (bulk.isDrained() ? GATHER_IDS_NANOS : 0);
+      idsDueNanos = nowNanos + (bulk.isDrained() && piped.isDrained() ? GATHER_IDS_NANOS : 0);
       return true;
     }
     return sent;
@@ -418,7 +444,7 @@ final class Link {
 
   private boolean sendLoadsWithoutConnection(long nowNanos) {
     for (boolean sent = false; ; sent = true) {
-      List<LaneSender> open =
+      List<LaneSender<?>> open =
           sending(/* withIds= */ true).stream()
               .filter(lane -> lane.hasMore() && lane.hasRoomInDatagrams())
               .toList();
@@ -429,27 +455,35 @@ final class Link {
     }
   }
 
-  private List<LaneSender> sending(boolean withIds) {
-    return withIds ? List.of(urgent, bulk) : List.of(urgent);
+  private List<LaneSender<?>> sending(boolean withIds) {
+    return withIds ? lanes : List.of(urgent);
   }
 
   private boolean hasMore(boolean withIds) {
-    return urgent.hasMore() || calls.waitingBytes() > 0 || (withIds && bulk.hasMore());
+    return urgent.hasMore()
+        || calls.waitingBytes() > 0
+        || (withIds && (piped.hasMore() || bulk.hasMore()));
   }
 
-  private Load nextLoad(Channel channel, List<LaneSender> senders, long nowNanos) {
+  private Load nextLoad(Channel channel, List<LaneSender<?>> senders, long nowNanos) {
     int roomBytes = channel.isDatagram() ? DATAGRAM_LOAD_BYTES : CONNECTION_LOAD_BYTES;
     List<Frame> frames = new ArrayList<>();
-    for (LaneSender lane : senders) {
+    List<Pipe.Segment> segments = new ArrayList<>();
+    for (LaneSender<?> lane : senders) {
       if (lane.hasMore()
-          && (frames.isEmpty()
+          && ((frames.isEmpty() && segments.isEmpty())
               || !channel.isDatagram()
               || lane.waitingBytes(roomBytes) <= roomBytes)) {
-        frames.add(lane.nextFrame(channel, roomBytes * 9 / 10, nowNanos));
-        roomBytes -= frames.getLast().wireBytes();
+        LaneSender.Slice<?> slice = lane.nextFrame(channel, roomBytes * 9 / 10, nowNanos);
+        roomBytes -= slice.wireBytes();
+        if (slice.frame() instanceof Frame frame) {
+          frames.add(frame);
+        } else {
+          segments.add((Pipe.Segment) slice.frame());
+        }
       }
     }
-    return calls.nextLoad(frames, roomBytes, leader);
+    return calls.nextLoad(frames, segments, roomBytes, leader);
   }
 
   private Packet packet(Load load, long datagramCount, long nowNanos) {
@@ -470,6 +504,7 @@ final class Link {
         home.reign.owns(reachability.hearing()),
         reachability.calmMillis(nowNanos),
         List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
+        pipe.ack(nowNanos),
         notice(nowNanos),
         Math.max(0, leader.reign()),
         load);
@@ -562,11 +597,14 @@ final class Link {
     }
     if (kind != Envelope.Kind.EXPRESS) {
       leader.heardByConnection(packet);
-      owesReceipt |= !packet.load().frames().isEmpty();
+      owesReceipt |= !packet.load().frames().isEmpty() || !packet.load().segments().isEmpty();
     } else if (leader.heardByDatagram(packet, firstHand, home.reign.number())) {
       reachability.wasBrokenAt(nowNanos - rttNanos() / 2);
     }
     packet.load().frames().forEach(this::offer);
+    for (Pipe.Segment segment : packet.load().segments()) {
+      pipe.receive(segment, nowNanos).forEach(message -> home.fromPipe.accept(message, site));
+    }
     if (packet.receiversReign() != home.reign.number()) {
       return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
     }
@@ -620,7 +658,7 @@ final class Link {
     }
     for (Lane lane : Lane.ALL) {
       Packet.Position position = packet.lanes().get(lane.ordinal());
-      LaneSender sender = lanes.get(lane.ordinal());
+      LaneSender<Frame> sender = lane == Lane.URGENT ? urgent : bulk;
       sender.heard(position, echoedNanos, rttNanos(), nowNanos);
       echoedNanos.ifPresent(nanos -> resendIfLost(sender, packet, nanos, nowNanos));
       home.inbox.offer(
@@ -632,6 +670,11 @@ final class Link {
               position.confirmed(),
               position.queued()));
     }
+    Pipe.Ack ack = packet.pipeAck();
+    if (ack != null && pipe.acknowledge(ack)) {
+      piped.heard(new Packet.Position(ack.received(), 0, 0, 0), echoedNanos, rttNanos(), nowNanos);
+    }
+    echoedNanos.ifPresent(nanos -> resendIfLost(piped, packet, nanos, nowNanos));
   }
 
   private void watchConnection(Packet packet, long echoedNanos, long nowNanos) {
@@ -642,7 +685,7 @@ final class Link {
     }
   }
 
-  private void resendIfLost(LaneSender lane, Packet packet, long echoedNanos, long nowNanos) {
+  private void resendIfLost(LaneSender<?> lane, Packet packet, long echoedNanos, long nowNanos) {
     var _ = lane.rewindIfOvertaken(Channel.EXPRESS, echoedNanos);
     long byConnectionNanos = echoedNanos - Millis.toNanos(packet.connectionLagMillis());
     OptionalLong lostNanos = lane.rewindIfOvertaken(Channel.SITES, byConnectionNanos);

@@ -13,6 +13,7 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Packet.Envelope;
+import dev.escrow.node.dedup.Pipes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -29,7 +31,7 @@ import java.util.function.Supplier;
  *
  * <p>Only what the log has committed is ever sent, so even a deposed leader tells no lies.
  */
-final class Links {
+final class Links implements Pipes {
   /** A briefing with more calls would take longer than it saves. */
   private static final int MAX_BRIEFED_CALLS = 50_000;
 
@@ -69,7 +71,8 @@ final class Links {
       Supplier<List<Integer>> followers,
       View inherited,
       Attempts attempts,
-      Consumer<Attempt> toLedger) {
+      Consumer<Attempt> toLedger,
+      ObjIntConsumer<byte[]> fromPipe) {
     this.host = host;
     this.streams = streams;
     this.inbox = inbox;
@@ -96,6 +99,7 @@ final class Links {
             reachability,
             attempts,
             toLedger,
+            fromPipe,
             links::get,
             couriers,
             followers,
@@ -199,6 +203,21 @@ final class Links {
     for (int rest = sites & ~(-1 << links.size()); rest != 0; rest &= rest - 1) {
       int site = Integer.numberOfTrailingZeros(rest);
       links.get(site).hurry(Millis.toNanos(spareMillis.applyAsLong(site)));
+    }
+  }
+
+  @Override
+  public boolean hasRoom(int site) {
+    return site < links.size() && links.get(site).pipeHasRoom();
+  }
+
+  @Override
+  public void write(int site, byte[] message, boolean awaited) {
+    if (site < links.size()) {
+      links.get(site).writeToPipe(message);
+      if (awaited) {
+        links.get(site).hurry(0);
+      }
     }
   }
 

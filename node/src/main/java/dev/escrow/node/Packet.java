@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param wallMinutes its wall clock, only for raising an alarm
  * @param calmMillis see {@link Reachability#calmMillis}
  * @param lanes how far it has got with each {@link Lane}
+ * @param pipeAck how far it has got with the {@link Pipe}, if that has lately been used
  * @param notice only for a site that is partitioned
  * @param receiversReign as far as the sender knows. The echo, calls and answers are for it alone.
  */
@@ -50,6 +51,7 @@ record Packet(
     Hearing hearing,
     int calmMillis,
     List<Position> lanes,
+    Pipe.@Nullable Ack pipeAck,
     @Nullable Notice notice,
     long receiversReign,
     Load load) {
@@ -60,14 +62,15 @@ record Packet(
    */
   record Load(
       List<Frame> frames,
+      List<Pipe.Segment> segments,
       List<Forwarded> calls,
       List<News> answers,
       Behind behind,
       long urgentEnd) {
-    static final Load NONE = new Load(List.of(), List.of(), List.of(), Behind.NONE, 0);
+    static final Load NONE = new Load(List.of(), List.of(), List.of(), List.of(), Behind.NONE, 0);
 
     boolean isEmpty() {
-      return frames.isEmpty() && calls.isEmpty() && answers.isEmpty();
+      return frames.isEmpty() && segments.isEmpty() && calls.isEmpty() && answers.isEmpty();
     }
 
     /** See {@link Packet#datagrams}. */
@@ -77,6 +80,7 @@ record Packet(
 
     void encode(Encoder out) {
       out.all(frames, frame -> frame.encode(out))
+          .all(segments, segment -> segment.encode(out))
           .all(calls, call -> call.encode(out))
           .all(answers, answer -> answer.encode(out));
       if (!answers.isEmpty()) {
@@ -87,11 +91,12 @@ record Packet(
 
     static Load decode(Decoder in) {
       List<Frame> frames = in.all(() -> Frame.decode(in));
+      List<Pipe.Segment> segments = in.all(() -> Pipe.Segment.decode(in));
       List<Forwarded> calls = in.all(() -> Forwarded.decode(in));
       List<News> answers = in.all(() -> News.decode(in));
       return answers.isEmpty()
-          ? new Load(frames, calls, answers, Behind.NONE, 0)
-          : new Load(frames, calls, answers, Throttle.decodeBehind(in), in.count());
+          ? new Load(frames, segments, calls, answers, Behind.NONE, 0)
+          : new Load(frames, segments, calls, answers, Throttle.decodeBehind(in), in.count());
     }
   }
 
@@ -216,6 +221,10 @@ record Packet(
                 .checksum(lane.checksum)
                 .count(lane.queued)
                 .count(lane.confirmed));
+    out.flag(pipeAck != null);
+    if (pipeAck != null) {
+      pipeAck.encode(out);
+    }
     out.flag(notice != null);
     if (notice != null) {
       notice.encode(out);
@@ -242,6 +251,7 @@ record Packet(
         Hearing.decode(in),
         in.below(Reachability.LONGEST_CALM_MILLIS + 1),
         List.of(decodePosition(in), decodePosition(in)),
+        in.flag() ? Pipe.Ack.decode(in) : null,
         in.flag() ? Notice.decode(in) : null,
         in.count(),
         Load.decode(in));

@@ -402,7 +402,8 @@ final class RemoteCalls implements Attempt.Origin {
     return unsent.size() * CALL_BYTES + news.size() * NEWS_BYTES;
   }
 
-  Load nextLoad(List<Frame> frames, int roomBytes, FarLeader receiver) {
+  Load nextLoad(
+      List<Frame> frames, List<Pipe.Segment> segments, int roomBytes, FarLeader receiver) {
     List<News> answers = take(news, roomBytes / NEWS_BYTES);
     List<Forwarded> calls = new ArrayList<>();
     for (Attempt attempt : take(unsent, (roomBytes - answers.size() * NEWS_BYTES) / CALL_BYTES)) {
@@ -411,7 +412,7 @@ final class RemoteCalls implements Attempt.Origin {
       calls.add(receiver.copy(attempt, attempt.arrivedNanos + lifeNanos));
     }
     long urgentEnd = streams.outbox(site, Lane.URGENT).end();
-    return new Load(frames, calls, answers, attempts.behind(), urgentEnd);
+    return new Load(frames, segments, calls, answers, attempts.behind(), urgentEnd);
   }
 
   private static <T> List<T> take(ArrayDeque<T> queue, int most) {

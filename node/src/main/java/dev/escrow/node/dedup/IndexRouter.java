@@ -1,0 +1,205 @@
+package dev.escrow.node.dedup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.core.Ledger;
+import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.dedup.IndexReport;
+import dev.escrow.host.Host;
+import dev.escrow.host.NodeId;
+import dev.escrow.log.ReplicatedLog;
+import dev.escrow.node.dedup.IndexMessage.Fetch;
+import dev.escrow.node.dedup.IndexMessage.ListSources;
+import dev.escrow.node.dedup.IndexMessage.Poll;
+import dev.escrow.node.dedup.IndexMessage.Report;
+import dev.escrow.node.dedup.IndexMessage.Sources;
+import dev.escrow.node.dedup.IndexMessage.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What a leader does for the duplicate index in one term. All letters between sites pass through
+ * the two leaders, since their link already has detours, couriers and authentication.
+ */
+public final class IndexRouter {
+  static final long POLL_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Host host;
+  private final int self;
+  private final long term;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Pipes pipes;
+  private final Runnable onReport;
+  private final int slots;
+  private final ReplicaChoice choice;
+  private final StreamSenders senders;
+  private final PendingReports reports;
+
+  // How many hops have gone to each node, and come from it.
+  private final long[] sent = new long[Long.SIZE];
+  private final long[] received = new long[Long.SIZE];
+
+  private long polledNanos;
+
+  /** The home nodes for which a recovery has had to wait, a bit each. */
+  private long missing;
+
+  IndexRouter(
+      Host host,
+      ReplicatedLog log,
+      Ledger ledger,
+      Pipes pipes,
+      RecentEnds recentEnds,
+      Runnable onReport) {
+    this.host = host;
+    this.log = log;
+    this.ledger = ledger;
+    this.pipes = pipes;
+    this.onReport = onReport;
+    self = host.self().site();
+    term = log.term();
+    slots = ledger.topology().slots();
+    long now = host.loop().nanos();
+    choice = new ReplicaChoice(slots, now);
+    senders =
+        new StreamSenders(
+            host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, now);
+    reports = new PendingReports(ledger.indexInput());
+    polledNanos = now - POLL_NANOS;
+    chooseReplicas(now);
+  }
+
+  public void tick(long nowNanos) {
+    if (ledger.stopped()) {
+      return;
+    }
+    if (nowNanos - polledNanos >= POLL_NANOS) {
+      polledNanos = nowNanos;
+      chooseReplicas(nowNanos);
+      for (int slot = 0; slot < slots; slot++) {
+        deliver(self, Letter.toReplicas(slot, host.self().number(), new Poll()));
+      }
+    }
+    sendStreams();
+  }
+
+  private void chooseReplicas(long nowNanos) {
+    long inTouch = 1L << host.self().number();
+    for (int follower : log.followersInTouch()) {
+      inTouch |= 1L << follower;
+    }
+    choice.update(log.members(), inTouch, nowNanos);
+  }
+
+  private void sendStreams() {
+    senders.send(ledger.topology().configuration(), ledger.view().cut(), host.loop().nanos());
+  }
+
+  public boolean hasReports() {
+    return !reports.isEmpty();
+  }
+
+  /** Takes the reports for the next entry. */
+  public List<IndexReport> takeReports() {
+    return reports.take();
+  }
+
+  /** Follows each entry, so that awaited charges leave with the totals that name them. */
+  public void applied(List<IndexReport> logged) {
+    reports.applied(logged);
+    sendStreams();
+  }
+
+  /** Takes a message from that site's pipe. */
+  public void receiveFromSite(byte[] message, int site) {
+    deliver(site, Letter.decode(new Decoder(message), slots));
+  }
+
+  void receiveFromNode(int node, Hop hop) {
+    if (hop.number() != received[node]) {
+      sent[node]++; // The node will see a gap too, and so repeat its fetches.
+    }
+    received[node] = hop.number() + 1;
+    if (hop.site() == self) {
+      deliver(self, hop.letter());
+    } else if (ledger.topology().roster().has(hop.site())) {
+      pipes.write(hop.site(), hop.letter().encode(), /* awaited= */ false);
+    }
+  }
+
+  private void deliver(int fromSite, Letter letter) {
+    switch (letter.audience()) {
+      case LEADER -> open(new NodeId(fromSite, letter.author()), letter);
+      case REPLICAS -> passOn(fromSite, letter, choice.replicas(letter.slot()));
+      case NODES -> passOn(fromSite, letter, letter.nodes());
+    }
+  }
+
+  private void passOn(int fromSite, Letter letter, long nodes) {
+    for (int node : Bits.of(nodes)) {
+      var hop = new Hop(/* toLeader= */ false, term, sent[node]++, fromSite, letter);
+      if (Bits.has(choice.present(), node)) {
+        hop.send(host, node);
+      }
+    }
+  }
+
+  private void open(NodeId author, Letter letter) {
+    long now = host.loop().nanos();
+    switch (IndexMessage.decode(letter.message())) {
+      case Fetch fetch -> senders.onFetch(letter.slot(), author, fetch, now);
+      case ListSources question -> listSources(letter.slot(), author, question);
+      case Status status when author.site() == self ->
+          choice.onStatus(letter.slot(), author.number(), status, now);
+      case Report(var report) when author.site() == self && report.slot() == letter.slot() -> {
+        reports.offer(author.number(), report);
+        if (hasReports()) {
+          onReport.run();
+        }
+      }
+      default -> throw new MalformedException("an index message that is not for a leader");
+    }
+  }
+
+  private void listSources(int slot, NodeId asker, ListSources question) {
+    if (!question.configuration().equals(ledger.topology().configuration())) {
+      return;
+    }
+    if (choice.missingForRecovery(slot) != 0) {
+      missing |= choice.missingForRecovery(slot);
+      return;
+    }
+    var sources = new Sources(question, choice.present());
+    Letter answer = Letter.toNodes(slot, host.self().number(), 1L << asker.number(), sources);
+    if (asker.site() == self) {
+      deliver(self, answer);
+    } else {
+      pipes.write(asker.site(), answer.encode(), /* awaited= */ false);
+    }
+  }
+
+  /** What needs an operator, each saying what to do. */
+  public List<String> alarms() {
+    long full = 0;
+    long awaited = 0;
+    for (int slot = 0; slot < slots; slot++) {
+      full |= choice.full(slot, polledNanos);
+      awaited |= missing & choice.missingForRecovery(slot);
+    }
+    List<String> alarms = new ArrayList<>();
+    if (full != 0) {
+      alarms.add(
+          "the duplicate index on this site's nodes %s takes no more request IDs; give their disks more space"
+              .formatted(Arrays.toString(Bits.of(full))));
+    }
+    if (awaited != 0) {
+      alarms.add(
+          "this site's nodes %s are down and may hold a fenced site's request IDs, so some refusals wait; start one of them, or retire them"
+              .formatted(Arrays.toString(Bits.of(awaited))));
+    }
+    return alarms;
+  }
+}

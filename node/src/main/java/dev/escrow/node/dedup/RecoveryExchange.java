@@ -1,0 +1,128 @@
+package dev.escrow.node.dedup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.core.Configuration;
+import dev.escrow.core.Ledger;
+import dev.escrow.core.dedup.DuplicateIndex;
+import dev.escrow.core.dedup.RecoveryPage;
+import dev.escrow.core.dedup.RecoveryRequest;
+import dev.escrow.host.Loop;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.dedup.IndexMessage.ListSources;
+import dev.escrow.node.dedup.IndexMessage.Page;
+import dev.escrow.node.dedup.IndexMessage.ReadPage;
+import dev.escrow.node.dedup.IndexMessage.Sources;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * The messages by which one replica recovers fenced payers' records, and serves them to others.
+ *
+ * <p>At each poll a recovering replica asks every member's leader which nodes to read, and it reads
+ * each of those a page at a time. A request is repeated only when a much later question to the same
+ * site has been answered first, so a link that is only slow carries no page twice.
+ */
+final class RecoveryExchange {
+  private static final int PAGE_RECORDS = 4096;
+
+  /** A source gets so many polls to read a page before the request is taken for lost. */
+  private static final int ROUNDS_TO_ANSWER = 4;
+
+  /** A read never ends if the storage is lost meanwhile, so it is given up after this long. */
+  private static final long LONGEST_READ_NANOS = SECONDS.toNanos(10);
+
+  private record Asked(RecoveryRequest request, long round) {}
+
+  private final Loop loop;
+  private final int slot;
+  private final int node;
+  private final DuplicateIndex index;
+  private final ObjIntConsumer<Letter> toSite;
+  private final Map<NodeId, Asked> asked = new HashMap<>();
+
+  /** When the read for each asker began. It has one at a time. */
+  private final Map<NodeId, Long> readingNanos = new HashMap<>();
+
+  private long round;
+
+  RecoveryExchange(
+      Loop loop, int slot, int node, DuplicateIndex index, ObjIntConsumer<Letter> toSite) {
+    this.loop = loop;
+    this.slot = slot;
+    this.node = node;
+    this.index = index;
+    this.toSite = toSite;
+  }
+
+  void onPoll(Ledger ledger) {
+    round++;
+    if (index.isRecovering()) {
+      Configuration configuration = ledger.topology().configuration();
+      Letter question = Letter.toLeader(slot, node, new ListSources(configuration, round));
+      for (int member : Bits.of(configuration.roster().members() & ~ledger.view().cut())) {
+        toSite.accept(question, member);
+      }
+    }
+  }
+
+  void onSources(int member, Sources sources, Ledger ledger) {
+    Configuration configuration = ledger.topology().configuration();
+    if (!configuration.equals(sources.question().configuration())) {
+      return;
+    }
+    index.expectSources(member, sources.nodes());
+    for (int number : Bits.of(sources.nodes())) {
+      var source = new NodeId(member, number);
+      Asked last = asked.get(source);
+      if (last == null
+          || !last.request.configuration().equals(configuration)
+          || sources.question().round() - last.round >= ROUNDS_TO_ANSWER) {
+        ask(source);
+      }
+    }
+  }
+
+  private void ask(NodeId source) {
+    RecoveryRequest request = index.recoveryRequest(source.site(), source.number());
+    asked.remove(source);
+    if (request != null) {
+      asked.put(source, new Asked(request, round));
+      send(source, new ReadPage(request));
+    }
+  }
+
+  void onPage(int member, int number, RecoveryPage page) {
+    var source = new NodeId(member, number);
+    Asked last = asked.get(source);
+    // A page that finds no room is treated as lost, so that it is not fetched again at once.
+    if (last != null
+        && last.request.equals(page.request())
+        && (page.records().isEmpty() || index.hasRoom())) {
+      index.accept(member, number, page);
+      ask(source);
+    }
+  }
+
+  void serve(int site, int number, RecoveryRequest request) {
+    var asker = new NodeId(site, number);
+    Long begunNanos = readingNanos.get(asker);
+    if (begunNanos != null && loop.nanos() - begunNanos < LONGEST_READ_NANOS) {
+      return;
+    }
+    readingNanos.put(asker, loop.nanos());
+    if (!index.serve(request, PAGE_RECORDS, page -> answer(asker, page))) {
+      readingNanos.remove(asker);
+    }
+  }
+
+  private void answer(NodeId asker, RecoveryPage page) {
+    readingNanos.remove(asker);
+    send(asker, new Page(page));
+  }
+
+  private void send(NodeId to, IndexMessage message) {
+    toSite.accept(Letter.toNodes(slot, node, 1L << to.number(), message), to.site());
+  }
+}

@@ -1,0 +1,111 @@
+package dev.escrow.node.dedup;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.node.dedup.IndexMessage.Status;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the nodes that hold each slot's index, by rendezvous hashing: each slot ranks the site's
+ * members, and the first three are its <i>home</i> nodes.
+ *
+ * <p>The replicas are the first three that are not <i>away</i>, which a node is once it has been
+ * silent for 10 s. The best node that can report now is always a replica too. So an old replica
+ * serves until a new one has caught up, and a rebuild starts at once if all three fail.
+ */
+final class ReplicaChoice {
+  static final int REPLICAS = 3;
+
+  /** A node that restarts within this time is not replaced. */
+  static final long AWAY_NANOS = SECONDS.toNanos(10);
+
+  private final long[] heardNanos = new long[Long.SIZE];
+
+  /** For each slot, the nodes that were behind the logged watermarks when they last answered. */
+  private final long[] behind;
+
+  /** For each slot and node, when it last had room or was not being polled. */
+  private final long[][] hadRoomNanos;
+
+  private final long[] replicas;
+  private List<Integer> members = List.of();
+  private long present;
+
+  ReplicaChoice(int slots, long nowNanos) {
+    behind = new long[slots];
+    replicas = new long[slots];
+    Arrays.fill(heardNanos, nowNanos);
+    hadRoomNanos = Stream.generate(heardNanos::clone).limit(slots).toArray(long[][]::new);
+  }
+
+  /**
+   * @param inTouch the nodes that have answered the leader lately, a bit each
+   */
+  void update(List<Integer> latestMembers, long inTouch, long nowNanos) {
+    members = latestMembers;
+    present = 0;
+    for (int node : members) {
+      heardNanos[node] = Bits.has(inTouch, node) ? nowNanos : heardNanos[node];
+      present |= nowNanos - heardNanos[node] < AWAY_NANOS ? 1L << node : 0;
+    }
+    for (int slot = 0; slot < replicas.length; slot++) {
+      long able = inTouch & ~full(slot, nowNanos);
+      long current = able & ~behind[slot];
+      long proven = current & replicas[slot];
+      long best = first(slot, 1, proven != 0 ? proven : current != 0 ? current : able);
+      long chosen = first(slot, REPLICAS, present) | best;
+      for (int node : Bits.of(chosen & ~replicas[slot])) {
+        hadRoomNanos[slot][node] = nowNanos;
+      }
+      replicas[slot] = chosen;
+    }
+  }
+
+  void onStatus(int slot, int node, Status status, long nowNanos) {
+    behind[slot] = status.current() ? behind[slot] & ~(1L << node) : behind[slot] | 1L << node;
+    if (status.hasRoom()) {
+      hadRoomNanos[slot][node] = nowNanos;
+    }
+  }
+
+  long replicas(int slot) {
+    return replicas[slot];
+  }
+
+  /** The slot's replicas that have taken no records for 10 s. */
+  long full(int slot, long nowNanos) {
+    long full = 0;
+    for (int node : Bits.of(replicas[slot])) {
+      full |= nowNanos - hadRoomNanos[slot][node] >= AWAY_NANOS ? 1L << node : 0;
+    }
+    return full;
+  }
+
+  /** The members that are not away. Any of them may have been a replica, so recovery reads all. */
+  long present() {
+    return present;
+  }
+
+  /**
+   * The home nodes that recovery must wait for. It does without a minority of them, as a log does,
+   * so that a record which two of the three have stored is always found.
+   */
+  long missingForRecovery(int slot) {
+    long home = first(slot, REPLICAS, -1L);
+    long away = home & ~present;
+    return 2 * Long.bitCount(away) < Long.bitCount(home) ? 0 : away;
+  }
+
+  private long first(int slot, int count, long among) {
+    return members.stream()
+        .filter(node -> Bits.has(among, node))
+        .sorted(comparingLong(node -> new SplittableRandom(slot * 64L + node).nextLong()))
+        .limit(count)
+        .mapToLong(node -> 1L << node)
+        .sum();
+  }
+}
