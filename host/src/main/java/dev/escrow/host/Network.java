@@ -71,7 +71,9 @@ public interface Network {
     /** A copy of that, in case connections between the sites fail. */
     DETOUR_DATAGRAM,
     /** A busy node's beacons, as notes that need no UDP. See {@link Network#beaconWhileBusy}. */
-    BUSY;
+    BUSY,
+    /** Between a site's leader and the nodes that hold its duplicate index. */
+    INDEX;
 
     /** Such a message is never resent, so one that is lost holds up no other. */
     public boolean isDatagram() {
@@ -81,7 +83,7 @@ public interface Network {
     public boolean crossesSites() {
       return switch (this) {
         case SITES, BEACON, EXPRESS, VOUCHING, DETOUR, DETOUR_DATAGRAM, BUSY -> true;
-        case LOG, CATCH_UP, CALLS, PULSE -> false;
+        case LOG, CATCH_UP, CALLS, PULSE, INDEX -> false;
       };
     }
   }

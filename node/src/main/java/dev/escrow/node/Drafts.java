@@ -8,7 +8,6 @@ import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
-import dev.escrow.core.Unsettled;
 import dev.escrow.host.Loop;
 import dev.escrow.log.DiskSpace;
 import dev.escrow.store.Store;
@@ -39,18 +38,6 @@ final class Drafts {
 
   private static final long TRICKLE_NANOS = 1_000_000_000;
 
-  /**
-   * What a census may recount between two trickles, once its blank records are left out. With what
-   * is found for the IDs and sent about them, it takes some four times as much of the disks.
-   */
-  private static final int RECOUNT_TRICKLE_BYTES = 1 << 10;
-
-  /** While the log is trimmed, it may recount this share of a margin at each tick. */
-  private static final int RECOUNTS_PER_MARGIN = 128;
-
-  /** With so much to spend, a part need not stop at its first IDs. */
-  private static final int WHOLE_PART_BYTES = 16 << 10;
-
   /** The IDs of the bulk lane stay on the disks, so a leader lets only about 4 MiB trickle in. */
   private static final int MAX_BULK_TRICKLES = 1_000;
 
@@ -61,11 +48,7 @@ final class Drafts {
   private static final int WINDOWS_PER_MARGIN = 8;
 
   /** The contents of the next entry, with what the store holds for their IDs. */
-  record Draft(
-      List<Attempt> attempts,
-      List<Frame> frames,
-      @Nullable Unsettled unsettled,
-      IdPrefetch prefetch) {}
+  record Draft(List<Attempt> attempts, List<Frame> frames, IdPrefetch prefetch) {}
 
   private final Loop loop;
   private final Ledger ledger;
@@ -74,7 +57,7 @@ final class Drafts {
   private final Inbox inbox;
   private final EntrySize size;
   private final BulkLookups bulk;
-  private final RecountLookups recount;
+
   private final ArrayDeque<Attempt> fresh = new ArrayDeque<>();
   private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
 
@@ -86,11 +69,11 @@ final class Drafts {
   private @Nullable Draft ready;
   private long trickledNanos;
   private int bulkTrickles;
-  private int recountableBytes;
+
   private Behind behind = Behind.NONE;
 
   /**
-   * @param onBulkReady called when IDs of the backlog or of a census have been looked up
+   * @param onBulkReady called when IDs of the backlog have been looked up
    */
   Drafts(
       Loop loop,
@@ -108,7 +91,6 @@ final class Drafts {
     this.inbox = inbox;
     this.size = size;
     bulk = new BulkLookups(loop, store, inbox, onBulkReady);
-    recount = new RecountLookups(ledger, store, onBulkReady);
   }
 
   /** Queues the attempt, or turns it away. */
@@ -151,17 +133,8 @@ final class Drafts {
     bulk.fill(ENTRIES_AHEAD * size.backlogBeside(0));
   }
 
-  /** Follows the applying of a draft's entry, which may let a census go on. */
   void applied(Draft draft) {
     inbox.applied(draft.frames);
-    if (draft.unsettled != null) {
-      recount.applied();
-      recountableBytes -= isNearlyFull() ? draft.unsettled.frame().wireBytes() : 0;
-    }
-    if (!isNearlyFull() || recountableBytes > 0) {
-      recount.lookAhead(
-          disksAreFull(), /* sparingly= */ isNearlyFull() && recountableBytes < WHOLE_PART_BYTES);
-    }
   }
 
   /**
@@ -175,12 +148,7 @@ final class Drafts {
 
   /** Whether something should have an entry now. */
   boolean pressing() {
-    return lookingUp
-        || ready != null
-        || queued() > 0
-        || bulk.readyIds() > 0
-        || recount.isReady()
-        || inbox.pressing();
+    return lookingUp || ready != null || queued() > 0 || bulk.readyIds() > 0 || inbox.pressing();
   }
 
   boolean isLookingUp() {
@@ -199,37 +167,25 @@ final class Drafts {
    * Takes in less as the disks fill. Frames that are not taken stay in their senders' outboxes, so
    * nothing is lost. A backlog could fill the disks before the next call, so it comes by windows.
    *
-   * <p>The last of the space is kept for what frees space. A census needs both lanes, and its end
-   * drops a fenced site's outboxes. A steward needs the urgent lane in order to forget IDs. Even
-   * the last level must hear of a fence and of the others' dates, and serve a census, but only as
-   * fast as checkpoints surely trim the log. What leaves nothing else behind goes as fast as they
-   * do: a recount, and the bulk lane at a site that stewards no account.
+   * <p>The last of the space is kept for what {@linkplain #canFreeSpace frees space}, which needs
+   * both lanes. A paused lane therefore trickles: every second, or as fast as checkpoints trim the
+   * log.
    */
   void watchSpace(DiskSpace majoritySpace, long marginBytes, boolean logIsTrimmed) {
     space = majoritySpace;
     inbox.openWindows(Math.max(1, marginBytes / WINDOWS_PER_MARGIN));
-    boolean counting = ledger.isCounting();
-    boolean freesSpace =
-        space == DiskSpace.CRITICAL
-            && (counting || ledger.keepsIdsForSitesInReach() || inbox.holdsAMarker());
+    boolean freesSpace = disksAreFull() && (canFreeSpace(ledger) || inbox.holdsANewConfiguration());
     DiskSpace shutsBulk = logIsTrimmed ? DiskSpace.EXHAUSTED : DiskSpace.CRITICAL;
-    inbox.setPaused(Lane.BULK, !space.isBetterThan(counting ? shutsBulk : DiskSpace.VERY_LOW));
-    inbox.setPaused(Lane.URGENT, !space.isBetterThan(DiskSpace.CRITICAL) && !freesSpace);
-    if (space == DiskSpace.EXHAUSTED && loop.nanos() - trickledNanos >= TRICKLE_NANOS) {
+    inbox.setPaused(Lane.BULK, !space.isBetterThan(freesSpace ? shutsBulk : DiskSpace.VERY_LOW));
+    inbox.setPaused(
+        Lane.URGENT, !space.isBetterThan(freesSpace ? DiskSpace.EXHAUSTED : DiskSpace.CRITICAL));
+    if (space == DiskSpace.EXHAUSTED
+        && freesSpace
+        && (logIsTrimmed || loop.nanos() - trickledNanos >= TRICKLE_NANOS)) {
       trickledNanos = loop.nanos();
-      if (counting || ledger.keepsIdsForSitesInReach() || inbox.holdsAMarker()) {
-        inbox.trickle(Lane.URGENT);
-      }
-      if (counting && bulkTrickles < MAX_BULK_TRICKLES && inbox.trickle(Lane.BULK)) {
+      inbox.trickle(Lane.URGENT);
+      if (bulkTrickles < MAX_BULK_TRICKLES && inbox.trickle(Lane.BULK)) {
         bulkTrickles++;
-      }
-      recountableBytes = Math.min(recountableBytes, 0) + RECOUNT_TRICKLE_BYTES;
-    }
-    if (isNearlyFull() && counting && logIsTrimmed) {
-      recountableBytes =
-          Math.max(recountableBytes, (int) Math.min(marginBytes / RECOUNTS_PER_MARGIN, 1 << 20));
-      if (!ledger.isSteward()) {
-        inbox.trickle(Lane.BULK);
       }
     }
     if (isNearlyFull()) {
@@ -239,6 +195,14 @@ final class Drafts {
         turnedAway.forEach(attempt -> attempts.answer(attempt, Answer.No.DISKS_FULL));
       }
     }
+  }
+
+  /**
+   * Whether other sites' messages can lead to free space. A fence drops outboxes, and generations
+   * expire only while every site is in reach.
+   */
+  static boolean canFreeSpace(Ledger ledger) {
+    return ledger.isCounting() || ledger.view().cut() == 0;
   }
 
   private boolean isNearlyFull() {
@@ -274,10 +238,7 @@ final class Drafts {
     List<IdPrefetch> prefetches = new ArrayList<>();
     bulk.take(room, lookedUp, prefetches);
     lookAhead();
-    RecountLookups.Part part = recount.take();
-    if (part != null) {
-      prefetches.add(part.prefetch());
-    }
+
     List<Frame> frames =
         bulk.isEmpty() ? inbox.takeFrames(size.requests()) : inbox.takeUrgent(size.requests());
     var ids = new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList());
@@ -291,7 +252,7 @@ final class Drafts {
         prefetch -> {
           prefetches.forEach(prefetch::add);
           lookingUp = false;
-          ready = new Draft(batch, frames, part == null ? null : part.records(), prefetch);
+          ready = new Draft(batch, frames, prefetch);
           onReady.run();
         });
   }

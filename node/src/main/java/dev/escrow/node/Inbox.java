@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.core.Configuration;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
@@ -10,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Frames that have come from other sites in order, on their way into the log. */
 final class Inbox {
@@ -43,11 +46,8 @@ final class Inbox {
   /** How much more of each lane may be taken before the disks' space is judged again. */
   private final long[] windowBytes = new long[Lane.ALL.size()];
 
-  /** So many of the urgent lane's first frames are known to hold no marker. */
-  private int unmarkedFrames;
-
-  /** For so much longer, a frame may have lain in a socket through a long stall. */
-  private long staleNanos;
+  /** By sender, the lane headers that a new site's ledger needs before it takes any record. */
+  private final Map<Integer, Frame> headers = new TreeMap<>();
 
   Inbox(int self, int sites, Ledger ledger) {
     this.self = self;
@@ -66,16 +66,6 @@ final class Inbox {
         received, streams.checksum(site, lane), queued, streams.outbox(site, lane).start());
   }
 
-  /**
-   * Follows each stretch between two of the leader's tasks. A report that has lain in a socket
-   * would seem as new as its arrival. So after a long stall its sender must send it again, and then
-   * with its newest date.
-   */
-  void ran(long afterNanos) {
-    boolean isLong = afterNanos > Millis.toNanos(ledger.overdueMillis());
-    staleNanos = isLong ? Reachability.AWAY_NANOS : Math.max(0, staleNanos - afterNanos);
-  }
-
   /** Returns false if the frame has come too early to be taken. */
   boolean offer(Frame frame) {
     int lane = frame.lane().ordinal();
@@ -84,8 +74,12 @@ final class Inbox {
       queuedEnds[from][lane] = streams.cursor(from, frame.lane());
       queuedChecksums[from][lane] = streams.checksum(from, frame.lane());
     }
+    Frame header = ledger.headerNews(frame);
+    if (header != null) {
+      var _ = header.isHurried(self); // It throws for a header that must not reach the log.
+      headers.put(from, header);
+    }
     if (ledger.isReadyFor(frame)
-        && (staleNanos == 0 || frame.lane() == Lane.URGENT)
         && frame.continues(queuedEnds[from][lane], queuedChecksums[from][lane])) {
       hurried |= frame.isHurried(self) && !paused.contains(frame.lane());
       lanes
@@ -100,7 +94,7 @@ final class Inbox {
   /** A stopped ledger drops the frames in its entries, so their senders must send them again. */
   void forgetFrames() {
     lanes.forEach(ArrayDeque::clear);
-    unmarkedFrames = 0;
+
     Arrays.stream(queuedEnds).forEach(ends -> Arrays.fill(ends, 0));
   }
 
@@ -134,13 +128,12 @@ final class Inbox {
     return takeable(lane) > 0;
   }
 
-  /** Whether a census's marker waits in the urgent lane. Each frame is read only once for this. */
-  boolean holdsAMarker() {
-    ArrayDeque<Frame> urgent = lanes.get(Lane.URGENT.ordinal());
-    unmarkedFrames +=
-        (int)
-            urgent.stream().skip(unmarkedFrames).takeWhile(frame -> !frame.holdsAMarker()).count();
-    return unmarkedFrames < urgent.size();
+  /** Whether news of a fence or a join waits in the urgent lane. */
+  boolean holdsANewConfiguration() {
+    Configuration ours = ledger.topology().configuration();
+    return lanes.get(Lane.URGENT.ordinal()).stream()
+        .map(frame -> frame.header().configuration())
+        .anyMatch(theirs -> theirs != null && !ours.merge(theirs).equals(ours));
   }
 
   private int takeable(Lane lane) {
@@ -156,7 +149,7 @@ final class Inbox {
 
   /** Loans and reports wait for the next tick, since a caller's request usually comes sooner. */
   boolean isDueAtTick() {
-    return takeable(Lane.URGENT) > 0;
+    return takeable(Lane.URGENT) > 0 || !headers.isEmpty();
   }
 
   boolean isEmpty() {
@@ -183,7 +176,8 @@ final class Inbox {
   /** Takes what an entry with room for so many requests may hold of the urgent lane. */
   List<Frame> takeUrgent(int requests) {
     List<Frame> frames = take(Lane.URGENT, requests * URGENT_BYTES_PER_REQUEST);
-    unmarkedFrames = Math.max(0, unmarkedFrames - frames.size());
+    frames.addAll(headers.values());
+    headers.clear();
     hurried = isDueAtTick();
     return frames;
   }

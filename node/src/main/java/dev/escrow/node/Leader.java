@@ -15,6 +15,8 @@ import dev.escrow.host.Loop;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.log.ReplicatedLog;
+import dev.escrow.node.dedup.IndexHost;
+import dev.escrow.node.dedup.IndexRouter;
 import dev.escrow.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,6 +75,8 @@ final class Leader {
   private final Inbox inbox;
   private final Drafts drafts;
   private final Links links;
+  private final IndexHost indexes;
+  private final IndexRouter router;
   private final Challenges challenges;
   private final StaleAttempts stale;
   private final TopUpDelays topUps;
@@ -119,6 +123,7 @@ final class Leader {
       RecentCharges recent,
       Lookout lookout,
       Couriers couriers,
+      IndexHost indexes,
       boolean afterAbsence) {
     this.host = host;
     this.log = log;
@@ -126,6 +131,7 @@ final class Leader {
     this.store = store;
     this.attempts = attempts;
     this.seen = seen;
+    this.indexes = indexes;
     loop = host.loop();
     replicas = new ReplicaComparison(log, ledger, cluster.topology(), loop.nanos());
     self = host.self().site();
@@ -174,7 +180,9 @@ final class Leader {
             log::followersInTouch,
             afterAbsence ? allSilent() : ledger.view(),
             attempts,
-            this::enqueue);
+            this::enqueue,
+            this::receiveFromPipe);
+    router = indexes.lead(links, this::proposeSoon);
     challenges = new Challenges(host, ledger, links);
     runningNanos = loop.nanos();
     electedNanos = runningNanos;
@@ -197,6 +205,14 @@ final class Leader {
         proposed.blocked(),
         proposed.unaware(),
         proposed.slow());
+  }
+
+  private void receiveFromPipe(byte[] message, int site) {
+    router.receiveFromSite(message, site);
+  }
+
+  IndexRouter router() {
+    return router;
   }
 
   Links links() {
@@ -280,6 +296,7 @@ final class Leader {
   void depose() {
     deposed = true;
     links.close();
+    indexes.stopLeading();
     drafts.abandon();
     stale.abandon();
     int successor = log.successor();
@@ -367,6 +384,7 @@ final class Leader {
     if (!backed) {
       sightings.fellSilent();
     }
+    router.tick(now);
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
     noteLoss(now);
     challenges.tick(now);
@@ -457,7 +475,7 @@ final class Leader {
     long stalledNanos = now - runningNanos;
     runningNanos = now;
     resumedNanos = stalledNanos >= STALL_NANOS ? now : resumedNanos;
-    inbox.ran(stalledNanos);
+
     if (stalledNanos >= Reachability.AWAY_NANOS) {
       links.startOver(allSilent(), now);
       sightings.fellSilent();
@@ -476,6 +494,7 @@ final class Leader {
     return challenges.needAnEntry()
         || stale.needAnEntry()
         || drafts.pressing()
+        || router.hasReports()
         || sightings.needAnEntry(view());
   }
 
@@ -541,7 +560,7 @@ final class Leader {
             drafts.disksAreFull(),
             replicas.takeAgreedDigest(),
             links.departuresUnknownTo(ledger),
-            ready.unsettled(),
+            router.takeReports(),
             stale.takeConfirmations(now));
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
@@ -572,6 +591,7 @@ final class Leader {
     links.applied(loop.nanos());
     ticketing.settleRepeatedRefusals();
     attempts.flush();
+    router.applied(proposal.entry.indexReports());
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     if (pressing()) {
       proposeSoon();

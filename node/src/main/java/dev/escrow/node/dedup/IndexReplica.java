@@ -35,8 +35,10 @@ import org.jspecify.annotations.Nullable;
  * records until they expire, since they may be the last copies of a lost site's.
  */
 final class IndexReplica {
-  /** A node that has missed a few polls takes itself to have been replaced. */
-  private static final long POLL_LASTS_NANOS = 4 * IndexRouter.POLL_NANOS;
+  /**
+   * It outlasts any election, since a replica that has stopped comparing needs a scan to resume.
+   */
+  private static final long POLL_LASTS_NANOS = ReplicaChoice.AWAY_NANOS;
 
   /** A feed stops before this, so only a stand-in's batches can exceed it. */
   private static final int MAX_QUEUED_BYTES = Feed.MAX_UNACKNOWLEDGED_BYTES + (1 << 20);
@@ -106,7 +108,7 @@ final class IndexReplica {
       queue(inflows.get(site), letter.message());
       return;
     }
-    index.advance(ledger.get().indexInput());
+    followLedger();
     switch (IndexMessage.decode(letter.message())) {
       case Poll _ when site == self -> onPoll();
       case FetchAgain _ -> {
@@ -136,6 +138,7 @@ final class IndexReplica {
 
   private void onPoll() {
     polledNanos = loop.nanos();
+    followLedger();
     toSite.accept(Letter.toLeader(slot, node, new Status(isCurrent(), index.hasRoom())), self);
     inflows.forEach(this::fetch);
     recovery.onPoll(ledger.get());
@@ -203,15 +206,23 @@ final class IndexReplica {
       onMalformed.run();
       return;
     }
-    index.advance(ledger.get().indexInput());
+    followLedger();
     // It is dropped only if this node does not have the payer as a member, and so fetches nothing.
     var _ = index.accept(batch);
+  }
+
+  private void followLedger() {
+    if (isPolled()) {
+      index.advance(ledger.get().indexInput());
+    } else {
+      index.standBy(ledger.get().indexInput());
+    }
   }
 
   /** Catches up with the ledger, and reports at once whatever a caller may be waiting for. */
   void advance() {
     IndexInput input = ledger.get().indexInput();
-    index.advance(input);
+    followLedger();
     if (!turns.isEmpty() && index.hasRoom()) {
       wake();
     }
@@ -234,7 +245,7 @@ final class IndexReplica {
       }
     }
     return report.matches().isEmpty()
-        && input.openAsks(slot).isEmpty()
+        && input.openAskCount(slot) == 0
         && input.ownStreams().awaited(slot) <= logged.of(self)
         && Position.generation(next.of(self)) == Position.generation(logged.of(self));
   }

@@ -14,8 +14,11 @@ import dev.escrow.node.dedup.IndexMessage.Page;
 import dev.escrow.node.dedup.IndexMessage.ReadPage;
 import dev.escrow.node.dedup.IndexMessage.Sources;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages by which one replica recovers fenced payers' records, and serves them to others.
@@ -47,6 +50,14 @@ final class RecoveryExchange {
 
   private long round;
 
+  /**
+   * The one source whose long transfer goes on. The others wait until it has moved this replica's
+   * cursors, and then have little left to send.
+   */
+  private @Nullable NodeId longSource;
+
+  private final Set<NodeId> waiting = new HashSet<>();
+
   RecoveryExchange(
       Loop loop, int slot, int node, DuplicateIndex index, ObjIntConsumer<Letter> toSite) {
     this.loop = loop;
@@ -58,13 +69,25 @@ final class RecoveryExchange {
 
   void onPoll(Ledger ledger) {
     round++;
+    if (longSource != null && !Bits.has(inReach(ledger), longSource.site())) {
+      endLongTransfer();
+    }
     if (index.isRecovering()) {
       Configuration configuration = ledger.topology().configuration();
       Letter question = Letter.toLeader(slot, node, new ListSources(configuration, round));
-      for (int member : Bits.of(configuration.roster().members() & ~ledger.view().cut())) {
+      for (int member : Bits.of(inReach(ledger))) {
         toSite.accept(question, member);
       }
     }
+  }
+
+  private static int inReach(Ledger ledger) {
+    return ledger.topology().roster().members() & ~ledger.view().cut();
+  }
+
+  private void endLongTransfer() {
+    longSource = null;
+    waiting.clear();
   }
 
   void onSources(int member, Sources sources, Ledger ledger) {
@@ -73,6 +96,11 @@ final class RecoveryExchange {
       return;
     }
     index.expectSources(member, sources.nodes());
+    if (longSource != null
+        && longSource.site() == member
+        && !Bits.has(sources.nodes(), longSource.number())) {
+      endLongTransfer();
+    }
     for (int number : Bits.of(sources.nodes())) {
       var source = new NodeId(member, number);
       Asked last = asked.get(source);
@@ -87,7 +115,9 @@ final class RecoveryExchange {
   private void ask(NodeId source) {
     RecoveryRequest request = index.recoveryRequest(source.site(), source.number());
     asked.remove(source);
-    if (request != null) {
+    if (request == null && source.equals(longSource)) {
+      endLongTransfer();
+    } else if (request != null && !waiting.contains(source)) {
       asked.put(source, new Asked(request, round));
       send(source, new ReadPage(request));
     }
@@ -101,6 +131,13 @@ final class RecoveryExchange {
         && last.request.equals(page.request())
         && (page.records().isEmpty() || index.hasRoom())) {
       index.accept(member, number, page);
+      if (page.records().size() >= PAGE_RECORDS / 4) {
+        if (longSource == null) {
+          longSource = source;
+        } else if (!source.equals(longSource)) {
+          waiting.add(source);
+        }
+      }
       ask(source);
     }
   }
