@@ -110,7 +110,10 @@ final class Handover implements Component {
     return stage == Stage.DONE || stage == Stage.PURCHASE_IDS;
   }
 
-  /** The first stewards of the slots that came to this site before it had their books as the heir. Its write-offs include all that the lost sites spent after their last sweep. */
+  /**
+   * The first stewards of the slots that came to this site before it had their books as the heir.
+   * Its write-offs include all that the lost sites spent after their last sweep.
+   */
   int lostBooks() {
     Topology topology = site.topology;
     var founding = Configuration.founding(topology.founders(), topology.stewards());
@@ -168,12 +171,15 @@ final class Handover implements Component {
         || visit(names.size(), each -> passOnLostTotals(names.get(each)));
   }
 
-  /** An account's first steward was the source of all news of its spending, but not of its sales. */
+  /**
+   * An account's first steward was the source of all news of its spending, but not of its sales.
+   */
   private void passOnLostTotals(Names.Name name) {
     Key account = name.account();
     boolean isInherited = site.topology.stewardOf(account) != site.topology.firstStewardOf(account);
     var copy = BookCopy.of(books.read(account), fenced(), name.text());
-    if (copy.totals().stream().anyMatch(lost -> lost.sold() > 0 || (isInherited && lost.spent() > 0))) {
+    if (copy.totals().stream()
+        .anyMatch(lost -> lost.sold() > 0 || (isInherited && lost.spent() > 0))) {
       site.sendInBulk(site.others() & 1 << site.topology.stewardOf(account), copy);
     }
   }

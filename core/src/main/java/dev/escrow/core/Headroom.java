@@ -2,8 +2,6 @@ package dev.escrow.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.proto.HeadroomState;
-import dev.escrow.core.proto.HeadroomState.WaitingPurchase;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Message.Intent;
 import dev.escrow.core.Message.Intents;
@@ -13,6 +11,8 @@ import dev.escrow.core.Request.Credit;
 import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.HeadroomState;
+import dev.escrow.core.proto.HeadroomState.WaitingPurchase;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +143,8 @@ final class Headroom implements Component {
 
   private boolean awaitsStewardsWord(Key account) {
     int keeper = site.topology.stewardOf(account);
-    boolean isNew = site.self >= site.topology.founders() && !site.reconfiguration.hasCompletedAny();
+    boolean isNew =
+        site.self >= site.topology.founders() && !site.reconfiguration.hasCompletedAny();
     return (tellers >> keeper & 1) != 0
         || (isNew && keeper != site.self && site.streams.cursor(keeper, Lane.URGENT) == 0);
   }
@@ -170,8 +171,8 @@ final class Headroom implements Component {
   }
 
   /**
-   * The first name shares the first record that a new site is sent. The purchases that wait have not asked
-   * that site, and a steward that has heard of it says so ahead of its answers.
+   * The first name shares the first record that a new site is sent. The purchases that wait have
+   * not asked that site, and a steward that has heard of it says so ahead of its answers.
    */
   @Override
   public void onReconfigured(Topology before) {

@@ -150,7 +150,8 @@ public final class Ledger {
         new Steward(
             site, books, placement, claims, estates, redemptionIds, shelf.spool(idSpools + 2));
     asks = new Asks(site, holdings);
-    reads = components.add("reads", new Reads(site, holdings, books, claims, redemptionIds));
+    reads =
+        components.add("reads", new Reads(site, holdings, books, claims, redemptionIds, handover));
     lateRefusals = new LateRefusals(reads::heldHere);
     var recentRefusals = new RecentRefusals();
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);

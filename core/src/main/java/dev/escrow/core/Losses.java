@@ -1,10 +1,10 @@
 package dev.escrow.core;
 
-import dev.escrow.core.dedup.ChargeRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.proto.LossesState;
 import dev.escrow.core.Answer.No;
+import dev.escrow.core.dedup.ChargeRecord;
+import dev.escrow.core.proto.LossesState;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,7 +36,13 @@ final class Losses implements Component {
   private int duplicatesSlots;
   private long duplicatesGeneration;
 
-  Losses(Site site, Holdings holdings, Books books, Names names, Handover handover, TotalsSweep sweep) {
+  Losses(
+      Site site,
+      Holdings holdings,
+      Books books,
+      Names names,
+      Handover handover,
+      TotalsSweep sweep) {
     this.site = site;
     this.holdings = holdings;
     this.books = books;
@@ -157,7 +163,11 @@ final class Losses implements Component {
     Stream<Loss.Part> inTotals =
         namesFrom(site.topology.heirOf(holder) == site.self ? from : names.size(), holder)
             .map(
-                name -> new Loss.Part(name.account(), name.text(), books.read(name.account()).totals(holder).unspent()));
+                name ->
+                    new Loss.Part(
+                        name.account(),
+                        name.text(),
+                        books.read(name.account()).totals(holder).unspent()));
     Stream<Loss.Part> inTransfers =
         page(from, holdings.table.size())
             .mapToObj(row -> holdings.table.key((int) row))

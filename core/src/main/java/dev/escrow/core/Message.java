@@ -1,22 +1,22 @@
 package dev.escrow.core;
 
-import dev.escrow.core.proto.IntentProto;
-import dev.escrow.core.proto.IntentsProto;
-import dev.escrow.core.proto.RoomProto;
-import dev.escrow.core.proto.LargeProto;
-import dev.escrow.core.proto.SettledProto;
-import dev.escrow.core.proto.TokenProto;
-import dev.escrow.core.proto.PassedOnProto;
-import java.util.ArrayList;
 import com.google.protobuf.MessageLite;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.proto.AdoptedProto;
 import dev.escrow.core.proto.ClockProto;
+import dev.escrow.core.proto.IntentProto;
+import dev.escrow.core.proto.IntentsProto;
+import dev.escrow.core.proto.LargeProto;
 import dev.escrow.core.proto.ListedProto;
+import dev.escrow.core.proto.PassedOnProto;
 import dev.escrow.core.proto.ReadyProto;
 import dev.escrow.core.proto.RestatedProto;
+import dev.escrow.core.proto.RoomProto;
+import dev.escrow.core.proto.SettledProto;
+import dev.escrow.core.proto.TokenProto;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -192,7 +192,8 @@ sealed interface Message {
     }
 
     static Intents of(Key account, IntentsProto proto) {
-      return new Intents(account, Topology.checkSite(proto.getSeller()), proto.getTicket(), proto.getUnits());
+      return new Intents(
+          account, Topology.checkSite(proto.getSeller()), proto.getTicket(), proto.getUnits());
     }
   }
 
@@ -207,7 +208,8 @@ sealed interface Message {
    * @param credited all that an operator had given back. It goes wherever {@code sold} does, since
    *     a credit that was known only as a sale could be given again
    */
-  record Sale(Key account, String name, Key id, Kind kind, long units, int seller, long sold, long credited)
+  record Sale(
+      Key account, String name, Key id, Kind kind, long units, int seller, long sold, long credited)
       implements About, Leisurely {
     enum Kind {
       OWN_ID,
@@ -448,11 +450,20 @@ sealed interface Message {
   record Room(long ticket, int holder, long purchased, long intended) implements Rare {
     @Override
     public RoomProto toProto() {
-      return RoomProto.newBuilder().setTicket(ticket).setHolder(holder).setPurchased(purchased).setIntended(intended).build();
+      return RoomProto.newBuilder()
+          .setTicket(ticket)
+          .setHolder(holder)
+          .setPurchased(purchased)
+          .setIntended(intended)
+          .build();
     }
 
     static Room of(RoomProto proto) {
-      return new Room(proto.getTicket(), Topology.checkSite(proto.getHolder()), proto.getPurchased(), proto.getIntended());
+      return new Room(
+          proto.getTicket(),
+          Topology.checkSite(proto.getHolder()),
+          proto.getPurchased(),
+          proto.getIntended());
     }
   }
 

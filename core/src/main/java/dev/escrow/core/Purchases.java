@@ -2,15 +2,15 @@ package dev.escrow.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.proto.PurchasesState;
-import dev.escrow.core.proto.UnheardPurchase;
-import dev.escrow.core.proto.UnheardPurchase.HeldAnswer;
 import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.PurchasesState;
+import dev.escrow.core.proto.UnheardPurchase;
+import dev.escrow.core.proto.UnheardPurchase.HeldAnswer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -49,6 +49,7 @@ final class Reads implements Component {
   private final Books books;
   private final Claims claims;
   private final RequestIds ids;
+  private final Handover handover;
   private final Quota quota = Quota.forReads();
 
   /** By number. */
@@ -66,12 +67,14 @@ final class Reads implements Component {
   private long lostIdsEndGeneration;
   private long lostIdsEndMillis;
 
-  Reads(Site site, Holdings holdings, Books books, Claims claims, RequestIds ids) {
+  Reads(
+      Site site, Holdings holdings, Books books, Claims claims, RequestIds ids, Handover handover) {
     this.site = site;
     this.holdings = holdings;
     this.books = books;
     this.claims = claims;
     this.ids = ids;
+    this.handover = handover;
   }
 
   /** The rights at this site: its holding, and the pool if it is the steward. */
@@ -260,7 +263,10 @@ final class Reads implements Component {
 
   private @Nullable Answer balance(Read read, boolean mayWait) {
     Book book = books.read(read.request.account());
-    if (!read.reachesAll) {
+    if (read.reachesAll && !handover.isReceived() && mayWait) {
+      return null; // A member may yet pass on a lost site's sale.
+    }
+    if (!read.reachesAll || !handover.isReceived()) {
       return new Answer.Balance(book.purchased(), read.heldAsReported(book), false);
     }
     long unchecked = uncomparedUnits(read, book);

@@ -1,19 +1,19 @@
 package dev.escrow.core;
 
-import java.util.function.IntFunction;
-import dev.escrow.core.Message.Attest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.proto.SaleCopiesState;
-import dev.escrow.core.proto.SaleCopiesState.KeptCopies;
+import dev.escrow.core.Message.Attest;
 import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Sale;
+import dev.escrow.core.proto.SaleCopiesState;
+import dev.escrow.core.proto.SaleCopiesState.KeptCopies;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * Brings every sale to every site, so that a purchase is lost only with all the sites that its news
@@ -21,8 +21,9 @@ import java.util.Map;
  *
  * <p>This is lazy reliable broadcast (Cachin, Guerraoui and Rodrigues, 2011). The seller sends each
  * member a {@link Copy}, which waits in the outbox or among the {@link Deferrals} for as long as
- * that member is cut off. Each member keeps a seller's latest own IDs, whether copied or attested, until the seller says that all
- * have them. If the seller is fenced first, the {@link Handover} passes those on. A minted sale needs no keeping, since the seller's total stands for it.
+ * that member is cut off. Each member keeps a seller's latest own IDs, whether copied or attested,
+ * until the seller says that all have them. If the seller is fenced first, the {@link Handover}
+ * passes those on. A minted sale needs no keeping, since the seller's total stands for it.
  */
 final class SaleCopies implements Component {
   /** So that a copy is well below the size of a record. */

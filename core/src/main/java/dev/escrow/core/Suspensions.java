@@ -2,9 +2,9 @@ package dev.escrow.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.Answer.No;
 import dev.escrow.core.proto.SuspensionsState;
 import dev.escrow.core.proto.SuspensionsState.Suspension;
-import dev.escrow.core.Answer.No;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps two stewards of one slot from both crediting a purchase under a caller's own ID.
  *
  * <p>Only the holder of the slot's {@link Message.Token} decides such purchases. A steward that
- * gives a slot up sends the token behind the purchases' IDs, so its holder knows them all. A steward
- * without the token has its accounts <em>suspended</em>: they take no own ID that it does not know.
+ * gives a slot up sends the token behind the purchases' IDs, so its holder knows them all. A
+ * steward without the token has its accounts <em>suspended</em>: they take no own ID that it does
+ * not know.
  *
  * <p>A token is lost with its site, and so perhaps are some IDs. An operator then compares the
  * payments with what the heir knows, <em>blocks</em> the IDs that the lost site may have credited,
@@ -92,7 +93,8 @@ final class Suspensions implements Component {
     if (purchase.id().minted()) {
       return null;
     }
-    if (site.topology.roster().isFenced(site.topology.firstStewardOf(purchase.account())) && ids.isBlocked(purchase.id())) {
+    if (site.topology.roster().isFenced(site.topology.firstStewardOf(purchase.account()))
+        && ids.isBlocked(purchase.id())) {
       return No.BLOCKED;
     }
     return holdsToken(site.topology.slotOf(purchase.account())) ? null : No.SUSPENDED;

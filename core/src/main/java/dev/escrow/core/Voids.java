@@ -40,6 +40,9 @@ final class Voids implements Component {
   /** The units of the open voids, by account and payer. */
   private final Map<Key, Map<Integer, Long>> due = new HashMap<>();
 
+  /** The slots that are known to have no open void of a fenced payer. It only saves a search. */
+  private int searchedSlots;
+
   Voids(Site site) {
     this.site = site;
   }
@@ -89,9 +92,10 @@ final class Voids implements Component {
   /** Closes the slot's voids that no payer is left to answer, and hands each on with its units. */
   void takeDueToFenced(int slot, ObjLongConsumer<ChargeRecord> taker) {
     Roster roster = site.topology.roster();
-    if (roster.fenced() == 0 || open.isEmpty()) {
+    if ((searchedSlots >> slot & 1) != 0) {
       return;
     }
+    searchedSlots |= 1 << slot;
     List<VoidCharge> unanswerable =
         openIn(slot).values().stream()
             .filter(each -> roster.isFenced(each.charge().payer()))
@@ -110,7 +114,15 @@ final class Voids implements Component {
     return new Place(site.topology.slotOf(charge.account()), charge.position(), charge.payer());
   }
 
+  @Override
+  public void onReconfigured(Topology before) {
+    searchedSlots = 0;
+  }
+
   private void add(VoidCharge order) {
+    if (site.topology.roster().isFenced(order.charge().payer())) {
+      searchedSlots = 0;
+    }
     VoidCharge smaller = open.put(placeOf(order.charge()), order);
     addDue(order.charge(), order.upTo() - (smaller == null ? 0 : smaller.upTo()));
   }

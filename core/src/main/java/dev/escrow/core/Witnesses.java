@@ -54,9 +54,7 @@ final class Witnesses {
   boolean twoFitInTime() {
     int limitMillis = site.partitioned() ? NEAR_MILLIS : TRAVEL_MILLIS;
     int near = 0;
-    for (int rest = site.partitioned() ? prompt() : site.others();
-        rest != 0;
-        rest &= rest - 1) {
+    for (int rest = site.partitioned() ? prompt() : site.others(); rest != 0; rest &= rest - 1) {
       int other = Integer.numberOfTrailingZeros(rest);
       near += site.topology.rttMillis(site.self, other) <= limitMillis ? 1 : 0;
     }
