@@ -7,6 +7,8 @@ import dev.escrow.core.Key;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import dev.escrow.core.dedup.ChargeRecord;
+import dev.escrow.core.dedup.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Rights are neither made nor lost. It reads the sites' histories, so it also sees the yeses that
@@ -24,7 +27,8 @@ import java.util.Set;
  *       bought. The rest is in flight.
  *   <li>Once an account has been still for as long as anything could be in flight, there is no
  *       rest. That time is counted in tides: a tide ends when every record that was in an outbox at
- *       its start has been applied. After a fence, {@link LossesBounded} judges the rest instead.
+ *       its start has been applied, and every charge made by then has been compared. After a fence,
+ *       {@link LossesBounded} judges the rest instead.
  *   <li>A site may hold a grant for a stale attempt without taking it. So that attempt's units may
  *       be missing while it is parked, but not for long.
  * </ul>
@@ -65,13 +69,12 @@ final class RightsConserved implements Histories.Reader {
   private final Histories histories;
   private final List<StaleAttempt> stale = new ArrayList<>();
   private final Map<Key, Account> watched = new LinkedHashMap<>();
-  private final long[] tideMarks;
+  private final Map<Integer, Long> tideMarks = new HashMap<>();
   private long tide;
   private long chapters;
 
   RightsConserved(Histories histories) {
     this.histories = histories;
-    tideMarks = new long[histories.siteCount() * histories.siteCount() * Lane.ALL.size()];
   }
 
   void watch(Key key, String name) {
@@ -114,7 +117,7 @@ final class RightsConserved implements Histories.Reader {
   void sweep() {
     if (!tideHasTurned()) return;
     tide++;
-    forEachStream((index, sent, applied) -> tideMarks[index] = sent);
+    forEachStream((index, sent, applied) -> tideMarks.put(index, sent));
     stale.replaceAll(this::follow);
     stale.removeIf(attempt -> attempt.lastTide < tide);
     watched.values().removeIf(account -> account.costs.size() > MAX_IDS);
@@ -128,7 +131,7 @@ final class RightsConserved implements Histories.Reader {
         });
   }
 
-  /** Once the attempt has ended, a grant that it declined is on its way back. */
+  /** Once the attempt has ended, a grant for it may still be on its way. */
   private StaleAttempt follow(StaleAttempt attempt) {
     if (requireNonNull(histories.latest(attempt.site)).isParkedAsStale(attempt.ticket)) {
       return attempt;
@@ -185,7 +188,8 @@ final class RightsConserved implements Histories.Reader {
 
   private boolean tideHasTurned() {
     boolean[] turned = {true};
-    forEachStream((index, sent, applied) -> turned[0] &= applied >= tideMarks[index]);
+    forEachStream(
+        (index, sent, applied) -> turned[0] &= applied >= tideMarks.getOrDefault(index, 0L));
     return turned[0];
   }
 
@@ -207,6 +211,25 @@ final class RightsConserved implements Histories.Reader {
         }
       }
     }
+    for (int payer = 0; payer < histories.siteCount(); payer++) {
+      Ledger ledger = histories.latest(payer);
+      for (int slot = 0; ledger != null && slot < ledger.topology().slots(); slot++) {
+        visitor.visit(
+            index + slot * histories.siteCount() + payer,
+            ledger.indexInput().ownStreams().end(slot),
+            compared(ledger.topology().stewardOfSlot(slot), slot, payer));
+      }
+    }
+  }
+
+  private long compared(int steward, int slot, int payer) {
+    Ledger ledger = histories.latest(steward);
+    return ledger == null
+        ? Position.START
+        : IntStream.range(0, ChargeRecord.RANGES)
+            .mapToLong(range -> ledger.indexInput().logged(slot, range).of(payer))
+            .min()
+            .orElseThrow();
   }
 
   private static BrokenInvariantException broken(String how, Account account) {

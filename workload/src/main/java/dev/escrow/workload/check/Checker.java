@@ -115,8 +115,8 @@ public final class Checker {
       lost.settled(read, balance);
       chargedTwice.settled(read, balance);
       unsettled.settled(read, balance);
-    } else if (read.reply instanceof Reply.PartialBalance) {
-      unsettled.incomplete(read);
+    } else if (read.reply instanceof Reply.PartialBalance partial) {
+      unsettled.incomplete(read, partial);
     } else if (!read.got(Code.NOT_FOUND)) {
       unsettled.unanswered(read);
     } else if (books.bought(read.request.account) > 0) {

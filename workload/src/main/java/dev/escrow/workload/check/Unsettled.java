@@ -20,8 +20,12 @@ final class Unsettled {
     fail(last, "no final answer in time");
   }
 
-  void incomplete(Attempt read) {
-    fail(read, "a site is still out of reach");
+  void incomplete(Attempt read, Reply.PartialBalance balance) {
+    fail(
+        read,
+        balance.totals().isPresent()
+            ? "some units are still unchecked"
+            : "a site is still out of reach");
   }
 
   void settled(Attempt read, Reply.Balance balance) {

@@ -135,9 +135,10 @@ final class Audit {
   private void balanceRead(Attempt read) {
     int account = read.request().account();
     long remaining = checker.remaining(account);
-    if (read.reply() instanceof Reply.Balance balance
-        && balance.remaining() < remaining
-        && dispatcher.now() < backlogUntilNanos) {
+    boolean lacksDuplicates =
+        Errands.isBehindABacklog(read)
+            || (read.reply() instanceof Reply.Balance balance && balance.remaining() < remaining);
+    if (lacksDuplicates && dispatcher.now() < backlogUntilNanos) {
       awaitingBacklog++;
       dispatcher.after(
           BACKLOG_POLL_NANOS,

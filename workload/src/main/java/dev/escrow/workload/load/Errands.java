@@ -47,7 +47,13 @@ final class Errands {
 
   static boolean isDecided(Attempt attempt) {
     Reply reply = attempt.reply();
-    return reply instanceof Reply.Problem problem ? !problem.code().unresolved() : reply != null;
+    return reply instanceof Reply.Problem problem
+        ? !problem.code().unresolved()
+        : reply != null && !isBehindABacklog(attempt);
+  }
+
+  static boolean isBehindABacklog(Attempt read) {
+    return read.reply() instanceof Reply.PartialBalance partial && partial.totals().isPresent();
   }
 
   /** Sets the errands that {@link #startNext} works through, once the last are all started. */
