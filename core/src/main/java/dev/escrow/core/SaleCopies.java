@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 
 /**
  * Brings every sale to every site, so that a purchase is lost only with all the sites that its news
@@ -70,10 +69,10 @@ final class SaleCopies implements Component {
   /** The witnesses of this entry's minted sales, by ID. */
   private Map<Key, Integer> witnesses = new HashMap<>();
 
-  SaleCopies(Site site, Deferrals deferrals, IntFunction<Shelf.Spool> spoolOfSeller) {
+  SaleCopies(Site site, Deferrals deferrals, Shelf shelf) {
     this.deferrals = deferrals;
     this.site = site;
-    Arrays.setAll(kept, seller -> new Kept(spoolOfSeller.apply(seller)));
+    Arrays.setAll(kept, seller -> new Kept(Spools.SALE_COPIES.on(shelf, seller)));
   }
 
   void onOwnSale(Sale sale) {

@@ -11,10 +11,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An own ID outlives any two sites, and any more that are lost once it has been copied again. */
-class KeepersTest {
+class CopiedIdsTest {
   private static final int STEWARD = 0;
   private static final int HEIR = 1;
   private static final int WEST = 2;
@@ -22,7 +21,7 @@ class KeepersTest {
   private static final Key ACME = Sites.key("acme");
   private static final long HOUR = 3_600_000;
 
-  /** Enough for each site to be the keeper of some. */
+  /** Enough to fall in many ranges of the index. */
   private static final int JOBS = 20;
 
   private static final class NoLoans extends EvenSplit {
@@ -263,7 +262,7 @@ class KeepersTest {
     assertThat(anew.answer).isEqualTo(No.INSUFFICIENT);
   }
 
-  /** The heir will have both reports, and must not be told of either by a keeper too. */
+  /** The heir gets one of the charges late, after another site has had a copy. */
   @Test
   void aDuplicateWhoseReportIsOnlyHeldUpIsReturnedOnce() {
     fence(STEWARD);
@@ -291,17 +290,6 @@ class KeepersTest {
     assertThat(sites.sendAll(EAST, jobs("job", JOBS)))
         .extracting(retry -> retry.answer)
         .containsOnly(No.INSUFFICIENT);
-  }
-
-  @Test
-  @ExpectedToFail(value = "An ID is kept at three sites", withExceptions = AssertionError.class)
-  void anIdOutlivesThreeSitesThatAreLostTogether() {
-    charge(WEST, "job", JOBS);
-    pass(HOUR);
-    fence(STEWARD, HEIR, WEST);
-    Invariants.check(!sites.ledger(EAST).isCounting(), "the census has ended");
-
-    assertReplayed("job", JOBS, WEST);
   }
 
   @Test

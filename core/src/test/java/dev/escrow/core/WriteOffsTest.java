@@ -1,0 +1,137 @@
+package dev.escrow.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Answer.Yes;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Duplicates in write-offs. Each story begins with 100 units: 20 at each site and in the pool. */
+class WriteOffsTest extends LossStories {
+  @BeforeEach
+  void buy() {
+    sites.settle(STEWARD, order("order", 100));
+  }
+
+  private long writtenOffAt(int steward) {
+    assertThat(sites.ledger(steward).isCounting()).isFalse();
+    return sites.ledger(steward).writtenOff(0).losses().getFirst().units();
+  }
+
+  private void chargeFirst(int payer, long units) {
+    assertThat(sites.settle(payer, redeem("job", units))).isInstanceOf(Yes.class);
+    pass(10_000);
+  }
+
+  /** The steward has WEST's charge and perhaps its totals, but the void never arrives. */
+  private void loseWestWithADuplicate(boolean reported) {
+    assertThat(sites.send(WEST, redeem("job", 5)).isYes()).isTrue();
+    if (reported) {
+      sites.send(STEWARD, new Request.Balance(ACME));
+      reach(STEWARD, WEST);
+    }
+    sites.deliver(WEST, STEWARD, Lane.BULK);
+    fence(WEST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDuplicateThatALostPayerNeverTookBackIsWrittenOffOnce(boolean reported) {
+    chargeFirst(EAST, 5);
+    loseWestWithADuplicate(reported);
+
+    assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(95);
+  }
+
+  @Test
+  void aLargerMatchThatComesAfterTheWriteOffAddsOnlyTheDifference() {
+    assertThat(sites.send(HEIR, redeem("job", 4)).isYes()).isTrue();
+    sites.elapse(10_000);
+    assertThat(sites.send(EAST, redeem("job", 3)).isYes()).isTrue();
+    sites.elapse(10_000);
+    assertThat(sites.send(WEST, redeem("job", 5)).isYes()).isTrue();
+    sites.send(STEWARD, new Request.Balance(ACME));
+    reach(STEWARD, WEST);
+    List.of(EAST, WEST).forEach(payer -> sites.deliver(payer, STEWARD, Lane.BULK));
+    sites.stoppedIndexes = 1 << STEWARD;
+    fence(WEST);
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", 18, 0));
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 19))).isEqualTo(No.UNDECIDED);
+    sites.reload(STEWARD);
+    sites.stoppedIndexes = 0;
+    sites.runUntilSettled();
+
+    assertThat(writtenOffAt(STEWARD)).isEqualTo(19);
+    assertThat(heldBySurvivors()).isEqualTo(76);
+  }
+
+  @Test
+  void aWrittenOffDuplicateOutlivesItsStewardOnceItsGenerationIsSettled() {
+    chargeFirst(EAST, 5);
+    loseWestWithADuplicate(/* reported= */ true);
+    pass(10 * HOUR);
+    fence(STEWARD);
+
+    assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(95);
+  }
+
+  /** A sweep copies the duplicate as spent, and only a later one can show that it came back. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 15, 120})
+  void aReturnedDuplicateIsNeverTakenForSpentWheneverItsPayerAndStewardAreLost(int minutes) {
+    chargeFirst(EAST, 5);
+    sites.stoppedIndexes = 1 << STEWARD;
+    assertThat(sites.settle(WEST, redeem("job", 5))).isInstanceOf(Yes.class);
+    pass(5 * HOUR);
+    sites.stoppedIndexes = 0;
+    pass(minutes * 60_000L);
+    loseAndFence(STEWARD, WEST);
+
+    assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(95);
+  }
+
+  @Test
+  void whatAStewardHasReportedIsNotWrittenOffThoughNoSweepHasFollowed() {
+    sites.settle(STEWARD, new Request.Redeem(ACME, sites.minted("job", STEWARD), 15));
+    sites.settle(STEWARD, new Request.Balance(ACME));
+    fence(STEWARD);
+
+    assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(85);
+  }
+
+  @Test
+  void aCreditThatSurvivorsKnowOnlyFromALaterSaleIsNotGivenAgain() {
+    fence(EAST);
+    sites.cutOff(lost | 1 << STEWARD);
+    assertThat(sites.send(STEWARD, new Request.Credit(ACME, 20)).isYes()).isTrue();
+    sites.cutOff(lost);
+    sites.send(STEWARD, order("top-up", 1));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    fence(STEWARD);
+
+    assertThat(sites.settle(HEIR, new Request.Credit(ACME, writtenOffAt(HEIR))))
+        .isInstanceOf(Yes.class);
+    assertThat(heldBySurvivors()).isEqualTo(101);
+  }
+
+  /** See journal/write-offs-from-totals.md. */
+  @Test
+  @ExpectedToFail(
+      value = "A lost site's totals do not say which of its duplicates it had taken back",
+      withExceptions = AssertionError.class)
+  void aDuplicateThatALostStewardHadLatelyTakenBackIsWrittenOffOnce() {
+    sites.settle(EAST, redeem("job", 5));
+    pass(10_000);
+    sites.settle(STEWARD, redeem("job", 5));
+    Invariants.check(sites.heldEverywhere(ACME) == 95, "the duplicate has come back");
+    loseAndFence(STEWARD);
+
+    assertThat(heldBySurvivors() + writtenOff()).isEqualTo(95);
+  }
+}
