@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BatchesTest {
@@ -53,12 +54,23 @@ class BatchesTest {
   void everyKindOfReplySurvivesTheTrip() throws Exception {
     Map<Long, Reply> replies =
         Map.of(
-            0L, new Reply.Yes(3, "iad", false),
-            1L, new Reply.Yes(3, "iad", true),
-            2L, new Reply.Yes(3, "fra", false),
-            3L, new Reply.Problem(Code.CUT_OFF, "fra is out of reach"),
-            4L, new Reply.Balance(10, 3, Map.of("iad", 7L)),
-            5L, new Reply.LocalBalance("iad", 7));
+            0L,
+            new Reply.Yes(3, "iad", false),
+            1L,
+            new Reply.Yes(3, "iad", true),
+            2L,
+            new Reply.Yes(3, "fra", false),
+            3L,
+            new Reply.Problem(Code.CUT_OFF, "fra is out of reach"),
+            4L,
+            new Reply.Balance(10, 3, Map.of("iad", 7L)),
+            5L,
+            new Reply.LocalBalance("iad", 7),
+            6L,
+            new Reply.PartialBalance(Map.of("iad", 7L)),
+            7L,
+            new Reply.PartialBalance(
+                Map.of("iad", 7L), Optional.of(new Reply.UncheckedTotals(10, 3, 2))));
     var writer = new ReplyBatches.Writer("iad", 2);
     replies.forEach(writer::add);
 

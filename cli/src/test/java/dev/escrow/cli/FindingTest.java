@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class FindingTest {
@@ -33,6 +34,16 @@ class FindingTest {
     assertThat(verdict(new Reply.PartialBalance(HELD), AT_FRA)).isEqualTo("unchecked");
     assertThat(verdict(BALANCE, new Reply.Problem(Code.UNAVAILABLE, ""))).isEqualTo("unchecked");
     assertThat(Finding.of("acme", BALANCE, Map.of("iad", AT_IAD)).verdict()).isEqualTo("unchecked");
+  }
+
+  @Test
+  void aBalanceBehindABacklogIsUncheckedAndPrintsItsTotals() {
+    Reply balance =
+        new Reply.PartialBalance(HELD, Optional.of(new Reply.UncheckedTotals(10, 3, 2)));
+
+    assertThat(verdict(balance, AT_FRA)).isEqualTo("unchecked");
+    assertThat(Output.toJson(balance).toString())
+        .contains("\"purchased\":10", "\"remaining\":7", "\"unchecked\":2", "\"complete\":false");
   }
 
   private static String verdict(Reply balance, Reply atFra) {

@@ -60,6 +60,14 @@ class HttpDoorTest {
   }
 
   @Test
+  void aBalanceBehindABacklogHasItsTotalsAndItsUncheckedUnits() {
+    assertThat(http.get("/v1/accounts/unchecked").body())
+        .isEqualTo(
+            "{\"purchased\":100,\"redeemed\":30,\"remaining\":70,\"unchecked\":20,"
+                + "\"held\":{\"iad\":70},\"complete\":false}\n");
+  }
+
+  @Test
   void quotesRoundAnIdAreNoPartOfIt() {
     for (String key : List.of("job-1", "\"job-1\"", "\"\\\"a\\\\b\\\"\"", "a\"b\\", "\"")) {
       assertThat(http.post(REDEMPTIONS, key, "{\"units\":1}").status()).as(key).isEqualTo(200);

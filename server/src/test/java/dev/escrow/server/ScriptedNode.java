@@ -120,9 +120,13 @@ public final class ScriptedNode implements Backend, Orders {
       case PURCHASE, REDEEM -> new Reply.Yes(call.units(), "iad", false);
       case LOOKUP -> new Reply.Yes(3, "fra", true);
       case BALANCE ->
-          call.account().equals("partial")
-              ? new Reply.PartialBalance(Map.of("iad", 70L))
-              : new Reply.Balance(100, 30, Map.of("iad", 70L));
+          switch (call.account()) {
+            case "partial" -> new Reply.PartialBalance(Map.of("iad", 70L));
+            case "unchecked" ->
+                new Reply.PartialBalance(
+                    Map.of("iad", 70L), Optional.of(new Reply.UncheckedTotals(100, 30, 20)));
+            default -> new Reply.Balance(100, 30, Map.of("iad", 70L));
+          };
       case LOCAL_BALANCE -> new Reply.LocalBalance("iad", 70);
     };
   }

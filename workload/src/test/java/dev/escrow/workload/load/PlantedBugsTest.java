@@ -8,6 +8,7 @@ import dev.escrow.workload.Examples;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.check.Check;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,20 @@ class PlantedBugsTest {
           @Override
           Reply balance(Account account) {
             return new Reply.Balance(account.purchased, account.redeemed, Map.of());
+          }
+        };
+    assertThat(failedChecks(service)).containsOnly(Check.UNSETTLED);
+  }
+
+  @Test
+  void unitsThatStayUncheckedAreUnsettled() {
+    var service =
+        new CentralService() {
+          @Override
+          Reply balance(Account account) {
+            var totals = new Reply.UncheckedTotals(account.purchased, account.redeemed, 1);
+            return new Reply.PartialBalance(
+                ((Reply.Balance) super.balance(account)).held(), Optional.of(totals));
           }
         };
     assertThat(failedChecks(service)).containsOnly(Check.UNSETTLED);
