@@ -43,13 +43,8 @@ final class LossesBounded implements Histories.Reader {
   /** A sale whose news a cut may be holding back from that site, which reads it in these lanes. */
   private record Untold(Sale sale, int site, List<Lane> lanes) {}
 
-  /**
-   * One site's charge for an ID.
-   *
-   * @param cutSince if it was paid from local rights while the lost site was cut off, outside a
-   *     census, the chapter in which its site last saw that one. Otherwise it is negative
-   */
-  private record Payment(int site, long units, boolean minted, boolean afterFence, long cutSince) {}
+  /** One site's charge for an ID. */
+  private record Payment(int site, long units) {}
 
   private static final class Account {
     final Map<Key, Sale> sales = new HashMap<>();
@@ -64,12 +59,6 @@ final class LossesBounded implements Histories.Reader {
   private final Map<Key, Account> accounts = new HashMap<>();
   private final Set<Key> soldToByLost = new HashSet<>();
   private final List<Untold> untold = new ArrayList<>();
-  private final List<Sale> untoldToHeir = new ArrayList<>();
-
-  /** By site, the last chapter in which the lost one was neither cut off nor fenced. */
-  private final long[] lastSeen = new long[Topology.MAX_SITES];
-
-  private long chapters;
 
   LossesBounded(Histories histories, Topology founding, int lost) {
     this.histories = histories;
@@ -81,10 +70,6 @@ final class LossesBounded implements Histories.Reader {
   @Override
   public void read(Chapter chapter) {
     inFlight.read(chapter);
-    chapters++;
-    if (!isAfterFence(chapter) && chapter.ledger().view().of(lost) != Reach.CUT) {
-      lastSeen[chapter.site()] = chapters;
-    }
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) noteSale(purchase, chapter);
     }
@@ -98,7 +83,6 @@ final class LossesBounded implements Histories.Reader {
     if (chapter.site() == lost) {
       untold.stream().filter(news -> isReleased(news, chapter)).forEach(this::noteTold);
       untold.removeIf(news -> isReleased(news, chapter));
-      if (!chapter.ledger().hasUnsentBequests()) noteHeirTold();
     }
   }
 
@@ -130,8 +114,6 @@ final class LossesBounded implements Histories.Reader {
     if (sale == null || purchase.madeAt() != chapter.site()) return;
     if (uncut != 1 << chapter.site()) {
       sale.acknowledgedInReach = true;
-    } else if (chapter.site() == lost && isStewardLost(purchase.account())) {
-      untoldToHeir.add(sale);
     }
   }
 
@@ -159,27 +141,12 @@ final class LossesBounded implements Histories.Reader {
     if (earlier.stream().anyMatch(other -> minted || other.site == chapter.site())) {
       throw new BrokenInvariantException("site " + chapter.site() + " charged an ID again");
     }
-    long seen = lastSeen[chapter.site()];
-    boolean inCut =
-        seen < chapters
-            && !chapter.ledger().isCounting()
-            && chapter.entry().frames().isEmpty()
-            && chapter.requests().contains(redeem);
-    earlier.add(
-        new Payment(
-            chapter.site(), redeem.units(), minted, isAfterFence(chapter), inCut ? seen : -1));
+    earlier.add(new Payment(chapter.site(), redeem.units()));
   }
 
   /** No scenario has so many accounts that their totals need more than one entry. */
   private static boolean isReleased(Untold news, Chapter chapter) {
     return chapter.ledger().view().of(news.site) != Reach.CUT;
-  }
-
-  /** What a steward has acknowledged alone does not wait for the bulk lane. */
-  private void noteHeirTold() {
-    Sent bequests = histories.sent(lost, founding.heirOf(lost), Lane.URGENT);
-    untoldToHeir.forEach(sale -> sale.reports.add(List.of(bequests)));
-    untoldToHeir.clear();
   }
 
   private void noteTold(Untold news) {
@@ -203,7 +170,6 @@ final class LossesBounded implements Histories.Reader {
   /** Checks an account's settled figures, before any credit. The survivors hold {@code held}. */
   void check(String name, Key key, long purchased, long held, long writtenOff) {
     Account account = account(key);
-    boolean inherited = isStewardLost(key);
 
     long sold = sold(account, _ -> true);
     long remembered = sold(account, this::mustBeRemembered);
@@ -211,17 +177,11 @@ final class LossesBounded implements Histories.Reader {
 
     long cost = cost(account);
     long unreported = paid(account, p -> p.site == lost);
-    // The heir may take what was spent of a forgotten purchase for a returned duplicate.
-    long mistaken =
-        Math.min(sold - purchased, paid(account, p -> inherited && !p.minted && !p.afterFence));
     long charged = purchased - held - writtenOff;
-    requireBetween(name, "the charges", cost - unreported - mistaken, charged, cost);
+    requireBetween(name, "the charges", cost - unreported, charged, cost);
 
     long missing = sold - cost - held - histories.held(key, 1L << lost);
-    long unreturned =
-        account.payments.values().stream()
-            .mapToLong(all -> mayStayUnreturned(all, inherited))
-            .sum();
+    long unreturned = account.payments.values().stream().mapToLong(this::mayStayUnreturned).sum();
     requireBetween(name, "the rights at no site", 0, missing, inFlight.atMost(key) + unreturned);
   }
 
@@ -243,13 +203,9 @@ final class LossesBounded implements Histories.Reader {
         .sum();
   }
 
-  /** A lost steward may have returned a duplicate that it was sent, and spent those units. */
-  private long mayStayUnreturned(List<Payment> payments, boolean inherited) {
-    if (payments.stream().anyMatch(payment -> payment.site == lost)) return excess(payments);
-    if (payments.size() == 2 && payments.stream().anyMatch(p -> p.cutSince == lastSeen[p.site])) {
-      return 0;
-    }
-    return excess(payments.stream().filter(payment -> inherited && !payment.afterFence).toList());
+  /** The lost site may never have taken its duplicate back, or have told nobody of its charge. */
+  private long mayStayUnreturned(List<Payment> payments) {
+    return excess(payments) - excess(payments.stream().filter(p -> p.site != lost).toList());
   }
 
   /** What these payments for one ID come to beyond the largest. */
@@ -264,14 +220,6 @@ final class LossesBounded implements Histories.Reader {
           "after the fence, %s of account %s came to %d, and not %d to %d"
               .formatted(what, name, found, least, most));
     }
-  }
-
-  private boolean isAfterFence(Chapter chapter) {
-    return chapter.ledger().topology().roster().isFenced(lost);
-  }
-
-  private boolean isStewardLost(Key account) {
-    return founding.stewardOf(account) == lost;
   }
 
   private Account account(Key key) {
