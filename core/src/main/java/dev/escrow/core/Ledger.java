@@ -290,9 +290,12 @@ public final class Ledger {
 
   private void takeObjections(Entry entry) {
     int ended = stopped() ? entry.objections().withdrawnBy() | Quorum.overruledIn(entry) : 0;
-    int contradictedBy = site.streams.receive(entry.receipts());
+
     // A site that is fenced here has no say, though its word may have been in flight.
-    int fencedBy = entry.objections().fencedBy() & ~site.topology.roster().fenced();
+    int heard = ~site.topology.roster().fenced();
+    int fencedBy = entry.objections().fencedBy() & heard;
+    int contradictedBy =
+        site.streams.receive(entry.receipts()) | (entry.objections().contradictedBy() & heard);
     objections = objections.without(ended).and(fencedBy, contradictedBy);
   }
 

@@ -15,20 +15,25 @@ public record Objections(int fencedBy, int contradictedBy) {
   static final Objections NONE = new Objections(0, 0);
 
   /**
-   * What an entry brings. Where both sets name a site, its objection stands.
+   * What an entry brings. If a site both objects and withdraws, its objection stands.
    *
    * @param fencedBy the sites that have just said that this one is fenced
    * @param withdrawnBy the sites that have shown, since they last objected, that their logs do not
+   * @param contradictedBy the sites whose indexes hold charges that this site has no memory of
    */
-  public record News(int fencedBy, int withdrawnBy) {
+  public record News(int fencedBy, int withdrawnBy, int contradictedBy) {
     public static final News NONE = new News(0, 0);
 
+    public News(int fencedBy, int withdrawnBy) {
+      this(fencedBy, withdrawnBy, 0);
+    }
+
     Encoder encode(Encoder out) {
-      return out.count(fencedBy).count(withdrawnBy);
+      return out.count(fencedBy).count(withdrawnBy).count(contradictedBy);
     }
 
     static News decode(Decoder in) {
-      return new News(decodeSites(in), decodeSites(in));
+      return new News(decodeSites(in), decodeSites(in), decodeSites(in));
     }
   }
 

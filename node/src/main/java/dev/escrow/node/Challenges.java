@@ -9,7 +9,9 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Host;
 import dev.escrow.node.Packet.Envelope;
+import dev.escrow.node.dedup.IndexRouter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -32,6 +34,7 @@ final class Challenges {
   private final Host host;
   private final Ledger ledger;
   private final Links links;
+  private final IndexRouter router;
 
   /** The nonce that each objecting site must repeat. */
   private final Map<Integer, Long> nonces = new HashMap<>();
@@ -39,11 +42,13 @@ final class Challenges {
   private final Map<Integer, Unanswered> unanswered = new TreeMap<>();
   private int fencedBy;
   private int withdrawnBy;
+  private int contradictedBy;
   private long challengedNanos;
   private long proposals;
   private long commits;
 
-  Challenges(Host host, Ledger ledger, Links links) {
+  Challenges(Host host, Ledger ledger, Links links, IndexRouter router) {
+    this.router = router;
     this.host = host;
     this.ledger = ledger;
     this.links = links;
@@ -54,6 +59,12 @@ final class Challenges {
   void receiveFenced(int site) {
     fencedBy |= 1 << site;
     nonces.remove(site);
+  }
+
+  /** See {@link Packet#chargesHeld}. */
+  void receiveChargesHeld(int site, List<Long> positions) {
+    contradictedBy |=
+        router.hasWritten(positions) ? 0 : 1 << site & ~ledger.objections().contradictedBy();
   }
 
   void receiveChallenge(int site, Decoder in) {
@@ -67,6 +78,7 @@ final class Challenges {
       var receipt = new Receipt(site, lane, in.count(), in.checksum(), in.count());
       agrees &= !ledger.streams().contradicts(receipt);
     }
+    agrees &= router.hasWritten(in.all(in::count));
     if (agrees && nonces.remove(site, nonce)) {
       withdrawnBy |= 1 << site;
     }
@@ -86,7 +98,7 @@ final class Challenges {
   }
 
   boolean needAnEntry() {
-    return (fencedBy | withdrawnBy) != 0
+    return (fencedBy | withdrawnBy | contradictedBy) != 0
         || (!unanswered.isEmpty()
             && unanswered.values().stream().anyMatch(each -> each.dueAtCommit > proposals));
   }
@@ -94,7 +106,8 @@ final class Challenges {
   /** Returns the news for an entry that is being proposed. */
   Objections.News propose() {
     proposals++;
-    var news = new Objections.News(fencedBy, withdrawnBy);
+    var news = new Objections.News(fencedBy, withdrawnBy, contradictedBy);
+    contradictedBy = 0;
     fencedBy = 0;
     withdrawnBy = 0;
     return news;
@@ -123,7 +136,7 @@ final class Challenges {
           .checksum(streams.checksum(site, lane))
           .count(streams.outbox(site, lane).start());
     }
-    links.sendAside(site, out.take());
+    links.sendAside(site, out.all(router.chargesHeld(site), out::count).take());
   }
 
   private Encoder begin(Envelope.Kind kind, int to) {

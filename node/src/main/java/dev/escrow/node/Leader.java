@@ -181,9 +181,9 @@ final class Leader {
             afterAbsence ? allSilent() : ledger.view(),
             attempts,
             this::enqueue,
-            this::receiveFromPipe);
+            new Indexes());
     router = indexes.lead(links, this::proposeSoon);
-    challenges = new Challenges(host, ledger, links);
+    challenges = new Challenges(host, ledger, links, router);
     runningNanos = loop.nanos();
     electedNanos = runningNanos;
     electedMillis = ledger.nowMillis();
@@ -207,8 +207,21 @@ final class Leader {
         proposed.slow());
   }
 
-  private void receiveFromPipe(byte[] message, int site) {
-    router.receiveFromSite(message, site);
+  private final class Indexes implements Link.Indexes {
+    @Override
+    public void receive(int site, byte[] message) {
+      router.receiveFromSite(site, message);
+    }
+
+    @Override
+    public List<Long> chargesHeld(int site) {
+      return router.chargesHeld(site);
+    }
+
+    @Override
+    public void onChargesHeld(int site, List<Long> positions) {
+      challenges.receiveChargesHeld(site, positions);
+    }
   }
 
   IndexRouter router() {

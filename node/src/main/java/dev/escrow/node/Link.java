@@ -25,7 +25,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +92,17 @@ final class Link {
   private static final long UDP_ALARM_NANOS = Millis.toNanos(5_000);
   private static final long MTU_ALARM_NANOS = Millis.toNanos(10_000);
 
+  /** What a link carries for the duplicate indexes of its two sites. */
+  interface Indexes {
+    /** Takes a message that has come through that site's pipe. */
+    void receive(int site, byte[] message);
+
+    /** The {@link Packet#chargesHeld} for that site. */
+    List<Long> chargesHeld(int site);
+
+    void onChargesHeld(int site, List<Long> positions);
+  }
+
   /**
    * This end, which all of a leader's links share.
    *
@@ -101,7 +111,6 @@ final class Link {
    * @param departed see {@link Packet#departed}
    * @param entries see {@link Packet#entries}
    * @param toLedger takes attempts for the ledger here, the reads that could not be sent included
-   * @param fromPipe takes each message that comes through a pipe, with the site that sent it
    */
   record Home(
       Host host,
@@ -116,7 +125,7 @@ final class Link {
       Reachability reachability,
       Attempts attempts,
       Consumer<Attempt> toLedger,
-      ObjIntConsumer<byte[]> fromPipe,
+      Indexes indexes,
       IntFunction<Link> linkTo,
       Couriers couriers,
       Supplier<List<Integer>> followers,
@@ -505,6 +514,7 @@ final class Link {
         reachability.calmMillis(nowNanos),
         List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
         pipe.ack(nowNanos),
+        datagramCount == 0 || isTroubled(nowNanos) ? home.indexes.chargesHeld(site) : List.of(),
         notice(nowNanos),
         Math.max(0, leader.reign()),
         load);
@@ -603,7 +613,7 @@ final class Link {
     }
     packet.load().frames().forEach(this::offer);
     for (Pipe.Segment segment : packet.load().segments()) {
-      pipe.receive(segment, nowNanos).forEach(message -> home.fromPipe.accept(message, site));
+      pipe.receive(segment, nowNanos).forEach(message -> home.indexes.receive(site, message));
     }
     if (packet.receiversReign() != home.reign.number()) {
       return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
@@ -670,6 +680,7 @@ final class Link {
               position.confirmed(),
               position.queued()));
     }
+    home.indexes.onChargesHeld(site, packet.chargesHeld());
     Pipe.Ack ack = packet.pipeAck();
     if (ack != null && pipe.acknowledge(ack)) {
       piped.heard(new Packet.Position(ack.received(), 0, 0, 0), echoedNanos, rttNanos(), nowNanos);

@@ -23,7 +23,6 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -72,7 +71,7 @@ final class Links implements Pipes {
       View inherited,
       Attempts attempts,
       Consumer<Attempt> toLedger,
-      ObjIntConsumer<byte[]> fromPipe) {
+      Link.Indexes indexes) {
     this.host = host;
     this.streams = streams;
     this.inbox = inbox;
@@ -99,7 +98,7 @@ final class Links implements Pipes {
             reachability,
             attempts,
             toLedger,
-            fromPipe,
+            indexes,
             links::get,
             couriers,
             followers,

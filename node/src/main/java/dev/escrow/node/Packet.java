@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param calmMillis see {@link Reachability#calmMillis}
  * @param lanes how far it has got with each {@link Lane}
  * @param pipeAck how far it has got with the {@link Pipe}, if that has lately been used
+ * @param chargesHeld how far its indexes have the receiver's charge streams, by slot, so that a
+ *     receiver that has gone back in time finds out. A datagram on a calm link leaves it empty
  * @param notice only for a site that is partitioned
  * @param receiversReign as far as the sender knows. The echo, calls and answers are for it alone.
  */
@@ -52,6 +54,7 @@ record Packet(
     int calmMillis,
     List<Position> lanes,
     Pipe.@Nullable Ack pipeAck,
+    List<Long> chargesHeld,
     @Nullable Notice notice,
     long receiversReign,
     Load load) {
@@ -225,7 +228,7 @@ record Packet(
     if (pipeAck != null) {
       pipeAck.encode(out);
     }
-    out.flag(notice != null);
+    out.all(chargesHeld, out::count).flag(notice != null);
     if (notice != null) {
       notice.encode(out);
     }
@@ -252,6 +255,7 @@ record Packet(
         in.below(Reachability.LONGEST_CALM_MILLIS + 1),
         List.of(decodePosition(in), decodePosition(in)),
         in.flag() ? Pipe.Ack.decode(in) : null,
+        in.all(in::count),
         in.flag() ? Notice.decode(in) : null,
         in.count(),
         Load.decode(in));

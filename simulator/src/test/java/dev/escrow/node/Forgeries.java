@@ -88,14 +88,14 @@ public final class Forgeries {
     return packet(
         Envelope.Kind.DIRECT,
         model.lanes(),
-        new Load(List.of(), List.of(call), List.of(), Behind.NONE, 0));
+        new Load(List.of(), List.of(), List.of(call), List.of(), Behind.NONE, 0));
   }
 
   public byte[] carrying(Frame frame) {
     return packet(
         Envelope.Kind.DIRECT,
         model.lanes(),
-        new Load(List.of(frame), List.of(), List.of(), Behind.NONE, 0));
+        new Load(List.of(frame), List.of(), List.of(), List.of(), Behind.NONE, 0));
   }
 
   /** Its clock is a little ahead, so that it is the latest when it arrives. */
@@ -117,6 +117,8 @@ public final class Forgeries {
             model.hearing(),
             model.calmMillis(),
             lanes,
+            model.pipeAck(),
+            model.chargesHeld(),
             model.notice(),
             model.receiversReign(),
             load)

@@ -5,6 +5,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.dedup.IndexReport;
+import dev.escrow.core.dedup.Positions;
 import dev.escrow.core.dedup.RecoveryPage;
 import dev.escrow.core.dedup.RecoveryRequest;
 import dev.escrow.core.dedup.StreamBatch;
@@ -17,10 +18,10 @@ sealed interface IndexMessage {
   /**
    * The answer to a {@link Poll}.
    *
-   * @param current whether the replica's cursors have reached the logged watermarks
+   * @param cursors how far the replica has each stream
    * @param hasRoom whether it takes records
    */
-  record Status(boolean current, boolean hasRoom) implements IndexMessage {}
+  record Status(Positions cursors, boolean hasRoom) implements IndexMessage {}
 
   /** For the leader's next entry. */
   record Report(IndexReport report) implements IndexMessage {}
@@ -61,7 +62,7 @@ sealed interface IndexMessage {
     switch (this) {
       case Charges m -> BatchCodec.encode(m.batch, out.tag(0));
       case Poll _ -> out.tag(1);
-      case Status m -> out.tag(2).flag(m.current).flag(m.hasRoom);
+      case Status m -> m.cursors.encode(out.tag(2)).flag(m.hasRoom);
       case Report m -> m.report.encode(out.tag(3));
       case Fetch m -> out.tag(4).checksum(m.epoch).count(m.cursor);
       case FetchAgain _ -> out.tag(5);
@@ -79,7 +80,7 @@ sealed interface IndexMessage {
     return switch (in.tag()) {
       case 0 -> new Charges(BatchCodec.decode(in));
       case 1 -> new Poll();
-      case 2 -> new Status(in.flag(), in.flag());
+      case 2 -> new Status(Positions.decode(in), in.flag());
       case 3 -> new Report(IndexReport.decode(in));
       case 4 -> new Fetch(in.checksum(), in.count());
       case 5 -> new FetchAgain();

@@ -8,6 +8,7 @@ import dev.escrow.core.dedup.IndexInput;
 import dev.escrow.core.dedup.IndexReport;
 import dev.escrow.core.dedup.IndexStorage;
 import dev.escrow.core.dedup.Position;
+import dev.escrow.core.dedup.Positions;
 import dev.escrow.core.dedup.StreamBatch;
 import dev.escrow.core.dedup.Watermarks;
 import dev.escrow.host.Host;
@@ -139,19 +140,15 @@ final class IndexReplica {
   private void onPoll() {
     polledNanos = loop.nanos();
     followLedger();
-    toSite.accept(Letter.toLeader(slot, node, new Status(isCurrent(), index.hasRoom())), self);
+    toSite.accept(
+        Letter.toLeader(slot, node, new Status(Positions.byPayer(index::cursor), index.hasRoom())),
+        self);
     inflows.forEach(this::fetch);
     recovery.onPoll(ledger.get());
     IndexReport report = index.report();
     if (report != null) {
       send(report);
     }
-  }
-
-  private boolean isCurrent() {
-    IndexInput input = ledger.get().indexInput();
-    return IntStream.of(Bits.of(input.topology().roster().members()))
-        .allMatch(payer -> index.cursor(payer) >= logged(input).of(payer));
   }
 
   /** A node holds all of a slot's ranges, so they all have the same watermarks. */

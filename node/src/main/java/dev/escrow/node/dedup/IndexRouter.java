@@ -3,6 +3,7 @@ package dev.escrow.node.dedup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.escrow.core.Ledger;
+import dev.escrow.core.Topology;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.dedup.IndexReport;
@@ -18,6 +19,7 @@ import dev.escrow.node.dedup.IndexMessage.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a leader does for the duplicate index in one term. All letters between sites pass through
@@ -42,6 +44,9 @@ public final class IndexRouter {
   private final long[] sent = new long[Long.SIZE];
   private final long[] received = new long[Long.SIZE];
 
+  /** By slot and payer, the highest cursor that a replica has had in this term. */
+  private final long[][] highestCursors;
+
   private long polledNanos;
 
   /** The home nodes for which a recovery has had to wait, a bit each. */
@@ -64,6 +69,7 @@ public final class IndexRouter {
     slots = ledger.topology().slots();
     long now = host.loop().nanos();
     choice = new ReplicaChoice(slots, now);
+    highestCursors = new long[slots][Topology.MAX_SITES];
     senders =
         new StreamSenders(
             host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, now);
@@ -114,7 +120,7 @@ public final class IndexRouter {
   }
 
   /** Takes a message from that site's pipe. */
-  public void receiveFromSite(byte[] message, int site) {
+  public void receiveFromSite(int site, byte[] message) {
     deliver(site, Letter.decode(new Decoder(message), slots));
   }
 
@@ -153,7 +159,7 @@ public final class IndexRouter {
       case Fetch fetch -> senders.onFetch(letter.slot(), author, fetch, now);
       case ListSources question -> listSources(letter.slot(), author, question);
       case Status status when author.site() == self ->
-          choice.onStatus(letter.slot(), author.number(), status, now);
+          onStatus(letter.slot(), author.number(), status, now);
       case Report(var report) when author.site() == self && report.slot() == letter.slot() -> {
         reports.offer(author.number(), report);
         if (hasReports()) {
@@ -162,6 +168,38 @@ public final class IndexRouter {
       }
       default -> throw new MalformedException("an index message that is not for a leader");
     }
+  }
+
+  private void onStatus(int slot, int node, Status status, long nowNanos) {
+    boolean current = true;
+    for (int payer : Bits.of(ledger.topology().roster().members())) {
+      long cursor = status.cursors().of(payer);
+      highestCursors[slot][payer] = Math.max(highestCursors[slot][payer], cursor);
+      current &= cursor >= watermark(slot, payer);
+    }
+    choice.onStatus(slot, node, current, status.hasRoom(), nowNanos);
+  }
+
+  /** A node holds all of a slot's ranges, so they all have the same watermarks. */
+  private long watermark(int slot, int payer) {
+    return ledger.indexInput().logged(slot, 0).of(payer);
+  }
+
+  /** How far this site is known to have fetched each of the payer's streams, by slot. */
+  public List<Long> chargesHeld(int payer) {
+    return IntStream.range(0, slots)
+        .mapToObj(slot -> Math.max(highestCursors[slot][payer], watermark(slot, payer)))
+        .toList();
+  }
+
+  /** Whether this site's streams have reached another site's {@link #chargesHeld}. */
+  public boolean hasWritten(List<Long> positions) {
+    for (int slot = 0; slot < Math.min(slots, positions.size()); slot++) {
+      if (positions.get(slot) > ledger.indexInput().ownStreams().end(slot)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void listSources(int slot, NodeId asker, ListSources question) {

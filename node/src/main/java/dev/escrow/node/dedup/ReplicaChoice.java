@@ -3,7 +3,6 @@ package dev.escrow.node.dedup;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.escrow.node.dedup.IndexMessage.Status;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -65,9 +64,12 @@ final class ReplicaChoice {
     }
   }
 
-  void onStatus(int slot, int node, Status status, long nowNanos) {
-    behind[slot] = status.current() ? behind[slot] & ~(1L << node) : behind[slot] | 1L << node;
-    if (status.hasRoom()) {
+  /**
+   * @param current whether the replica's cursors have reached the logged watermarks
+   */
+  void onStatus(int slot, int node, boolean current, boolean hasRoom, long nowNanos) {
+    behind[slot] = current ? behind[slot] & ~(1L << node) : behind[slot] | 1L << node;
+    if (hasRoom) {
       hadRoomNanos[slot][node] = nowNanos;
     }
   }
