@@ -15,8 +15,11 @@ sealed interface IndexMessage {
   /** From the leader, at each poll: the node is one of the slot's replicas. */
   record Poll() implements IndexMessage {}
 
+  /** From a leader that has no replica which can report. The node may have been one before. */
+  record Survey() implements IndexMessage {}
+
   /**
-   * The answer to a {@link Poll}.
+   * The answer to a {@link Poll} or a {@link Survey}.
    *
    * @param cursors how far the replica has each stream
    * @param hasRoom whether it takes records
@@ -71,6 +74,7 @@ sealed interface IndexMessage {
           m.question.configuration.encode(out.tag(7)).count(m.question.round).bits(m.nodes);
       case ReadPage m -> m.request.encode(out.tag(8));
       case Page m -> m.page.encode(out.tag(9));
+      case Survey _ -> out.tag(10);
     }
     return out.take();
   }
@@ -88,6 +92,7 @@ sealed interface IndexMessage {
       case 7 -> new Sources(new ListSources(Configuration.decode(in), in.count()), in.bits());
       case 8 -> new ReadPage(RecoveryRequest.decode(in));
       case 9 -> new Page(RecoveryPage.decode(in));
+      case 10 -> new Survey();
       default -> throw new MalformedException("an unknown kind of index message");
     };
   }

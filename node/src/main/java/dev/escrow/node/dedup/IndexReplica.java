@@ -22,6 +22,7 @@ import dev.escrow.node.dedup.IndexMessage.ReadPage;
 import dev.escrow.node.dedup.IndexMessage.Report;
 import dev.escrow.node.dedup.IndexMessage.Sources;
 import dev.escrow.node.dedup.IndexMessage.Status;
+import dev.escrow.node.dedup.IndexMessage.Survey;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -112,6 +113,7 @@ final class IndexReplica {
     followLedger();
     switch (IndexMessage.decode(letter.message())) {
       case Poll _ when site == self -> onPoll();
+      case Survey _ when site == self -> sendStatus();
       case FetchAgain _ -> {
         inflows.get(site).lastFetch = null;
         fetch(inflows.get(site));
@@ -140,15 +142,18 @@ final class IndexReplica {
   private void onPoll() {
     polledNanos = loop.nanos();
     followLedger();
-    toSite.accept(
-        Letter.toLeader(slot, node, new Status(Positions.byPayer(index::cursor), index.hasRoom())),
-        self);
+    sendStatus();
     inflows.forEach(this::fetch);
     recovery.onPoll(ledger.get());
     IndexReport report = index.report();
     if (report != null) {
       send(report);
     }
+  }
+
+  private void sendStatus() {
+    var status = new Status(Positions.byPayer(index::cursor), index.hasRoom());
+    toSite.accept(Letter.toLeader(slot, node, status), self);
   }
 
   /** A node holds all of a slot's ranges, so they all have the same watermarks. */

@@ -16,6 +16,7 @@ import dev.escrow.node.dedup.IndexMessage.Poll;
 import dev.escrow.node.dedup.IndexMessage.Report;
 import dev.escrow.node.dedup.IndexMessage.Sources;
 import dev.escrow.node.dedup.IndexMessage.Status;
+import dev.escrow.node.dedup.IndexMessage.Survey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,6 +88,10 @@ public final class IndexRouter {
       chooseReplicas(nowNanos);
       for (int slot = 0; slot < slots; slot++) {
         deliver(self, Letter.toReplicas(slot, host.self().number(), new Poll()));
+        if (!choice.hasCaughtUpReplica(slot)) {
+          long others = choice.present() & ~choice.replicas(slot);
+          deliver(self, Letter.toNodes(slot, host.self().number(), others, new Survey()));
+        }
       }
     }
     sendStreams();

@@ -24,8 +24,8 @@ final class ReplicaChoice {
 
   private final long[] heardNanos = new long[Long.SIZE];
 
-  /** For each slot, the nodes that were behind the logged watermarks when they last answered. */
-  private final long[] behind;
+  /** For each slot, the nodes that had reached the logged watermarks when they last answered. */
+  private final long[] caughtUp;
 
   /** For each slot and node, when it last had room or was not being polled. */
   private final long[][] hadRoomNanos;
@@ -35,7 +35,7 @@ final class ReplicaChoice {
   private long present;
 
   ReplicaChoice(int slots, long nowNanos) {
-    behind = new long[slots];
+    caughtUp = new long[slots];
     replicas = new long[slots];
     Arrays.fill(heardNanos, nowNanos);
     hadRoomNanos = Stream.generate(heardNanos::clone).limit(slots).toArray(long[][]::new);
@@ -53,9 +53,8 @@ final class ReplicaChoice {
     }
     for (int slot = 0; slot < replicas.length; slot++) {
       long able = inTouch & ~full(slot, nowNanos);
-      long current = able & ~behind[slot];
-      long proven = current & replicas[slot];
-      long best = first(slot, 1, proven != 0 ? proven : current != 0 ? current : able);
+      long proven = able & caughtUp[slot];
+      long best = first(slot, 1, proven != 0 ? proven : able);
       long chosen = first(slot, REPLICAS, present) | best;
       for (int node : Bits.of(chosen & ~replicas[slot])) {
         hadRoomNanos[slot][node] = nowNanos;
@@ -68,10 +67,14 @@ final class ReplicaChoice {
    * @param current whether the replica's cursors have reached the logged watermarks
    */
   void onStatus(int slot, int node, boolean current, boolean hasRoom, long nowNanos) {
-    behind[slot] = current ? behind[slot] & ~(1L << node) : behind[slot] | 1L << node;
+    caughtUp[slot] = current ? caughtUp[slot] | 1L << node : caughtUp[slot] & ~(1L << node);
     if (hasRoom) {
       hadRoomNanos[slot][node] = nowNanos;
     }
+  }
+
+  boolean hasCaughtUpReplica(int slot) {
+    return (replicas[slot] & caughtUp[slot]) != 0;
   }
 
   long replicas(int slot) {
