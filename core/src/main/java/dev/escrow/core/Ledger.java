@@ -261,10 +261,7 @@ public final class Ledger {
       purchases.reviewSoon();
     }
     purchases.flush();
-    Lookahead.over(
-        entry.requests(),
-        this::expect,
-        request -> decide(nextTicket++, request, entry.disksFull()));
+    Lookahead.over(entry.requests(), this::expect, request -> decide(nextTicket++, request, entry));
     restate();
     do {
       purchases.flush();
@@ -359,7 +356,7 @@ public final class Ledger {
   public View viewOf(View links) {
     Topology topology = site.topology;
     return links.among(
-        topology.roster().members(), site.reconfiguration.newlyFenced() | topology.unlistedSites());
+        topology.roster().members(), site.reconfiguration.absentSites() | topology.unlistedSites());
   }
 
   private void changeView(View view, int absent) {
@@ -441,7 +438,8 @@ public final class Ledger {
   }
 
   /** A read that another site should decide gets the best that this site can do without it. */
-  private void decide(long ticket, Request request, boolean disksFull) {
+  private void decide(long ticket, Request request, Entry entry) {
+    boolean disksFull = entry.disksFull();
     RequestId id = request.id();
     if (id != null && id.minted() && site.topology.roster().isFenced(id.mintedFor())) {
       site.answer(ticket, Answer.No.MINTED_FOR_FENCED);
@@ -457,7 +455,8 @@ public final class Ledger {
       case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem, disksFull);
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
-      case Request.Fence fence -> site.answer(ticket, quorum.fence(fence, this::adopt));
+      case Request.Fence fence ->
+          site.answer(ticket, quorum.fence(fence, entry.view(), this::adopt));
       case Request.Reconcile order when ours ->
           site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));

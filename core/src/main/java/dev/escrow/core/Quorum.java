@@ -25,8 +25,12 @@ final class Quorum implements Component {
     this.site = site;
   }
 
-  /** Hands the new roster to {@code adopt} if the order is accepted. */
-  Answer fence(Request.Fence order, Consumer<Roster> adopt) {
+  /**
+   * Hands the new roster to {@code adopt} if the order is accepted.
+   *
+   * @param links the leader's own view, in which a new site counts before it takes messages
+   */
+  Answer fence(Request.Fence order, View links, Consumer<Roster> adopt) {
     int other = order.site();
     Roster roster = site.topology.roster();
     if (roster.isFenced(other)) {
@@ -35,19 +39,21 @@ final class Quorum implements Component {
       }
       return new Answer.Yes(0, site.self, true);
     }
+    View view = links.among(roster.members(), site.topology.unlistedSites());
+    int up = roster.members() & ~view.notUp();
     // The next site to join is out of reach too, though no view says so. A later one cannot be
     // fenced yet, since that would make members of those before it, expected or not.
-    Reach reach = other == roster.size() ? Reach.CUT : site.view.of(other);
+    Reach reach = other == roster.size() ? Reach.CUT : view.of(other);
     if (reach != Reach.CUT) {
       // A new leader takes an old cut for silence at first, so a retry may succeed.
       return reach == Reach.SILENT ? Answer.No.UNDECIDED : Answer.No.NOT_CUT_OFF;
     }
     if (order.asMinority()) {
       consent = consent.and(new Consent(0, roster.fencing(other).fenced()));
-    } else if (!isMajority(site.upSites(), roster.size())) {
+    } else if (!isMajority(up, roster.size())) {
       return Answer.No.NO_MAJORITY;
     } else if (!fencesAreAgreed()) {
-      boolean canBeAgreed = consentAssuming(site.upSites()).agreed() == roster.fenced();
+      boolean canBeAgreed = consentAssuming(up).agreed() == roster.fenced();
       return canBeAgreed ? Answer.No.UNDECIDED : Answer.No.NO_MAJORITY;
     }
     adopt.accept(roster.fencing(other));
