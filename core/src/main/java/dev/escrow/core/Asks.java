@@ -2,14 +2,15 @@ package dev.escrow.core;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Stale;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.Request.Redeem;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.AsksProto;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,20 +27,12 @@ import java.util.Set;
  * the account: it promises never to give them up unpaid. A cut can then leave those few undecided
  * until it heals, unless a copy of the grant comes by way of the loser.
  */
-final class Asks {
-  /** Far longer than a grant takes to cross its withdrawal, over any link that works. */
-  private static final long CROSSING_MILLIS = 3_000;
-
-  /** The most asks of one entry that send a {@link Message.Probe}. */
-  private static final int MAX_PROBED = 64;
-
+final class Asks implements Component {
   /** A verdict may take this much longer than the steward's receipt, for a round of recalls. */
   private static final long DECIDING_MILLIS = 150;
 
   /** So many of an account's asks must be overdue before it may make no more. */
   private static final int MOST_OVERDUE = 256;
-
-  private record Withdrawal(Key account, long millis) {}
 
   /** One account's open asks. */
   private static final class Open {
@@ -56,58 +49,66 @@ final class Asks {
     long doubtedTicket;
   }
 
+  final RemainderHints hints;
+
   private final Site site;
+  private final Barriers barriers;
   private final Holdings holdings;
   private final Map<Key, Open> byAccount = new LinkedHashMap<>();
   private final Set<Long> bound = new LinkedHashSet<>();
 
-  /** The bound asks for whose grants a copy has come. */
-  private final Set<Long> copied = new LinkedHashSet<>();
-
-  /** The bound asks that have outlived their stewards, with those. A copy may be on its way. */
+  /** The bound asks whose accounts have a new steward, with the site that each was sent to. */
   private final Map<Long, Integer> orphans = new LinkedHashMap<>();
 
   /** When other sites last raced for each account, oldest first. */
   private final SequencedMap<Key, Long> raced = new LinkedHashMap<>();
 
-  /** The asks that were lately withdrawn, by ticket and oldest first. */
-  private final SequencedMap<Long, Withdrawal> withdrawn = new LinkedHashMap<>();
-
   private long newestTicket;
-  private long doubtedTicket;
 
   /** This lasts only until the end of an entry. */
   private final Map<Key, Long> helpWanted = new LinkedHashMap<>();
 
-  /** So does this count of the asks that could send probes. */
-  private int probed;
-
-  Asks(Site site, Holdings holdings) {
+  Asks(Site site, Holdings holdings, Barriers barriers, RemainderHints hints) {
     this.site = site;
     this.holdings = holdings;
+    this.barriers = barriers;
+    this.hints = hints;
   }
 
-  /** A {@code stale} ask may have to decline its grant, so it is not bound. */
-  void ask(long ticket, Redeem request, boolean stale) {
+  /** A stale ask may have to decline its grant, so it is not bound. */
+  void ask(Attempt attempt) {
+    long ticket = attempt.ticket();
+    Redeem request = attempt.request();
     Key account = request.account();
     Open open = byAccount.computeIfAbsent(account, _ -> new Open());
     open.count++;
     open.recent.add(site.nowMillis, site.nowMillis - Backpressure.STUCK_MILLIS - DECIDING_MILLIS);
-    if (!stale) {
+    if (!attempt.stale()) {
       open.unbound.add(ticket);
     }
     newestTicket = Math.max(newestTicket, ticket);
-    holdings.report(account);
-    RequestId id = request.id();
-    tellSteward(account, new Ask(account, ticket, id.key(), id.minted(), request.units()));
-    if (stale && request.forwarded()) {
+    holdings.reportAwaited(account);
+    int members = barrierSites(account);
+    long barrier = barriers.request(account, members);
+    boolean minted = request.id().minted();
+    tellSteward(
+        account, new Ask(account, ticket, attempt.id(), minted, request.units(), barrier, members));
+    if (attempt.stale() && request.forwarded()) {
       // Its age is about the round trip to its caller, which is what its renewal takes.
       tellSteward(account, new Stale(ticket, request.ageMillis()));
     }
-    helpWanted.merge(account, request.units(), Units::addWants);
-    if (!id.minted() && site.inheritedLately(account)) {
-      probeFarSites(account, id.key());
+    if (!hints.ruleOut(account, request.units())) {
+      helpWanted.merge(account, request.units(), Units::addWants);
     }
+  }
+
+  /**
+   * The sites that this one sends a barrier to. The steward sends its own too, so this only saves a
+   * hop. In a partition some member could not pass it.
+   */
+  private int barrierSites(Key account) {
+    int steward = site.topology.stewardOf(account);
+    return steward == site.self || site.partitioned() ? 0 : site.others() & ~(1 << steward);
   }
 
   /**
@@ -131,22 +132,10 @@ final class Asks {
         >= MOST_OVERDUE;
   }
 
-  /** It only saves time, so it gives way to a queue, and to a flood of asks. */
-  private void probeFarSites(Key account, Key id) {
-    int heir = site.topology.stewardOf(account);
-    if (!site.view.up(heir) || site.congestion.queued() || probed++ >= MAX_PROBED) {
-      return;
-    }
-    for (int rest = site.upSites() & ~(1 << heir); rest != 0; rest &= rest - 1) {
-      int member = Integer.numberOfTrailingZeros(rest);
-      if (site.topology.tooFarToRecall(site.self, heir, member)) {
-        site.send(member, new Message.Probe(account, id, site.missingSites()));
-      }
-    }
-  }
-
   /** The ask is stale no longer. It may have missed the news of a race. */
-  void renew(long ticket, Key account) {
+  void renew(Attempt attempt) {
+    long ticket = attempt.ticket();
+    Key account = attempt.account();
     Open open = requireNonNull(byAccount.get(account));
     if (ticket <= open.racedTicket && mayBind(account)) {
       bind(account, ticket);
@@ -166,7 +155,7 @@ final class Asks {
     }
   }
 
-  /** The steward is gathering the account's units for another site. */
+  /** Another site has asked the steward for the account's units. */
   void noteWanted(Key account) {
     raced.putLast(account, site.nowMillis);
   }
@@ -193,27 +182,28 @@ final class Asks {
     site.streams.rush(site.topology.stewardOf(account), 0);
   }
 
-  void onCopy(long ticket) {
-    if (bound.contains(ticket)) {
-      copied.add(ticket);
-    }
-  }
-
-  List<Long> copied() {
-    return List.copyOf(copied);
-  }
-
   void orphan(long ticket, int steward) {
     orphans.putIfAbsent(ticket, steward);
   }
 
-  List<Long> orphans() {
-    return List.copyOf(orphans.keySet());
+  /** The tickets of the open asks that went to sites which have been fenced since. */
+  List<Long> atFencedStewards() {
+    return orphans.entrySet().stream()
+        .filter(ask -> site.topology.roster().isFenced(ask.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
-  /** The fenced site that was asked, or {@link Topology#NOBODY}. */
-  int lostSteward(long ticket) {
-    return orphans.getOrDefault(ticket, Topology.NOBODY);
+  /** The site that the attempt's open ask went to. */
+  int stewardOf(Attempt attempt) {
+    return orphans.getOrDefault(attempt.ticket(), site.topology.stewardOf(attempt.account()));
+  }
+
+  /** Whether the attempt is bound, and a retry could not reach the steward that it asked. */
+  boolean isInDoubt(Attempt attempt) {
+    return isBound(attempt.ticket())
+        && (orphans.containsKey(attempt.ticket())
+            || site.stewardReach(attempt.account()) == Reach.CUT);
   }
 
   /** Whether the account's steward is likely to have a request waiting for units. */
@@ -229,48 +219,43 @@ final class Asks {
     return bound.contains(ticket);
   }
 
-  void granted(long ticket, Redeem request) {
-    close(ticket, request);
-    if (raced.containsKey(request.account())) {
-      site.streams.rush(site.topology.stewardOf(request.account()), 0); // A loser may be waiting.
+  /** A loser may be waiting for the confirmation, and for the index to see its charge. */
+  void onConfirmed(Key account) {
+    if (raced.containsKey(account)) {
+      holdings.reportAwaited(account);
+      site.streams.rush(site.topology.stewardOf(account), 0);
     }
   }
 
-  void withdraw(long ticket, Redeem request) {
-    close(ticket, request);
-    withdrawn.put(ticket, new Withdrawal(request.account(), site.nowMillis));
-    tellSteward(request.account(), new Withdraw(ticket));
+  void withdraw(Attempt attempt) {
+    site.send(stewardOf(attempt), new Withdraw(attempt.ticket()));
+    close(attempt);
   }
 
   /**
-   * An open grant has crossed its withdrawal. A steward takes a site's own grants for spent when it
-   * judges that site's other asks, so it may wrongly refuse those of the account that are open now.
-   * Any caller can bring this about by hanging up, so other accounts are spared if they can be.
+   * A grant has been declined. A steward takes a site's own grants for spent when it judges that
+   * site's other asks, so it may wrongly refuse those of the account that are open now.
    */
-  void declineGrant(long ticket) {
-    Withdrawal withdrawal = withdrawn.get(ticket);
-    Open open = withdrawal == null ? null : byAccount.get(withdrawal.account);
-    if (withdrawal == null) {
-      doubtedTicket = newestTicket;
-    } else if (open != null) {
+  void doubtRefusals(Key account) {
+    Open open = byAccount.get(account);
+    if (open != null) {
       open.doubtedTicket = newestTicket;
     }
   }
 
   /** Only for an ask that is still open. */
-  boolean mayRestOnDeclinedGrant(long ticket, Key account) {
-    return ticket <= Math.max(doubtedTicket, requireNonNull(byAccount.get(account)).doubtedTicket);
+  boolean isRefusalDoubted(Attempt attempt) {
+    return attempt.ticket() <= requireNonNull(byAccount.get(attempt.account())).doubtedTicket;
   }
 
-  void close(long ticket, Redeem request) {
-    Open open = requireNonNull(byAccount.get(request.account()));
+  void close(Attempt attempt) {
+    Long ticket = attempt.ticket();
+    Open open = requireNonNull(byAccount.get(attempt.account()));
     open.unbound.remove(ticket);
-    if (bound.remove(ticket)) {
-      copied.remove(ticket);
-      orphans.remove(ticket);
-    }
+    bound.remove(ticket);
+    orphans.remove(ticket);
     if (--open.count == 0) {
-      byAccount.remove(request.account());
+      byAccount.remove(attempt.account());
     }
   }
 
@@ -279,14 +264,9 @@ final class Asks {
   }
 
   void beginEntry() {
-    probed = 0;
     while (!raced.isEmpty()
         && site.nowMillis - raced.firstEntry().getValue() > Topology.TRAVEL_BUDGET_MILLIS) {
       raced.pollFirstEntry();
-    }
-    while (!withdrawn.isEmpty()
-        && site.nowMillis - withdrawn.firstEntry().getValue().millis > CROSSING_MILLIS) {
-      withdrawn.pollFirstEntry();
     }
   }
 
@@ -301,8 +281,8 @@ final class Asks {
     if (!site.view.up(steward)) {
       return; // Rights sent now could be stranded in an outbox for the whole of a cut.
     }
-    // An heir recalls only from the holders that the census has come to.
-    boolean uncounted = site.counting && site.topology.isInherited(account);
+    // A new steward recalls only from the holders that have restated the account.
+    boolean uncounted = !site.reconfiguration.isDeciding(site.topology.slotOf(account));
     for (int holder = 0; holder < site.topology.size(); holder++) {
       if (site.view.up(holder)
           && (uncounted || site.topology.callsOn(site.self, steward, holder))) {
@@ -312,48 +292,42 @@ final class Asks {
     }
   }
 
-  void save(Encoder out) {
-    out.count(newestTicket).count(doubtedTicket).all(bound, out::count).all(copied, out::count);
-    out.all(orphans.entrySet(), entry -> out.count(entry.getKey()).count(entry.getValue()));
-    out.all(
-        raced.entrySet(),
-        entry -> {
-          entry.getKey().encode(out);
-          out.count(entry.getValue());
-        });
-    out.all(
-        byAccount.entrySet(),
-        entry -> {
-          Open open = entry.getValue();
-          entry.getKey().encode(out);
-          out.count(open.count).count(open.racedTicket).count(open.doubtedTicket);
-          open.recent.save(out.all(open.unbound, out::count));
-        });
-    out.all(
-        withdrawn.entrySet(),
-        entry -> {
-          entry.getValue().account.encode(out.count(entry.getKey()));
-          out.count(entry.getValue().millis);
-        });
+  @Override
+  public AsksProto save() {
+    var saved = AsksProto.newBuilder().setNewestTicket(newestTicket).addAllBound(bound);
+    orphans.forEach(
+        (ticket, steward) -> saved.addOrphansBuilder().setTicket(ticket).setSteward(steward));
+    raced.forEach(
+        (account, millis) ->
+            saved.addRacedBuilder().setAccount(account.toProto()).setMillis(millis));
+    byAccount.forEach(
+        (account, open) ->
+            saved
+                .addAccountsBuilder()
+                .setAccount(account.toProto())
+                .setCount(open.count)
+                .setRacedTicket(open.racedTicket)
+                .setDoubtedTicket(open.doubtedTicket)
+                .addAllUnbound(open.unbound)
+                .addAllRecent(open.recent.toProto()));
+    return saved.build();
   }
 
-  void load(Decoder in) {
-    newestTicket = in.count();
-    doubtedTicket = in.count();
-    bound.addAll(in.all(in::count));
-    copied.addAll(in.all(in::count));
-    in.repeat(() -> orphans.put(in.count(), in.below(Topology.MAX_SITES)));
-    in.repeat(() -> raced.put(Key.decode(in), in.count()));
-    in.repeat(
-        () -> {
-          Open open = new Open();
-          byAccount.put(Key.decode(in), open);
-          open.count = in.count();
-          open.racedTicket = in.count();
-          open.doubtedTicket = in.count();
-          open.unbound.addAll(in.all(in::count));
-          open.recent.load(in);
-        });
-    in.repeat(() -> withdrawn.put(in.count(), new Withdrawal(Key.decode(in), in.count())));
+  @Override
+  public void load(ByteString bytes) throws InvalidProtocolBufferException {
+    AsksProto saved = AsksProto.parseFrom(bytes);
+    newestTicket = saved.getNewestTicket();
+    bound.addAll(saved.getBoundList());
+    saved.getOrphansList().forEach(each -> orphans.put(each.getTicket(), each.getSteward()));
+    saved.getRacedList().forEach(each -> raced.put(Key.of(each.getAccount()), each.getMillis()));
+    for (AsksProto.Open each : saved.getAccountsList()) {
+      Open open = new Open();
+      byAccount.put(Key.of(each.getAccount()), open);
+      open.count = each.getCount();
+      open.racedTicket = each.getRacedTicket();
+      open.doubtedTicket = each.getDoubtedTicket();
+      open.unbound.addAll(each.getUnboundList());
+      open.recent.load(each.getRecentList());
+    }
   }
 }

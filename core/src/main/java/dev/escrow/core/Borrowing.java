@@ -1,8 +1,6 @@
 package dev.escrow.core;
 
-import dev.escrow.core.Request.Redeem;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.BorrowingProto;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,29 +35,6 @@ final class Borrowing {
       this.insistent = insistent;
       this.awaited = awaited;
     }
-
-    void save(Encoder out) {
-      out.count(lastTicket).flag(insistent).count(awaited);
-      out.all(stocks.entrySet(), each -> each.getValue().encode(out.count(each.getKey())));
-    }
-
-    static Round load(Decoder in) {
-      Round round = new Round(in.count(), in.flag(), (int) in.count());
-      in.repeat(() -> round.stocks.put(in.below(Topology.MAX_SITES), Stock.decode(in)));
-      return round;
-    }
-  }
-
-  /** An ask, with what a {@link LateRefusals.Refusal} must know of its beginning. */
-  record Withdrawn(Redeem request, long sinceMillis, long toppedUp) {
-    void encode(Encoder out) {
-      request.encode(out);
-      out.count(sinceMillis).word(toppedUp);
-    }
-
-    static Withdrawn decode(Decoder in) {
-      return new Withdrawn((Redeem) Request.decode(in), in.count(), in.word());
-    }
   }
 
   final NavigableSet<Long> tickets = new TreeSet<>();
@@ -68,7 +43,7 @@ final class Borrowing {
    * Asks that the cut has ended, by ticket. They are never charged, but their callers were told
    * that rights are being fetched, and the retry must not have to begin again.
    */
-  final NavigableMap<Long, Withdrawn> withdrawn = new TreeMap<>();
+  final NavigableMap<Long, Attempt> withdrawn = new TreeMap<>();
 
   /** What the short requests ask for, of those that were last examined. */
   long shortUnits;
@@ -148,22 +123,43 @@ final class Borrowing {
     }
   }
 
-  void save(Encoder out) {
-    out.count(lastFinished).signed(inReach).count(shortUnits).flag(insisting);
-    out.all(tickets, out::count);
-    out.all(withdrawn.entrySet(), e -> e.getValue().encode(out.count(e.getKey())));
-    out.all(rounds.entrySet(), e -> e.getValue().save(out.count(e.getKey())));
+  BorrowingProto toProto(Key account) {
+    var saved =
+        BorrowingProto.newBuilder()
+            .setAccount(account.toProto())
+            .addAllTickets(tickets)
+            .setLastFinished(lastFinished)
+            .setInReach(inReach)
+            .setShortUnits(shortUnits)
+            .setInsisting(insisting);
+    withdrawn.values().forEach(attempt -> saved.addWithdrawn(attempt.toProto()));
+    rounds.forEach(
+        (number, round) ->
+            saved
+                .addRoundsBuilder()
+                .setNumber(number)
+                .setLastTicket(round.lastTicket)
+                .setInsistent(round.insistent)
+                .setAwaited(round.awaited)
+                .addAllStocks(Stock.toProto(round.stocks)));
+    return saved.build();
   }
 
-  static Borrowing load(Decoder in) {
+  static Borrowing of(BorrowingProto saved) {
     Borrowing borrowing = new Borrowing();
-    borrowing.lastFinished = in.count();
-    borrowing.inReach = in.signed();
-    borrowing.shortUnits = in.count();
-    borrowing.insisting = in.flag();
-    borrowing.tickets.addAll(in.all(in::count));
-    in.repeat(() -> borrowing.withdrawn.put(in.count(), Withdrawn.decode(in)));
-    in.repeat(() -> borrowing.rounds.put(in.count(), Round.load(in)));
+    borrowing.lastFinished = saved.getLastFinished();
+    borrowing.inReach = saved.getInReach();
+    borrowing.shortUnits = saved.getShortUnits();
+    borrowing.insisting = saved.getInsisting();
+    borrowing.tickets.addAll(saved.getTicketsList());
+    saved
+        .getWithdrawnList()
+        .forEach(ask -> borrowing.withdrawn.put(ask.getTicket(), Attempt.of(ask)));
+    for (BorrowingProto.Round each : saved.getRoundsList()) {
+      Round round = new Round(each.getLastTicket(), each.getInsistent(), each.getAwaited());
+      Stock.load(each.getStocksList(), round.stocks);
+      borrowing.rounds.put(each.getNumber(), round);
+    }
     return borrowing;
   }
 }

@@ -1,62 +1,47 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import dev.escrow.core.dedup.Position;
+import dev.escrow.core.proto.ClaimProto;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that a steward has been asked to pay for. It waits, and is then refused or granted. A
- * granted claim stays open until one of its askers confirms it or all have withdrawn.
+ * One attempt that a steward has been asked to pay for. It waits, and is then refused or granted.
  */
 final class Claim {
-  /** One attempt at the request. */
+  /** The site that asks, and the ticket that it gave to the attempt. */
   record Asker(int site, long ticket) {}
+
+  /** Equal claims keep their order, so that a retry is never refused before its first attempt. */
+  static final Comparator<Claim> LARGEST_FIRST =
+      (a, b) ->
+          a.units != b.units ? Long.compare(b.units, a.units) : Long.compare(a.arrival, b.arrival);
 
   final Key account;
   final Key id;
-  final boolean minted;
+  final Asker asker;
   final long units;
 
-  /** When the verdict must leave, give or take a constant, to reach every asker in time. */
-  long dueMillis;
+  /** Its place among the slot's own-ID asks, or {@link Position#START} if its ID is minted. */
+  final long position;
 
-  /** When the latest of its askers or rivals came. */
-  long askedMillis;
+  /** Its place among all the claims that this steward has had. */
+  final long arrival;
 
-  /** A payment before this moment belongs to an earlier use of its ID. */
-  long lapsedSecond;
+  /** When the verdict must leave, give or take a constant, to reach the asker in time. */
+  final long dueMillis;
 
-  /** Orders the claims of a {@link Line} that are due at the same time. */
-  long arrival;
+  /** Set only while it waits. */
+  @Nullable AskBatch batch;
 
-  /** Changed only through this class, which keeps {@link #askerSites} in step. */
-  final List<Asker> askers = new ArrayList<>(1);
-
-  /** A bit for each site that has an asker. */
-  int askerSites;
-
-  /**
-   * Attempts that use the same ID with other units. They count only if this claim comes to nothing.
-   */
-  final Map<Asker, Long> rivals = new LinkedHashMap<>();
-
-  /** What was bought after every asker had asked, too late to be fetched for them. */
-  long boughtTooLate;
+  /** Whether its {@link Line} takes the account's rights to be enough for it. */
+  boolean covered;
 
   /** Whether the sites that could beat it have been told of the race. */
   boolean announced;
 
-  /** An asker that has promised not to withdraw. */
-  @Nullable Asker promiser;
-
-  /** The sites that have been sent a copy of that asker's grant. */
-  int copiedTo;
+  /** Whether its asker has promised to charge the ID if it is granted. */
+  boolean bound;
 
   /** When its confirmation can be expected at the earliest, if it is stale, and otherwise 0. */
   long confirmsMillis;
@@ -64,124 +49,81 @@ final class Claim {
   /** Whether its asker has been asked to give the grant back. */
   boolean yielded;
 
-  /** How much of its grant payments have made good. The grant may outlive their records. */
-  long paid;
+  /** The sites that have been sent a copy of its grant. */
+  int copiedTo;
 
-  /** It is not called insufficient until this round of {@link Inquiries} has been answered. */
-  long round;
+  /** Whether its asker has made a charge from the grant. */
+  boolean confirmed;
 
-  /** Nor until this one has, as far as its ID goes. */
-  long idRound;
+  /** Whether the duplicate index has found a charge of its ID since it was granted. */
+  boolean matched;
 
-  /** How much of its line's {@link Line#inDoubt} the first of those rounds settles. */
-  long doubtSettled;
-
-  boolean granted;
-  boolean closed;
-
-  Claim(Key account, Key id, boolean minted, long units, long dueMillis) {
+  Claim(Key account, Key id, Asker asker, long units, long position, long arrival, long dueMillis) {
     this.account = account;
     this.id = id;
-    this.minted = minted;
+    this.asker = asker;
     this.units = units;
+    this.position = position;
+    this.arrival = arrival;
     this.dueMillis = dueMillis;
   }
 
-  void addAsker(Asker asker) {
-    askers.add(asker);
-    askerSites |= 1 << asker.site;
+  int site() {
+    return asker.site;
   }
 
-  void removeAskers(Predicate<Asker> which) {
-    askers.removeIf(which);
-    askerSites = 0;
-    for (Asker asker : askers) {
-      askerSites |= 1 << asker.site;
-    }
-  }
-
-  boolean isGrantedTo(int site, long askedUnits) {
-    return granted && units == askedUnits && (askerSites >> site & 1) != 0;
+  boolean minted() {
+    return position == Position.START;
   }
 
   boolean waiting() {
-    return !granted && !closed;
+    return batch != null;
   }
 
-  /** What the attempt that is next in line with this ID asks for, or 0 if there is none. */
-  long rivalUnits() {
-    return rivals.isEmpty() ? 0 : rivals.values().iterator().next();
+  /** Whether its asker may still give the grant up, and has not been asked to. */
+  boolean mayYield() {
+    return !bound && !confirmed && !yielded;
   }
 
-  /**
-   * Whether its ID could have been charged for fewer units than are asked for. No ceiling shows
-   * that, whereas an unreported charge of as many units keeps the ceiling high enough.
-   */
-  boolean mayExceedAnEarlierCharge() {
-    return !minted && (units > 1 || !rivals.isEmpty());
+  ClaimProto toProto() {
+    return ClaimProto.newBuilder()
+        .setAccount(account.toProto())
+        .setId(id.toProto())
+        .setSite(asker.site)
+        .setTicket(asker.ticket)
+        .setUnits(units)
+        .setPosition(position)
+        .setArrival(arrival)
+        .setDueMillis(dueMillis)
+        .setCovered(covered)
+        .setAnnounced(announced)
+        .setBound(bound)
+        .setConfirmsMillis(confirmsMillis)
+        .setYielded(yielded)
+        .setCopiedTo(copiedTo)
+        .setConfirmed(confirmed)
+        .setMatched(matched)
+        .build();
   }
 
-  /** What its grant adds to the cost of the payments made so far. */
-  long beyondPayments() {
-    return units - paid;
-  }
-
-  /** By how much the account's ceiling falls short of it. */
-  long lacking(long ceiling) {
-    return units - (ceiling - boughtTooLate);
-  }
-
-  /** Whether that ceiling is too low for it, or for one of its rivals. */
-  boolean isBeyond(long ceiling) {
-    return lacking(ceiling) > 0 || rivals.values().stream().anyMatch(other -> other > ceiling);
-  }
-
-  void save(Encoder out) {
-    account.encode(out);
-    id.encode(out);
-    out.flag(minted)
-        .count(units)
-        .signed(dueMillis)
-        .count(askedMillis)
-        .signed(lapsedSecond)
-        .flag(granted)
-        .count(paid)
-        .count(boughtTooLate)
-        .count(round)
-        .count(idRound)
-        .word(doubtSettled)
-        .flag(announced)
-        .count(copiedTo)
-        .count(confirmsMillis)
-        .flag(yielded)
-        .flag(promiser != null);
-    if (promiser != null) {
-      out.count(promiser.site).count(promiser.ticket);
-    }
-    out.all(askers, asker -> out.count(asker.site).count(asker.ticket));
-    out.all(
-        rivals.entrySet(),
-        e -> out.count(e.getKey().site).count(e.getKey().ticket).count(e.getValue()));
-  }
-
-  static Claim load(Decoder in) {
-    Claim claim = new Claim(Key.decode(in), Key.decode(in), in.flag(), in.count(), in.signed());
-    claim.askedMillis = in.count();
-    claim.lapsedSecond = in.signed();
-    claim.granted = in.flag();
-    claim.paid = in.count();
-    claim.boughtTooLate = in.count();
-    claim.round = in.count();
-    claim.idRound = in.count();
-    claim.doubtSettled = in.word();
-    claim.announced = in.flag();
-    claim.copiedTo = (int) in.count();
-    claim.confirmsMillis = in.count();
-    claim.yielded = in.flag();
-    Supplier<Asker> asker = () -> new Asker(in.below(Topology.MAX_SITES), in.count());
-    claim.promiser = in.flag() ? asker.get() : null;
-    in.all(asker).forEach(claim::addAsker);
-    in.repeat(() -> claim.rivals.put(asker.get(), in.count()));
+  static Claim of(ClaimProto saved) {
+    var claim =
+        new Claim(
+            Key.of(saved.getAccount()),
+            Key.of(saved.getId()),
+            new Asker(saved.getSite(), saved.getTicket()),
+            saved.getUnits(),
+            saved.getPosition(),
+            saved.getArrival(),
+            saved.getDueMillis());
+    claim.covered = saved.getCovered();
+    claim.announced = saved.getAnnounced();
+    claim.bound = saved.getBound();
+    claim.confirmsMillis = saved.getConfirmsMillis();
+    claim.yielded = saved.getYielded();
+    claim.copiedTo = saved.getCopiedTo();
+    claim.confirmed = saved.getConfirmed();
+    claim.matched = saved.getMatched();
     return claim;
   }
 }

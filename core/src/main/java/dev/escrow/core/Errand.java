@@ -4,6 +4,8 @@ import dev.escrow.core.Message.Counted;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.ErrandProto;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -25,14 +27,19 @@ final class Errand {
       return verdict.missed();
     }
 
-    void encode(Encoder out) {
-      verdict.encode(out);
-      counted.encode(out);
+    ErrandProto.Refusal toProto() {
+      return ErrandProto.Refusal.newBuilder()
+          .setVerdict(Encoder.pack(verdict::encode))
+          .addAllCounted(counted.cursors())
+          .build();
     }
 
-    static void decodeInto(Map<Long, Refusal> byTicket, Decoder in) {
-      var refusal = new Refusal(Refuse.decode(in), Counted.decode(in));
-      byTicket.put(refusal.verdict.ticket(), refusal);
+    static void load(List<ErrandProto.Refusal> saved, Map<Long, Refusal> byTicket) {
+      for (ErrandProto.Refusal each : saved) {
+        Refuse verdict = Refuse.decode(new Decoder(each.getVerdict().toByteArray()));
+        var counted = new Counted(List.copyOf(each.getCountedList()));
+        byTicket.put(verdict.ticket(), new Refusal(verdict, counted));
+      }
     }
   }
 
@@ -103,20 +110,25 @@ final class Errand {
     return units;
   }
 
-  void save(Encoder out) {
-    out.count(round).count(awaited);
-    out.all(stocks.entrySet(), each -> each.getValue().encode(out.count(each.getKey())));
-    out.all(sent.values(), refusal -> refusal.encode(out));
-    out.all(waiting.values(), refusal -> refusal.encode(out));
+  ErrandProto toProto(Key account) {
+    var saved =
+        ErrandProto.newBuilder()
+            .setAccount(account.toProto())
+            .setRound(round)
+            .setAwaited(awaited)
+            .addAllStocks(Stock.toProto(stocks));
+    sent.values().forEach(refusal -> saved.addSent(refusal.toProto()));
+    waiting.values().forEach(refusal -> saved.addWaiting(refusal.toProto()));
+    return saved.build();
   }
 
-  static Errand load(Decoder in) {
+  static Errand of(ErrandProto saved) {
     Errand errand = new Errand();
-    errand.round = in.count();
-    errand.awaited = (int) in.count();
-    in.repeat(() -> errand.stocks.put(in.below(Topology.MAX_SITES), Stock.decode(in)));
-    in.repeat(() -> Refusal.decodeInto(errand.sent, in));
-    in.repeat(() -> Refusal.decodeInto(errand.waiting, in));
+    errand.round = saved.getRound();
+    errand.awaited = saved.getAwaited();
+    Stock.load(saved.getStocksList(), errand.stocks);
+    Refusal.load(saved.getSentList(), errand.sent);
+    Refusal.load(saved.getWaitingList(), errand.waiting);
     return errand;
   }
 }

@@ -1,10 +1,11 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.HeldVerdictProto;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stewards' verdicts that this site cannot act on yet, in the order in which they came. A grant to
@@ -12,8 +13,8 @@ import java.util.Map;
  * since the steward took that grant for spent when it made them.
  */
 final class HeldVerdicts {
-  /** An open grant, or else {@link Answer.No#INSUFFICIENT}. */
-  record Verdict(long ticket, boolean grant, long sinceMillis) {}
+  /** A grant, or else {@link Answer.No#INSUFFICIENT}. */
+  record Verdict(long ticket, boolean grant, int steward, long sinceMillis) {}
 
   /** None is empty. */
   private final Map<Key, Map<Long, Verdict>> byAccount = new LinkedHashMap<>();
@@ -38,33 +39,41 @@ final class HeldVerdicts {
     return List.copyOf(byAccount.getOrDefault(account, Map.of()).values());
   }
 
-  /** Returns whether a grant was held for the ticket. */
-  boolean remove(Key account, long ticket) {
+  /** Returns the verdict that was held for the ticket. A grant's rights go with it. */
+  @Nullable Verdict remove(Key account, long ticket) {
     Map<Long, Verdict> verdicts = byAccount.get(account);
     if (verdicts == null) {
-      return false;
+      return null;
     }
     Verdict verdict = verdicts.remove(ticket);
     if (verdicts.isEmpty()) {
       byAccount.remove(account);
     }
-    return verdict != null && verdict.grant;
+    return verdict;
   }
 
-  void save(Encoder out) {
-    out.all(
-        byAccount.keySet(),
-        account -> {
-          account.encode(out);
-          out.all(of(account), v -> out.count(v.ticket).flag(v.grant).count(v.sinceMillis));
-        });
+  List<HeldVerdictProto> toProto() {
+    List<HeldVerdictProto> saved = new ArrayList<>();
+    for (Key account : byAccount.keySet()) {
+      for (Verdict verdict : of(account)) {
+        saved.add(
+            HeldVerdictProto.newBuilder()
+                .setAccount(account.toProto())
+                .setTicket(verdict.ticket)
+                .setGrant(verdict.grant)
+                .setSteward(verdict.steward)
+                .setSinceMillis(verdict.sinceMillis)
+                .build());
+      }
+    }
+    return saved;
   }
 
-  void load(Decoder in) {
-    in.repeat(
-        () -> {
-          Key account = Key.decode(in);
-          in.repeat(() -> hold(account, new Verdict(in.count(), in.flag(), in.count())));
-        });
+  void load(List<HeldVerdictProto> saved) {
+    for (HeldVerdictProto each : saved) {
+      hold(
+          Key.of(each.getAccount()),
+          new Verdict(each.getTicket(), each.getGrant(), each.getSteward(), each.getSinceMillis()));
+    }
   }
 }

@@ -1,24 +1,30 @@
 package dev.escrow.core;
 
-import java.util.Collections;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The waiting claims of one account, by earliest deadline. */
+/**
+ * The waiting claims of one account. A claim is <em>covered</em> if the account's rights could pay
+ * for it, and those are served by earliest deadline. The others are kept aside until they can be
+ * refused, so that they neither delay the covered ones nor have rights fetched for them.
+ */
 final class Line {
   /**
-   * An entry examines only this many of the claims that it leaves waiting, so that its work does
-   * not grow with the line. Rights are fetched for the claims behind them all the same, and the
-   * whole line is examined at every tick.
+   * An entry examines only this many of the covered claims that it leaves waiting, so that its work
+   * does not grow with the line. Rights are fetched for the claims behind them all the same, and
+   * the whole line is examined at every tick.
    */
   static final int FRONT = 64;
 
   /**
-   * A review decides at most this many claims more than have just joined the line, and leaves the
+   * A review decides about this many claims more than have just joined the line, and leaves the
    * rest to the next entries. A whole line may become decidable at once, and a steward that decided
    * it in one entry would be silent for so long that another as long would gather.
    */
@@ -35,89 +41,118 @@ final class Line {
   /** What each site has been asked to return for them, and has not yet answered for. */
   final long[] recalled = new long[Topology.MAX_SITES];
 
-  /**
-   * A running sum, which may wrap round, of what has come off the ceiling for IDs that a lost
-   * steward's heir may yet find to have been paid before.
-   */
-  long inDoubt;
+  /** By their askers' barriers, oldest first. None is empty. */
+  final SequencedMap<Barriers.Id, AskBatch> batches = new LinkedHashMap<>();
 
-  /** The book as of its last change. */
-  Snapshot latest = Snapshot.NONE;
-
-  /** This one is kept until every site has been heard since, however often the book changes. */
-  Snapshot awaited = Snapshot.NONE;
-
-  final Audits audits = new Audits();
-
-  /** No claim here asks for less. */
-  long leastUnits = Long.MAX_VALUE;
-
-  /** The other sites are not sent another {@link Message.Drain} before this. */
-  long nextDrainMillis;
-
-  /** The sites that have added a claim since the last review, which comes in the same entry. */
+  /** The sites whose claims have become covered since the last review, in the same entry. */
   int newAskers;
 
-  /** How many claims they have added. */
+  /** How many claims have joined since that review. */
   int newClaims;
 
-  private final NavigableSet<Claim> claims = new TreeSet<>(BY_DEADLINE);
-  private long arrivals;
+  private final NavigableSet<Claim> covered = new TreeSet<>(BY_DEADLINE);
+  private final NavigableSet<Claim> uncovered = new TreeSet<>(Claim.LARGEST_FIRST);
 
-  // Callers choose the units, and their sum may not fit in a long. So it is kept in two parts.
+  // The sum of the covered claims may not fit in a long, so it is kept in two parts.
   private long billions;
   private long remainder;
 
-  void add(Claim claim) {
-    claim.arrival = arrivals++;
-    claims.add(claim);
-    leastUnits = Math.min(leastUnits, claim.units);
-    billions += claim.units / BILLION;
-    remainder += claim.units % BILLION;
+  void add(Claim claim, AskBatch batch) {
+    claim.batch = batch;
+    batch.claimsLike(claim).add(claim);
+    file(claim);
   }
 
   void remove(Claim claim) {
-    claims.remove(claim);
-    billions -= claim.units / BILLION;
-    remainder -= claim.units % BILLION;
+    AskBatch batch = requireNonNull(claim.batch);
+    claim.batch = null;
+    batch.claimsLike(claim).remove(claim);
+    if (batch.isEmpty()) {
+      batches.remove(batch.barrier);
+    }
+    unfile(claim);
   }
 
-  void watch(Book book) {
-    if (!latest.lastsIn(book)) {
-      latest = Snapshot.of(book);
+  void setCovered(Claim claim, boolean isCovered) {
+    unfile(claim);
+    claim.covered = isCovered;
+    file(claim);
+  }
+
+  private void file(Claim claim) {
+    if (claim.covered) {
+      covered.add(claim);
+      billions += claim.units / BILLION;
+      remainder += claim.units % BILLION;
+    } else {
+      uncovered.add(claim);
     }
   }
 
-  /** How many claims have ever been added. */
-  long arrivals() {
-    return arrivals;
+  private void unfile(Claim claim) {
+    if (claim.covered) {
+      covered.remove(claim);
+      billions -= claim.units / BILLION;
+      remainder -= claim.units % BILLION;
+    } else {
+      uncovered.remove(claim);
+    }
   }
 
-  SequencedSet<Claim> claims() {
-    return Collections.unmodifiableSequencedSet(claims);
+  /**
+   * Covers the smallest claims that these rights could pay for. It stops once the covered ones want
+   * all of the rights, so that a small top-up does not move a long line.
+   */
+  void coverUpTo(long rights) {
+    while (!uncovered.isEmpty()
+        && uncovered.last().units <= rights
+        && units(billions, remainder) < rights) {
+      Claim oldest = oldestAsSmallAs(uncovered.last());
+      newAskers |= 1 << oldest.site();
+      setCovered(oldest, true);
+    }
+  }
+
+  private Claim oldestAsSmallAs(Claim claim) {
+    var beforeAll = new Claim(claim.account, claim.id, claim.asker, claim.units, 0, -1, 0);
+    return requireNonNull(uncovered.higher(beforeAll));
   }
 
   int size() {
-    return claims.size();
+    return covered.size() + uncovered.size();
   }
 
-  boolean isEmpty() {
-    return claims.isEmpty();
+  int coveredCount() {
+    return covered.size();
   }
 
+  /** The covered claim that is due first. */
   @Nullable Claim first() {
-    return claims.isEmpty() ? null : claims.first();
+    return covered.isEmpty() ? null : covered.first();
   }
 
-  /** The given claim may have left the line. */
+  /** The next covered claim. The given one may have left the line. */
   @Nullable Claim after(Claim claim) {
-    return claims.higher(claim);
+    return covered.higher(claim);
   }
 
-  /** What all the claims but these ask for. */
+  /** The smallest few of the claims that are not covered. */
+  List<Claim> nearlyCovered() {
+    return uncovered.descendingSet().stream().limit(FRONT).toList();
+  }
+
+  long largestUncovered() {
+    return uncovered.isEmpty() ? 0 : uncovered.first().units;
+  }
+
+  /** What all the covered claims but these ask for. */
   long unitsBehind(List<Claim> front) {
-    long high = billions - front.stream().mapToLong(claim -> claim.units / BILLION).sum();
-    long low = remainder - front.stream().mapToLong(claim -> claim.units % BILLION).sum();
-    return Units.addWants(Math.min(high, Units.PLENTY / BILLION) * BILLION, low);
+    return units(
+        billions - front.stream().mapToLong(claim -> claim.units / BILLION).sum(),
+        remainder - front.stream().mapToLong(claim -> claim.units % BILLION).sum());
+  }
+
+  private static long units(long billions, long remainder) {
+    return Units.addWants(Math.min(billions, Units.PLENTY / BILLION) * BILLION, remainder);
   }
 }

@@ -1,8 +1,8 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.AsksProto.Recent;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** Counts the asks that a site has lately made for one account. */
 final class RecentAsks {
@@ -40,11 +40,13 @@ final class RecentAsks {
     return asks;
   }
 
-  void save(Encoder out) {
-    out.all(batches, batch -> out.count(batch.endMillis).count(batch.asks));
+  List<Recent> toProto() {
+    return batches.stream()
+        .map(batch -> Recent.newBuilder().setEndMillis(batch.endMillis).setAsks(batch.asks).build())
+        .toList();
   }
 
-  void load(Decoder in) {
-    in.repeat(() -> batches.add(new Batch(in.count(), in.count())));
+  void load(List<Recent> saved) {
+    saved.forEach(batch -> batches.add(new Batch(batch.getEndMillis(), batch.getAsks())));
   }
 }

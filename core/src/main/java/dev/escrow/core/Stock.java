@@ -3,6 +3,7 @@ package dev.escrow.core;
 import dev.escrow.core.Message.Polled.Exchange;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.SiteStockProto;
 import java.util.List;
 import java.util.Map;
 
@@ -41,6 +42,22 @@ record Stock(long units, int reach, List<Exchange> gifts, long reportsEnd) {
       }
     }
     return new Exchange(site, 0, 0);
+  }
+
+  static List<SiteStockProto> toProto(Map<Integer, Stock> bySite) {
+    return bySite.entrySet().stream()
+        .map(
+            each ->
+                SiteStockProto.newBuilder()
+                    .setSite(each.getKey())
+                    .setStock(Encoder.pack(each.getValue()::encode))
+                    .build())
+        .toList();
+  }
+
+  static void load(List<SiteStockProto> saved, Map<Integer, Stock> bySite) {
+    saved.forEach(
+        each -> bySite.put(each.getSite(), decode(new Decoder(each.getStock().toByteArray()))));
   }
 
   void encode(Encoder out) {

@@ -1,0 +1,88 @@
+package dev.escrow.core;
+
+import dev.escrow.core.proto.AskBatchProto;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * The waiting claims that one site sent for one account in one entry. They share their {@link
+ * Barriers}: the asker's, and one that the steward sends. A member's reply to either counts.
+ */
+final class AskBatch {
+  final Key account;
+
+  /** The asker's barrier. */
+  final Barriers.Id barrier;
+
+  final long dueMillis;
+
+  // These are kept apart because only own IDs wait for the duplicate index.
+  final NavigableSet<Claim> minted = new TreeSet<>(Claim.LARGEST_FIRST);
+  final NavigableSet<Claim> own = new TreeSet<>(Claim.LARGEST_FIRST);
+
+  /** The number of the steward's barrier, or 0 if it has sent none to the present members. */
+  long stewardsBarrier;
+
+  private int passed;
+  private final long[] positions = new long[Topology.MAX_SITES];
+
+  AskBatch(Key account, Barriers.Id barrier, long dueMillis) {
+    this.account = account;
+    this.barrier = barrier;
+    this.dueMillis = dueMillis;
+  }
+
+  int site() {
+    return barrier.origin();
+  }
+
+  NavigableSet<Claim> claimsLike(Claim claim) {
+    return claim.minted() ? minted : own;
+  }
+
+  boolean isEmpty() {
+    return minted.isEmpty() && own.isEmpty();
+  }
+
+  /** The members that have sent their totals since the asks were made, a bit each. */
+  int passed() {
+    return passed;
+  }
+
+  /** The position of the member's last own-ID charge to the account, as it passed. */
+  long position(int member) {
+    return positions[member];
+  }
+
+  void pass(int member, long position) {
+    passed |= 1 << member;
+    positions[member] = position;
+  }
+
+  AskBatchProto toProto(int sites) {
+    var saved =
+        AskBatchProto.newBuilder()
+            .setSite(barrier.origin())
+            .setBarrier(barrier.number())
+            .setDueMillis(dueMillis)
+            .setStewardsBarrier(stewardsBarrier)
+            .setPassed(passed);
+    Arrays.stream(positions, 0, sites).forEach(saved::addPositions);
+    minted.forEach(claim -> saved.addClaims(claim.toProto()));
+    own.forEach(claim -> saved.addClaims(claim.toProto()));
+    return saved.build();
+  }
+
+  /** The batch without its claims. */
+  static AskBatch of(Key account, AskBatchProto saved) {
+    var barrier = new Barriers.Id(saved.getSite(), saved.getBarrier());
+    var batch = new AskBatch(account, barrier, saved.getDueMillis());
+    batch.stewardsBarrier = saved.getStewardsBarrier();
+    batch.passed = saved.getPassed();
+    for (int member = 0; member < saved.getPositionsCount(); member++) {
+      batch.positions[member] = saved.getPositions(member);
+    }
+    return batch;
+  }
+}

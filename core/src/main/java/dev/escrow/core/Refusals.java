@@ -1,0 +1,190 @@
+package dev.escrow.core;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.Message.Counted;
+import dev.escrow.core.Message.GrantCopy;
+import dev.escrow.core.Message.Ping;
+import dev.escrow.core.Message.Refuse;
+import dev.escrow.core.proto.RefusalsProto;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A steward's three ways to say no. A claim is {@code insufficient} by an {@link
+ * InsufficiencyProof}, {@code cut_off} if a partition leaves too few rights in reach, and undecided
+ * once it has waited for too long.
+ */
+final class Refusals implements Component {
+  /** A claim that only a backlog of IDs can decide is not kept for longer than this. */
+  private static final long MAX_WAIT_MILLIS = 3_000;
+
+  private final Site site;
+  private final Claims claims;
+  private final RemainderHints hints;
+  private final int[] unansweredPings = new int[Topology.MAX_SITES];
+
+  /** The accounts with claims that have passed their barriers, and that the index may decide. */
+  private final Set<Key> awaitingIndex = new LinkedHashSet<>();
+
+  /** The sites that have been sent a {@link Counted} since the last {@link #endReviews}. */
+  private int toldWhatIsCounted;
+
+  Refusals(Site site, Claims claims, RemainderHints hints) {
+    this.site = site;
+    this.claims = claims;
+    this.hints = hints;
+  }
+
+  /** These sites are back in reach, and may have gained rights that they have yet to report. */
+  void catchUpWith(int sites) {
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      unansweredPings[Integer.numberOfTrailingZeros(rest)]++;
+    }
+    site.sendToAll(sites, new Ping());
+  }
+
+  void onPong(int from) {
+    unansweredPings[from] = Math.max(0, unansweredPings[from] - 1);
+  }
+
+  void takeAwaitingIndex(int slot, Consumer<Key> taker) {
+    for (Iterator<Key> accounts = awaitingIndex.iterator(); accounts.hasNext(); ) {
+      Key account = accounts.next();
+      if (site.topology.slotOf(account) == slot) {
+        accounts.remove();
+        taker.accept(account);
+      }
+    }
+  }
+
+  /** Refuses what it can of a line, a batch at a time, until the line is down to that size. */
+  void review(Book book, Line line, int leastLeft) {
+    InsufficiencyProof proof = null;
+    int catchingUp = site.partitioned() ? catchingUp() : 0;
+    long inReach = book.within(site.uncutSites());
+    for (AskBatch batch : List.copyOf(line.batches.values())) {
+      if (line.size() <= leastLeft) {
+        break;
+      }
+      if (InsufficiencyProof.booksAreComplete(site, batch)) {
+        proof = proof != null ? proof : new InsufficiencyProof(site, book, claims.grants);
+        refuseAsInsufficient(book, proof, batch, batch.minted);
+        refuseAsInsufficient(book, proof, batch, batch.own);
+      }
+      if (site.partitioned() && (catchingUp & ~batch.passed()) == 0) {
+        refuseAbove(inReach, batch, claim -> cutOff(claim, inReach));
+      }
+      if (site.nowMillis - batch.dueMillis > MAX_WAIT_MILLIS) {
+        refuseAbove(0, batch, claim -> Refuse.undecided(claim.asker.ticket()));
+      }
+    }
+    if (proof != null && line.size() > 0) {
+      awaitingIndex.add(book.account);
+    } else {
+      awaitingIndex.remove(book.account);
+    }
+  }
+
+  /**
+   * Sends this steward's barrier for the batches that have had none. The asker's may be held up, or
+   * may have missed a member. In a partition it would only wait in an outbox.
+   */
+  void sendBarriers(Line line) {
+    if (site.partitioned()) {
+      return;
+    }
+    for (AskBatch batch : line.batches.sequencedValues().reversed()) {
+      if (batch.stewardsBarrier != 0) {
+        return;
+      }
+      claims.sendBarrier(batch);
+    }
+  }
+
+  private void refuseAsInsufficient(
+      Book book, InsufficiencyProof proof, AskBatch batch, NavigableSet<Claim> largestFirst) {
+    int asker = batch.site();
+    long ceiling = proof.ceilingFor(asker);
+    if (largestFirst.isEmpty() || largestFirst.first().units <= ceiling) {
+      return;
+    }
+    long remainder = Math.max(0, book.remainder());
+    int waited = largestFirst.size();
+    boolean copied = false;
+    for (Claim claim = largestFirst.first();
+        claim != null && claim.units > ceiling && proof.isCompared(claim, batch);
+        claim = largestFirst.higher(claim)) {
+      if (proof.hasOpenGrant(claim)) {
+        continue;
+      }
+      if (!copied && claim.units <= proof.ceilingWithoutCopies(asker)) {
+        copied = true;
+        proof.boundGrants().forEach(won -> sendCopy(won, asker));
+      }
+      claims.decide(claim, Refuse.insufficient(claim.asker.ticket(), remainder));
+    }
+    if (largestFirst.size() < waited) {
+      hints.onStated(book.account, asker, remainder);
+    }
+  }
+
+  private void sendCopy(Claim won, int loser) {
+    if (won.site() != loser && (won.copiedTo >> loser & 1) == 0) {
+      won.copiedTo |= 1 << loser;
+      site.send(loser, new GrantCopy(won.site(), won.asker.ticket()));
+    }
+  }
+
+  /** The sites in reach whose rights the books may understate. */
+  private int catchingUp() {
+    int sites = 0;
+    for (int other = 0; other < site.topology.size(); other++) {
+      sites |= unansweredPings[other] > 0 ? 1 << other : 0;
+    }
+    return sites & site.uncutSites();
+  }
+
+  private void refuseAbove(long units, AskBatch batch, Function<Claim, Refuse> verdict) {
+    for (NavigableSet<Claim> largestFirst : List.of(batch.minted, batch.own)) {
+      while (!largestFirst.isEmpty() && largestFirst.first().units > units) {
+        claims.decide(largestFirst.first(), verdict.apply(largestFirst.first()));
+      }
+    }
+  }
+
+  /** An {@link Errand} must first be told which reports the verdict rests on. */
+  private Refuse cutOff(Claim claim, long inReach) {
+    int asker = claim.site();
+    if (asker != site.self && (toldWhatIsCounted >> asker & 1) == 0) {
+      toldWhatIsCounted |= 1 << asker;
+      site.send(asker, new Counted(site.streams.urgentCursors()));
+    }
+    return Refuse.cutOff(claim.asker.ticket(), claim.units - inReach, site.view.cut());
+  }
+
+  void endReviews() {
+    toldWhatIsCounted = 0;
+  }
+
+  @Override
+  public RefusalsProto save() {
+    var saved = RefusalsProto.newBuilder();
+    Arrays.stream(unansweredPings, 0, site.topology.size()).forEach(saved::addUnansweredPings);
+    return saved.build();
+  }
+
+  @Override
+  public void load(ByteString bytes) throws InvalidProtocolBufferException {
+    RefusalsProto saved = RefusalsProto.parseFrom(bytes);
+    for (int other = 0; other < saved.getUnansweredPingsCount(); other++) {
+      unansweredPings[other] = saved.getUnansweredPings(other);
+    }
+  }
+}
