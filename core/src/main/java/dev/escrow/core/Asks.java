@@ -282,7 +282,9 @@ final class Asks implements Component {
       return; // Rights sent now could be stranded in an outbox for the whole of a cut.
     }
     // A new steward recalls only from the holders that have restated the account.
-    boolean uncounted = !site.reconfiguration.isDeciding(site.topology.slotOf(account));
+    boolean uncounted =
+        steward != site.topology.firstStewardOf(account)
+            && !site.reconfiguration.isComplete(site.topology.slotOf(account));
     for (int holder = 0; holder < site.topology.size(); holder++) {
       if (site.view.up(holder)
           && (uncounted || site.topology.callsOn(site.self, steward, holder))) {

@@ -117,8 +117,10 @@ final class Books implements Component {
     read(returned.account()).recalled(from, returned.units());
   }
 
-  void onOffer(int from, Offer offer) {
+  /** Returns the units that the pool has gained. */
+  long onOffer(int from, Offer offer) {
     Book book = read(offer.account());
+    long before = book.pool();
     changed.add(offer.account());
     book.takeBack(from, offer.units());
     offered.putIfAbsent(offer.account(), site.nowMillis);
@@ -127,6 +129,12 @@ final class Books implements Component {
       book.takeBack(from, Math.min(offer.pledges(), book.out(from)));
       site.send(from, new Release(offer.account()));
     }
+    return book.pool() - before;
+  }
+
+  /** Whether an offer has come so lately that its ask may still be on its way. */
+  boolean expectsAsk(Key account) {
+    return offered.containsKey(account);
   }
 
   /** The accounts whose books have changed since the last call. */
@@ -152,7 +160,7 @@ final class Books implements Component {
 
   /** Lets placement move the rights that no waiting request needs. */
   void place(Book book) {
-    if (!offered.containsKey(book.account) && book.hasRightsToPlace()) {
+    if (!expectsAsk(book.account) && book.hasRightsToPlace()) {
       placement.place(book);
     }
   }

@@ -35,6 +35,8 @@ public final class EntryIds {
   private void add(Message message) {
     if (message instanceof Message.VoidCharge order) {
       own.add(OwnIds.returnedKey(order.charge()));
+    } else if (message instanceof Message.Replay replay) {
+      own.add(replay.charge().id());
     } else if (message instanceof Message.Poll poll && poll.id() != null) {
       own.add(poll.id());
     }

@@ -13,7 +13,6 @@ import dev.escrow.core.Message.Bound;
 import dev.escrow.core.Message.Clock;
 import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
-import dev.escrow.core.Message.Drain;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
 import dev.escrow.core.Message.GrantCopy;
@@ -78,11 +77,14 @@ public final class Ledger {
   private final Asks asks;
   private final Redemptions redemptions;
   private final LateRefusals lateRefusals;
+  private final RecentRefusals recentRefusals;
   private final GivenLeases givenLeases;
   private final HeldLeases heldLeases;
   private final Subscriptions subscriptions;
   private final Purchases purchases;
-  private final Claims claims;
+  private final Barriers barriers;
+  private final Refusals refusals;
+  private final UnneededOffers unneededOffers;
   private final Steward steward;
   private final Reads reads;
   private final SaleCopies saleCopies;
@@ -122,7 +124,6 @@ public final class Ledger {
     components.add("charge streams", site.chargeStreams);
     redemptionIds = components.add("redemption IDs", new RequestIds(site, shelf));
     purchaseIds = components.add("purchase IDs", new PurchaseIds(site, shelf));
-    int idSpools = Streams.SPOOLS + 3 + 2 * Topology.MAX_SITES;
     deferrals = components.add("deferrals", new Deferrals(site, shelf));
     Voids voids = components.add("voids", new Voids(site));
     var checked = components.add("checked spending", new CheckedSpending(site));
@@ -143,17 +144,20 @@ public final class Ledger {
     totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
     books.onReported(totalsSweep::onReported);
     settlement = new Settlement(site, voids, totalsSweep);
-    claims =
-        new Claims(
-            site, redemptionIds, new Payments(site, redemptionIds, estates), inquiries, keepers);
+    barriers = components.add("barriers", new Barriers(site, holdings));
+    Claims claims = components.add("claims", new Claims(site, books, barriers));
+    var hints = components.add("remainder hints", new RemainderHints(site));
+    refusals = components.add("refusals", new Refusals(site, claims, hints));
+    unneededOffers = components.add("unneeded offers", new UnneededOffers(site, books));
     steward =
-        new Steward(
-            site, books, placement, claims, estates, redemptionIds, shelf.spool(idSpools + 2));
-    asks = new Asks(site, holdings);
+        components.add(
+            "steward",
+            new Steward(site, books, placement, claims, refusals, hints, unneededOffers));
+    asks = components.add("asks", new Asks(site, holdings, barriers, hints));
     reads =
         components.add("reads", new Reads(site, holdings, books, claims, redemptionIds, handover));
     lateRefusals = new LateRefusals(reads::heldHere);
-    var recentRefusals = new RecentRefusals();
+    recentRefusals = new RecentRefusals();
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
@@ -177,13 +181,14 @@ public final class Ledger {
         new Redemptions(
             site,
             holdings,
-            purchases,
-            asks,
             redemptionIds,
-            reads,
+            asks,
+            reads::heldHere,
             lateRefusals,
             recentRefusals,
             givenLeases);
+    components.add("parked attempts", redemptions.parked);
+    components.add("verdicts", redemptions.verdicts);
     headroom =
         components.add(
             "headroom", new Headroom(site, purchaseIds, holdings, books, losses, purchases));
@@ -266,9 +271,9 @@ public final class Ledger {
     do {
       purchases.flush();
       redemptions.flush();
-      asks.flush();
       receiveFromSelf();
       steward.flush();
+      barriers.flush();
       site.takeGivenBack().forEach(subscriptions::announce);
     } while (receiveFromSelf());
     reads.flush();
@@ -319,9 +324,9 @@ public final class Ledger {
   /** A copy of a fenced steward's grant is a transfer from it, so all copies must come first. */
   private void restate() {
     if (site.reconfiguration.newlyFenced() != 0 && quorum.allHaveShownFences()) {
-      redemptions.giveUpOnCopies();
+      redemptions.verdicts.giveUpOnCopies();
     }
-    if (restating.isDue() && !redemptions.awaitsGrantCopies()) {
+    if (restating.isDue() && !redemptions.verdicts.awaitsGrantCopies()) {
       restating.advance();
     }
   }
@@ -332,7 +337,8 @@ public final class Ledger {
     if (withheld > 0) {
       site.send(borrower, new ToppedUp(request.account(), withheld));
     }
-    holdings.onBorrow(borrower, request, withheld, redemptions.keptFrom(borrower, request));
+    holdings.onBorrow(
+        borrower, request, withheld, redemptions.borrower.keptFrom(borrower, request));
   }
 
   private void expect(Request request) {
@@ -368,7 +374,7 @@ public final class Ledger {
       subscriptions.onHeal();
     }
     site.view = view;
-    steward.catchUpWith(absent & site.upSites());
+    steward.viewChanged(absent & site.upSites());
     redemptions.viewChanged();
     purchases.reviewSoon();
     reads.viewChanged();
@@ -563,18 +569,14 @@ public final class Ledger {
         books.onReturn(from, m);
         steward.onReturn(from, m);
       }
-      case Offer m -> {
-        books.onOffer(from, m);
-        steward.onOffer(from, m);
-      }
+      case Offer m -> unneededOffers.onOffer(from, m, books.onOffer(from, m));
       case Bought m -> sales.onBought(from, m);
-      case Pong _ -> steward.onPong(from);
-      case Message.Audit m -> holdings.onAudit(from, m);
-      case Message.Audited m -> steward.onAudited(from, m);
+      case Pong _ -> refusals.onPong(from);
+      case Message.Barrier m -> pass(from, m);
+      case Message.Passed m -> steward.onPassed(from, m);
       case Lend m -> holdings.onLend(m);
       case Recall m -> holdings.onRecall(from, m);
       case Race m -> race(m.account());
-      case Drain m -> drain(m.account());
       case Help m -> help(from, m);
       case ToppedUp m -> redemptions.onTopUp(m);
       case Message.Subscribe _ -> subscriptions.onSubscribe(from);
@@ -590,11 +592,12 @@ public final class Ledger {
       case Release m -> holdings.onRelease(m);
       case Borrow m -> lend(from, m);
       case Gift m -> redemptions.onGift(from, m);
-      case Grant m -> redemptions.onGrant(from, m);
-      case GrantCopy m -> redemptions.onGrantCopy(m);
-      case Yield m -> redemptions.onYield(m.ticket());
-      case Message.Counted m -> redemptions.onCounted(from, m);
-      case Refuse m -> redemptions.onRefuse(m);
+      case Grant m -> redemptions.verdicts.onGrant(from, m);
+      case GrantCopy m -> redemptions.verdicts.onGrantCopy(m);
+      case Yield m -> redemptions.verdicts.onYield(m.ticket());
+      case Message.Counted m -> redemptions.verdicts.onCounted(from, m);
+      case Refuse m -> redemptions.verdicts.onRefuse(from, m);
+      case Message.Replay m -> redemptions.verdicts.onReplay(m);
       case Heard m -> {
         site.streams.releaseYes(m.id());
         purchases.onHeard(from, m.id());
@@ -629,9 +632,15 @@ public final class Ledger {
     holdings.offerBought(account, purchases.unheardUnits(account));
   }
 
-  private void drain(Key account) {
-    asks.noteWanted(account);
-    holdings.offerBought(account, purchases.unheardUnits(account));
+  /** Another site waits for these accounts, so fresh purchases go to their steward unrecalled. */
+  private void pass(int origin, Message.Barrier barrier) {
+    if (origin != site.self) {
+      for (Key account : barrier.accounts()) {
+        asks.noteWanted(account);
+        holdings.offerBought(account, purchases.unheardUnits(account));
+      }
+    }
+    barriers.onBarrier(origin, barrier);
   }
 
   private void help(int asker, Help help) {
@@ -712,11 +721,7 @@ public final class Ledger {
   }
 
   boolean wantsTicks() {
-    return (components.wantTicks()
-            || steward.wantsTicks()
-            || redemptions.wantsTicks()
-            || givenLeases.wantsTicks()
-            || heldLeases.wantsTicks())
+    return (components.wantTicks() || givenLeases.wantsTicks() || heldLeases.wantsTicks())
         && !stopped();
   }
 
@@ -864,13 +869,11 @@ public final class Ledger {
       Encoder out = new Encoder();
       site.congestion.save(out);
       site.backpressure.save(out);
-      asks.save(out);
-      redemptions.save(out);
+      lateRefusals.save(out);
+      recentRefusals.save(out);
       givenLeases.save(out);
       heldLeases.save(out);
       subscriptions.save(out);
-      claims.save(out);
-      steward.save(out);
       site.digest.save(out);
       return BytesValue.of(ByteString.copyFrom(out.take()));
     }
@@ -880,13 +883,11 @@ public final class Ledger {
       Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
       site.congestion.load(in);
       site.backpressure.load(in);
-      asks.load(in);
-      redemptions.load(in);
+      lateRefusals.load(in);
+      recentRefusals.load(in);
       givenLeases.load(in);
       heldLeases.load(in);
       subscriptions.load(in);
-      claims.load(in);
-      steward.load(in);
       site.digest.load(in);
     }
   }

@@ -3,19 +3,25 @@ package dev.escrow.core;
 import com.google.protobuf.MessageLite;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.proto.AdoptedProto;
 import dev.escrow.core.proto.ClockProto;
+import dev.escrow.core.proto.CountedProto;
+import dev.escrow.core.proto.GrantCopyProto;
 import dev.escrow.core.proto.IntentProto;
 import dev.escrow.core.proto.IntentsProto;
 import dev.escrow.core.proto.LargeProto;
 import dev.escrow.core.proto.ListedProto;
 import dev.escrow.core.proto.PassedOnProto;
 import dev.escrow.core.proto.ReadyProto;
+import dev.escrow.core.proto.ReplayProto;
 import dev.escrow.core.proto.RestatedProto;
 import dev.escrow.core.proto.RoomProto;
 import dev.escrow.core.proto.SettledProto;
+import dev.escrow.core.proto.StaleProto;
 import dev.escrow.core.proto.TokenProto;
+import dev.escrow.core.proto.YieldProto;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,16 +95,68 @@ sealed interface Message {
    */
   record Voided(Key account, long position, long upTo, long units) implements About {}
 
-  record Ask(Key account, long ticket, Key id, boolean minted, long units) implements About {}
+  /**
+   * The holder cannot cover this attempt, and asks the steward to pay for it.
+   *
+   * @param barrier the number of the holder's {@link Barrier} that names the account
+   * @param barrierSites the sites that are sent that barrier, a bit each
+   */
+  record Ask(
+      Key account, long ticket, Key id, boolean minted, long units, long barrier, int barrierSites)
+      implements About {
+    void encode(Encoder out) {
+      id.encode(out.count(ticket));
+      out.flag(minted).count(units).count(barrier).count(barrierSites);
+    }
 
-  /** The holder has said yes on the strength of an open {@link Grant}. */
+    static Ask decode(Key account, Decoder in) {
+      return new Ask(
+          account,
+          in.count(),
+          Key.decode(in),
+          in.flag(),
+          Units.decodePositive(in),
+          in.count(),
+          in.below(1 << Topology.MAX_SITES));
+    }
+  }
+
+  /**
+   * To every member: report these accounts to their steward. See {@link Barriers}.
+   *
+   * @param last whether the barrier's list of accounts ends here, so that {@link Passed} is due
+   */
+  record Barrier(int steward, long number, List<Key> accounts, boolean last) implements Message {
+    void encode(Encoder out) {
+      out.count(steward).count(number).all(accounts, account -> account.encode(out)).flag(last);
+    }
+
+    static Barrier decode(Decoder in) {
+      return new Barrier(
+          in.below(Topology.MAX_SITES), in.count(), in.all(() -> Key.decode(in)), in.flag());
+    }
+  }
+
+  /** The holder has reported the accounts of that site's {@link Barrier}. */
+  record Passed(int origin, long number) implements Message {}
+
+  /** The holder has charged the attempt's ID from its {@link Grant}. */
   record Confirm(long ticket) implements Message {}
 
   /** The holder will say yes if the attempt is granted, however long that takes to arrive. */
   record Bound(long ticket) implements Message {}
 
   /** The attempt is stale, and its grant will be held for about so long after its ask. */
-  record Stale(long ticket, long waitMillis) implements Message {}
+  record Stale(long ticket, long waitMillis) implements Rare {
+    @Override
+    public StaleProto toProto() {
+      return StaleProto.newBuilder().setTicket(ticket).setWaitMillis(waitMillis).build();
+    }
+
+    static Stale of(StaleProto proto) {
+      return new Stale(proto.getTicket(), proto.getWaitMillis());
+    }
+  }
 
   /** The holder will never say yes to this attempt. */
   record Withdraw(long ticket) implements Message {}
@@ -180,9 +238,6 @@ sealed interface Message {
 
   /** The reply to a {@link Ping}. */
   record Pong() implements Message {}
-
-  /** The reply to {@link Audit}: the account's IDs so far end at this cursor of the bulk lane. */
-  record Audited(Key account, long millis, long bulkEnd) implements About {}
 
   /** The reply to that seller's {@link Intent}: what the holder's waiting purchases may add. */
   record Intents(Key account, int seller, long ticket, long units) implements Rare, About {
@@ -384,63 +439,111 @@ sealed interface Message {
    */
   record Race(Key account) implements About {}
 
-  /** The steward is gathering the account's rights, so new ones should come with their news. */
-  record Drain(Key account) implements About {}
-
   /** The oldest pledge of an {@link Offer} is void from here on. */
   record Release(Key account) implements About, Leisurely {}
 
-  /** The attempt is paid for, by a charge at {@code site}. An open one awaits a confirmation. */
-  record Grant(long ticket, int site, boolean open) implements Message {}
+  /**
+   * Rights from the pool, for this attempt to spend. It gets {@link Confirm} or {@link Withdraw}.
+   */
+  record Grant(Key account, long ticket, long units) implements About {}
+
+  /** The attempt's ID has been charged already, by that charge. */
+  record Replay(long ticket, ChargeRecord charge) implements Rare {
+    @Override
+    public ReplayProto toProto() {
+      return ReplayProto.newBuilder()
+          .setTicket(ticket)
+          .setCharge(Encoder.pack(charge::encode))
+          .build();
+    }
+
+    static Replay of(ReplayProto proto) {
+      return new Replay(
+          proto.getTicket(), ChargeRecord.decode(new Decoder(proto.getCharge().toByteArray())));
+    }
+  }
 
   /**
    * A {@link Bound} attempt's {@link Grant}, on which a refusal rests. It goes to the loser's site
    * ahead of that refusal, and on to the winner's.
    */
-  record GrantCopy(int winner, long ticket) implements Message {}
+  record GrantCopy(int winner, long ticket) implements Rare {
+    @Override
+    public GrantCopyProto toProto() {
+      return GrantCopyProto.newBuilder().setWinner(winner).setTicket(ticket).build();
+    }
+
+    static GrantCopy of(GrantCopyProto proto) {
+      return new GrantCopy(Topology.checkSite(proto.getWinner()), proto.getTicket());
+    }
+  }
 
   /** The grant of this {@link Stale} attempt keeps another waiting, and should be given back. */
-  record Yield(long ticket) implements Message {}
+  record Yield(long ticket) implements Rare {
+    @Override
+    public YieldProto toProto() {
+      return YieldProto.newBuilder().setTicket(ticket).build();
+    }
+
+    static Yield of(YieldProto proto) {
+      return new Yield(proto.getTicket());
+    }
+  }
 
   /**
    * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken
    * @param missed of a {@code CUT_OFF}, the sites whose rights were not counted, a bit each
+   * @param remainder of an {@code INSUFFICIENT}, what the account has left
    */
-  record Refuse(long ticket, Answer.No reason, long lacking, int missed) implements Message {
-    Refuse(long ticket, Answer.No reason) {
-      this(ticket, reason, 0, 0);
+  record Refuse(long ticket, Answer.No reason, long lacking, int missed, long remainder)
+      implements Message {
+    static Refuse insufficient(long ticket, long remainder) {
+      return new Refuse(ticket, Answer.No.INSUFFICIENT, 0, 0, remainder);
+    }
+
+    static Refuse cutOff(long ticket, long lacking, int missed) {
+      return new Refuse(ticket, Answer.No.CUT_OFF, lacking, missed, 0);
+    }
+
+    static Refuse undecided(long ticket) {
+      return new Refuse(ticket, Answer.No.UNDECIDED, 0, 0, 0);
     }
 
     void encode(Encoder out) {
       out.count(ticket).count(reason.ordinal());
-      if (reason == Answer.No.CUT_OFF) {
+      if (reason == Answer.No.INSUFFICIENT) {
+        out.count(remainder);
+      } else if (reason == Answer.No.CUT_OFF) {
         out.count(lacking).count(missed);
       }
     }
 
     static Refuse decode(Decoder in) {
       long ticket = in.count();
-      Answer.No reason = in.oneOf(Answer.No.ALL);
-      return reason == Answer.No.CUT_OFF
-          ? new Refuse(ticket, reason, in.count(), in.below(1 << Topology.MAX_SITES))
-          : new Refuse(ticket, reason);
+      return switch (in.oneOf(Answer.No.ALL)) {
+        case INSUFFICIENT -> insufficient(ticket, in.count());
+        case CUT_OFF -> cutOff(ticket, in.count(), in.below(1 << Topology.MAX_SITES));
+        case UNDECIDED -> undecided(ticket);
+        default -> throw new MalformedException("a steward gives no such refusal");
+      };
     }
   }
 
   /** How far the steward had read each site's urgent lane for the refusals that follow. */
-  record Counted(List<Long> cursors) implements Message {
+  record Counted(List<Long> cursors) implements Rare {
     static final Counted NOTHING = new Counted(List.of());
 
     long cursorOf(int site) {
       return site < cursors.size() ? cursors.get(site) : 0;
     }
 
-    void encode(Encoder out) {
-      out.all(cursors, out::count);
+    @Override
+    public CountedProto toProto() {
+      return CountedProto.newBuilder().addAllCursors(cursors).build();
     }
 
-    static Counted decode(Decoder in) {
-      return new Counted(in.all(in::count));
+    static Counted of(CountedProto proto) {
+      return new Counted(List.copyOf(proto.getCursorsList()));
     }
   }
 
@@ -486,9 +589,6 @@ sealed interface Message {
 
   /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
   record Ping() implements Message {}
-
-  /** The steward must know of all that the holder has charged by now: see {@link Audits}. */
-  record Audit(Key account, long millis) implements About {}
 
   // From one holder to another.
 
@@ -616,7 +716,10 @@ sealed interface Message {
 
   record Unsubscribe() implements Message {}
 
-  /** To a subscriber: the sender has credited a purchase, so an earlier refusal may not hold. */
+  /**
+   * The account has gained these units, so an earlier refusal may not hold. It goes to subscribers,
+   * and from a steward to the sites that have its {@link RemainderHints}.
+   */
   record ToppedUp(Key account, long units) implements About {}
 
   /**

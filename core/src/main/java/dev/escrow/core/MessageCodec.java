@@ -12,7 +12,6 @@ import dev.escrow.core.Message.Confirm;
 import dev.escrow.core.Message.Copy;
 import dev.escrow.core.Message.Gift;
 import dev.escrow.core.Message.Grant;
-import dev.escrow.core.Message.GrantCopy;
 import dev.escrow.core.Message.Heard;
 import dev.escrow.core.Message.Help;
 import dev.escrow.core.Message.Lease;
@@ -32,13 +31,11 @@ import dev.escrow.core.Message.Report;
 import dev.escrow.core.Message.Return;
 import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Sale;
-import dev.escrow.core.Message.Stale;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.Trace;
 import dev.escrow.core.Message.Voided;
 import dev.escrow.core.Message.Watch;
 import dev.escrow.core.Message.Withdraw;
-import dev.escrow.core.Message.Yield;
 import dev.escrow.core.Nicknames.Form;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
@@ -128,7 +125,9 @@ final class MessageCodec {
       case Message.VoidCharge m -> m.charge().encode(out.tag(0).count(m.upTo()));
       case Voided m -> begin(26, m).count(m.position()).count(m.upTo()).count(m.units());
       case Report m -> m.encode(begin(1, m));
-      case Ask m -> m.id().encode(begin(2, m).count(m.ticket()).flag(m.minted()).count(m.units()));
+      case Ask m -> m.encode(begin(2, m));
+      case Message.Barrier m -> m.encode(out.tag(23));
+      case Message.Passed m -> out.tag(25).count(m.origin()).count(m.number());
       case Confirm m -> out.tag(3).count(m.ticket());
       case Withdraw m -> out.tag(4).count(m.ticket());
       case Return m -> encodeReturn(m);
@@ -142,9 +141,8 @@ final class MessageCodec {
         begin(11, m).count(m.units());
       }
       case Release m -> begin(12, m);
-      case Grant m -> out.tag(13).count(m.ticket()).count(m.site()).flag(m.open());
+      case Grant m -> begin(13, m).count(m.ticket()).count(m.units());
       case Refuse m -> m.encode(out.tag(14));
-      case Message.Counted m -> m.encode(out.tag(RARE).tag(52));
       case Heard m -> m.id().encode(out.tag(15));
       case Poll m -> m.encode(begin(16, m));
       case Ping _ -> out.tag(17);
@@ -153,9 +151,6 @@ final class MessageCodec {
           begin(19, m).count(m.round()).count(m.units()).flag(m.first()).flag(m.insistent());
       case Gift m -> m.left().encode(begin(20, m).count(m.round()).count(m.units()));
       case Race m -> begin(21, m);
-      case Stale m -> out.tag(RARE).tag(40).count(m.ticket()).count(m.waitMillis());
-      case Yield m -> out.tag(RARE).tag(41).count(m.ticket());
-      case GrantCopy m -> out.tag(RARE).tag(42).count(m.winner()).count(m.ticket());
       case Watch m -> m.encode(begin(RARE, m).tag(14));
       case Lease m -> {
         m.watch().encode(begin(RARE, m.watch()).tag(15));
@@ -178,9 +173,6 @@ final class MessageCodec {
       case Copy m -> m.encode(begin(COPIES, m.latest()).tag(9));
       case Trace _ -> out.tag(29);
       case ToppedUp m -> begin(30, m).count(m.units());
-      case Message.Drain m -> begin(RARE, m).tag(7);
-      case Message.Audit m -> begin(RARE, m).tag(24).count(m.millis());
-      case Message.Audited m -> begin(RARE, m).tag(25).count(m.millis()).count(m.bulkEnd());
     }
   }
 
@@ -268,12 +260,7 @@ final class MessageCodec {
         yield new Message.VoidCharge(ChargeRecord.decode(in), upTo);
       }
       case 1 -> Report.decode(named(account), in);
-      case 2 -> {
-        long ticket = in.count();
-        boolean minted = in.flag();
-        long units = Units.decodePositive(in);
-        yield new Ask(named(account), ticket, Key.decode(in), minted, units);
-      }
+      case 2 -> Ask.decode(named(account), in);
       case 3 -> new Confirm(in.count());
       case 4 -> new Withdraw(in.count());
       case 5, 24 -> {
@@ -292,7 +279,7 @@ final class MessageCodec {
       case 10 -> new Lend(named(account), in.count());
       case 11 -> new Recall(named(account), in.count());
       case 12 -> new Release(named(account));
-      case 13 -> new Grant(in.count(), in.below(Topology.MAX_SITES), in.flag());
+      case 13 -> new Grant(named(account), in.count(), Units.decodePositive(in));
       case 14 -> Refuse.decode(in);
       case 15 -> new Heard(Key.decode(in));
       case 16 -> Poll.decode(named(account), in);
@@ -302,6 +289,8 @@ final class MessageCodec {
       case 20 -> new Gift(named(account), in.count(), in.count(), Stock.decode(in));
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
+      case 23 -> Message.Barrier.decode(in);
+      case 25 -> new Message.Passed(in.below(Topology.MAX_SITES), in.count());
       case 26 -> new Voided(named(account), in.count(), in.count(), in.count());
       case COPIES -> decodeCopy(account, in);
       case PROTO -> RareMessages.decode(account, in);
@@ -328,12 +317,6 @@ final class MessageCodec {
 
   private static Message decodeRare(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
-      case 7 -> new Message.Drain(named(account));
-      case 24 -> new Message.Audit(named(account), in.count());
-      case 25 -> new Message.Audited(named(account), in.count(), in.count());
-      case 40 -> new Stale(in.count(), in.count());
-      case 41 -> new Yield(in.count());
-      case 42 -> new GrantCopy(in.below(Topology.MAX_SITES), in.count());
       case 14 -> Watch.decode(named(account), in);
       case 15 -> new Lease(Watch.decode(named(account), in), in.count());
       case 43 -> {
@@ -345,7 +328,6 @@ final class MessageCodec {
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();
-      case 52 -> Message.Counted.decode(in);
       case 63 -> new Message.ToppedUpEarlier(named(account), in.count());
       default -> throw new MalformedException("unknown kind of rare message");
     };

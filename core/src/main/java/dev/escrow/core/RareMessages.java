@@ -11,16 +11,21 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.core.proto.AdoptedProto;
 import dev.escrow.core.proto.ClockProto;
+import dev.escrow.core.proto.CountedProto;
+import dev.escrow.core.proto.GrantCopyProto;
 import dev.escrow.core.proto.IntentProto;
 import dev.escrow.core.proto.IntentsProto;
 import dev.escrow.core.proto.LargeProto;
 import dev.escrow.core.proto.ListedProto;
 import dev.escrow.core.proto.PassedOnProto;
 import dev.escrow.core.proto.ReadyProto;
+import dev.escrow.core.proto.ReplayProto;
 import dev.escrow.core.proto.RestatedProto;
 import dev.escrow.core.proto.RoomProto;
 import dev.escrow.core.proto.SettledProto;
+import dev.escrow.core.proto.StaleProto;
 import dev.escrow.core.proto.TokenProto;
+import dev.escrow.core.proto.YieldProto;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -35,6 +40,12 @@ final class RareMessages {
           // The expiry of request IDs.
           kind(10, Message.Clock.class, ClockProto.parser(), Message.Clock::of),
           kind(11, Message.Ready.class, ReadyProto.parser(), Message.Ready::of),
+          // Asks and verdicts.
+          kind(30, Message.Replay.class, ReplayProto.parser(), Message.Replay::of),
+          kind(31, Message.Stale.class, StaleProto.parser(), Message.Stale::of),
+          kind(32, Message.Yield.class, YieldProto.parser(), Message.Yield::of),
+          kind(33, Message.GrantCopy.class, GrantCopyProto.parser(), Message.GrantCopy::of),
+          kind(34, Message.Counted.class, CountedProto.parser(), Message.Counted::of),
           // Purchases, and the copies of books.
           about(40, Message.Intent.class, IntentProto.parser(), Message.Intent::of),
           about(41, Message.Intents.class, IntentsProto.parser(), Message.Intents::of),

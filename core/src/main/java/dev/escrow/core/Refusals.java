@@ -177,12 +177,14 @@ final class Refusals implements Component {
   public RefusalsProto save() {
     var saved = RefusalsProto.newBuilder();
     Arrays.stream(unansweredPings, 0, site.topology.size()).forEach(saved::addUnansweredPings);
+    awaitingIndex.forEach(account -> saved.addAwaitingIndex(account.toProto()));
     return saved.build();
   }
 
   @Override
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     RefusalsProto saved = RefusalsProto.parseFrom(bytes);
+    saved.getAwaitingIndexList().forEach(account -> awaitingIndex.add(Key.of(account)));
     for (int other = 0; other < saved.getUnansweredPingsCount(); other++) {
       unansweredPings[other] = saved.getUnansweredPings(other);
     }

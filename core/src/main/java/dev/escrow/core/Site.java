@@ -82,6 +82,11 @@ final class Site {
     return topology.roster().members() & ~view.cut();
   }
 
+  /** The same without this one. A silent site may only be electing a leader. */
+  int uncutOthers() {
+    return uncutSites() & ~(1 << self);
+  }
+
   /**
    * The nearest other of these sites that is up, or {@link Topology#NOBODY}. The heir wins a tie.
    */

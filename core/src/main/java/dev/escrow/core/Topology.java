@@ -324,7 +324,8 @@ public record Topology(
 
   /**
    * Whether the loser would be late even if the steward had all the units, and only had to hear
-   * from the winner. A loser at the steward's site has no use for a promise: see {@link Claims}.
+   * from the winner. A loser at the steward's site has no use for a promise: see {@link
+   * InsufficiencyProof}.
    */
   boolean bindsOnHelp(int loser, int steward, int winner) {
     return loser != steward

@@ -2,6 +2,7 @@ package dev.escrow.core.bytes;
 
 import static dev.escrow.core.Invariants.check;
 
+import com.google.protobuf.ByteString;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -117,6 +118,13 @@ public final class Encoder {
     ByteBuffer written = ByteBuffer.wrap(bytes, 0, size);
     size = 0;
     return written;
+  }
+
+  /** What the writer encodes, as a field of a Protocol Buffers message. */
+  public static ByteString pack(Consumer<Encoder> writer) {
+    Encoder out = new Encoder(64);
+    writer.accept(out);
+    return ByteString.copyFrom(out.lend());
   }
 
   private void reserve(int more) {
