@@ -271,7 +271,7 @@ sealed interface Message {
       MINTED_ID,
       CREDIT;
 
-      static final List<Kind> ALL = List.of(values());
+      private static final Kind[] ALL = values();
     }
 
     /** Its units are the total that has been credited. */
