@@ -84,7 +84,7 @@ final class HeldLeases {
   }
 
   private long wallLeadMillis() {
-    return site.clocks.wallMillis() - site.nowMillis;
+    return site.wallClock.wallMillis() - site.nowMillis;
   }
 
   boolean areOfUseFor(int decider) {
@@ -109,7 +109,7 @@ final class HeldLeases {
     if (refusal == null
         || site.nowMillis >= lessor.termEndMillis
         || lessor.termEndMillis - TERM_MILLIS < lessor.awakeMillis
-        || !site.clocks.isSteadySince(lessor.termEndMillis - TERM_MILLIS)) {
+        || !site.wallClock.isSteadySince(lessor.termEndMillis - TERM_MILLIS)) {
       return No.UNDECIDED;
     }
     if (refusal.units() == request.units() && lateRefusals.repeat(refusal, request)) {

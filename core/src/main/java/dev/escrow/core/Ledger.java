@@ -621,7 +621,6 @@ public final class Ledger {
       case Message.Ready m -> site.generations.onReady(from, m);
       case Listed m -> site.listings.record(from, m.sites());
       case Message.Expected m -> site.listings.onExpected(m.sites());
-      case Message.RecountedFor m -> steward.onRecountedFor(from, m);
       case Message.Adopted m -> quorum.onAdopted(from, m);
       case Message.Restated m -> onRestated(from, m);
     }

@@ -303,7 +303,7 @@ sealed interface Message {
           account,
           in.text(),
           Key.decode(in),
-          in.oneOf(Kind.ALL),
+          Kind.ALL.get(in.below(Kind.ALL.size())),
           Units.decodePositive(in),
           in.below(Topology.MAX_SITES),
           in.count(),
