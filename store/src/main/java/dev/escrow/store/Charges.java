@@ -1,6 +1,7 @@
 package dev.escrow.store;
 
 import static dev.escrow.core.Invariants.check;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.escrow.core.Charge;
@@ -141,7 +142,17 @@ final class Charges implements Shelf.Charges {
   }
 
   private @Nullable Charge inRuns(Key key, List<Run> some) {
-    return some.isEmpty() ? null : Search.onLoop(workspace, reads, some, key);
+    return some.isEmpty()
+        ? null
+        : newest(Search.onLoop(workspace, reads, some, key, Run::read)).get(key);
+  }
+
+  private static Map<Key, Charge> newest(List<Search.Hit<Run, Charge>> hits) {
+    Map<Key, Charge> charges = new LinkedHashMap<>();
+    hits.stream()
+        .sorted(comparingLong(hit -> hit.run().extent().endPut()))
+        .forEachOrdered(hit -> charges.put(hit.key(), hit.found()));
+    return charges;
   }
 
   /** Looks the keys up without making the loop wait. It may answer at once. */
@@ -164,12 +175,12 @@ final class Charges implements Shelf.Charges {
       done.accept(findings);
       return;
     }
-    Consumer<Map<Key, Charge>> finish =
-        found -> {
-          found.forEach((key, charge) -> addUnlessForgotten(findings, key, charge));
+    Consumer<List<Search.Hit<Run, Charge>>> finish =
+        hits -> {
+          newest(hits).forEach((key, charge) -> addUnlessForgotten(findings, key, charge));
           done.accept(findings);
         };
-    Search.start(workspace, reads, all, older, finish);
+    Search.start(workspace, reads, all, older, Run::read, finish);
   }
 
   private void addUnlessForgotten(Findings findings, Key key, Charge charge) {
@@ -395,7 +406,8 @@ final class Charges implements Shelf.Charges {
     Extent extent = table.extent();
     RunWriter.write(
         workspace,
-        new RunWriter.Order(extent, table::cursor, Shape.of(extent.puts()).planes(), 0, _ -> {}),
+        new RunWriter.Order<>(
+            Run.format(extent), table::cursor, Shape.of(extent.puts()).planes(), 0, _ -> {}),
         run -> {
           runs.add(run);
           retireOldestSealed();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares one budget of memory among the {@link Filter}s of all runs, and loads their planes in the
@@ -25,13 +26,13 @@ final class Filters {
 
   private static final int PARTITIONS_PER_STEP = 16;
 
-  private final Workspace workspace;
   private final long budgetBytes;
-  private final List<Run> runs = new ArrayList<>();
-  private boolean loading;
+  private final List<SortedFile> runs = new ArrayList<>();
 
-  Filters(Workspace workspace, long budgetBytes) {
-    this.workspace = workspace;
+  /** The run of which more is being read. */
+  private @Nullable SortedFile loading;
+
+  Filters(long budgetBytes) {
     this.budgetBytes = budgetBytes;
   }
 
@@ -57,30 +58,40 @@ final class Filters {
 
   /** Whether planes that there is room for are still being read, as they are after a restart. */
   boolean isLoading() {
-    return loading;
+    return loading != null;
   }
 
-  void add(List<Run> added) {
+  void add(List<? extends SortedFile> added) {
     runs.addAll(added);
     rebalance();
   }
 
   /** The memory is shared out again when the next run is added. */
-  void remove(List<Run> removed) {
+  void remove(List<? extends SortedFile> removed) {
     runs.removeAll(removed);
+  }
+
+  /** Gives the memory of abandoned workspaces' runs to the others. */
+  void removeAbandoned() {
+    runs.removeIf(run -> run.file().workspace().isAbandoned());
+    if (loading != null && loading.file().workspace().isAbandoned()) {
+      loading = null;
+    }
+    rebalance();
   }
 
   /**
    * How many planes the output of a merge may keep. Its filter grows as those of the inputs shrink,
    * and being larger it gets no more planes than they have, so it needs no memory set aside.
    */
-  int planesAfterMerge(List<Run> inputs, Shape output) {
-    Stream<Shape> others = runs.stream().filter(run -> !inputs.contains(run)).map(Run::shape);
+  int planesAfterMerge(List<? extends SortedFile> inputs, Shape output) {
+    Stream<Shape> others =
+        runs.stream().filter(run -> !inputs.contains(run)).map(SortedFile::shape);
     return share(Stream.concat(Stream.of(output), others).toList(), budgetBytes)[0];
   }
 
   private List<Shape> shapes() {
-    return runs.stream().map(Run::shape).toList();
+    return runs.stream().map(SortedFile::shape).toList();
   }
 
   private void rebalance() {
@@ -91,7 +102,7 @@ final class Filters {
         runs.get(i).keep(filter.firstPlanes(most[i]));
       }
     }
-    if (!loading) {
+    if (loading == null) {
       loadNext();
     }
   }
@@ -99,21 +110,21 @@ final class Filters {
   /** Loads the plane that saves the most reads for its size, so that lookups speed up soonest. */
   private void loadNext() {
     int[] wanted = share(shapes(), (long) (LOADING_SHARE * budgetBytes));
-    List<Run> lacking = new ArrayList<>();
+    List<SortedFile> lacking = new ArrayList<>();
     for (int i = 0; i < runs.size(); i++) {
       if (!runs.get(i).hasFences() || runs.get(i).filter().planes().length < wanted[i]) {
         lacking.add(runs.get(i));
       }
     }
-    loading = !lacking.isEmpty();
     lacking.stream()
         .min(comparingLong(run -> run.shape().planeBytes() << run.filter().planes().length))
         .ifPresent(this::loadMoreOf);
   }
 
-  private void loadMoreOf(Run run) {
+  private void loadMoreOf(SortedFile run) {
     int partitions = run.shape().partitions();
     int plane = run.filter().planes().length;
+    loading = run;
     run.file().retain();
     if (!run.hasFences()) {
       load(run, new int[partitions][], 0, run::readFences, run::keep);
@@ -131,25 +142,28 @@ final class Filters {
         });
   }
 
-  private <T> void load(Run run, T[] parts, int first, IntFunction<T> read, Consumer<T[]> done) {
+  private <T> void load(
+      SortedFile run, T[] parts, int first, IntFunction<T> read, Consumer<T[]> done) {
     int end = Math.min(parts.length, first + PARTITIONS_PER_STEP);
-    workspace.compute(
-        () -> {
-          T[] filled = Arrays.copyOf(parts, parts.length);
-          for (int partition = first; partition < end; partition++) {
-            filled[partition] = read.apply(partition);
-          }
-          return filled;
-        },
-        filled -> {
-          if (end < filled.length) {
-            load(run, filled, end, read, done);
-          } else {
-            done.accept(filled);
-            run.file().release();
-            loading = false;
-            rebalance();
-          }
-        });
+    run.file()
+        .workspace()
+        .compute(
+            () -> {
+              T[] filled = Arrays.copyOf(parts, parts.length);
+              for (int partition = first; partition < end; partition++) {
+                filled[partition] = read.apply(partition);
+              }
+              return filled;
+            },
+            filled -> {
+              if (end < filled.length) {
+                load(run, filled, end, read, done);
+              } else {
+                done.accept(filled);
+                run.file().release();
+                loading = null;
+                rebalance();
+              }
+            });
   }
 }

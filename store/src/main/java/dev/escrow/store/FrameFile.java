@@ -66,6 +66,10 @@ final class FrameFile {
     return ByteBuffer.allocate(bytes).order(LITTLE_ENDIAN);
   }
 
+  Workspace workspace() {
+    return workspace;
+  }
+
   /** What a checkpoint calls this file. */
   String name() {
     return name;
@@ -215,7 +219,8 @@ final class FrameFile {
     return file;
   }
 
-  private void measure() {
+  /** Takes the file that lies at its path as finished. */
+  void measure() {
     size = whileOpen(() -> handle().size());
     finished = true;
   }

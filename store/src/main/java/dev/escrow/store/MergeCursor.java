@@ -2,41 +2,18 @@ package dev.escrow.store;
 
 import java.util.List;
 
-/**
- * The latest charge of each key in many runs. The runs meet in a tree of losers (Knuth, volume 3,
- * 5.4.1), where the newer of two equal keys comes out first.
- */
+/** The latest charge of each key in many runs. */
 final class MergeCursor extends Cursor {
-  private final Cursor[] inputs;
-  private final boolean[] ended;
-
-  /**
-   * The high half of each input's key, made to sort as a signed number, or the greatest there is
-   * after its last.
-   */
-  private final long[] fronts;
-
-  /** Node 1 is the root, and input i is the leaf {@code inputs.length + i}. */
-  private final int[] losers;
-
-  private int winner;
+  private final LoserTree<Cursor> inputs;
   private boolean begun;
 
   MergeCursor(List<Run> oldestFirst) {
-    inputs = oldestFirst.stream().map(Run::cursor).toArray(Cursor[]::new);
-    ended = new boolean[inputs.length];
-    fronts = new long[inputs.length];
-    losers = new int[inputs.length];
-    for (int i = 0; i < inputs.length; i++) {
-      advanceInput(i);
-    }
-    winner = play(1);
+    inputs = new LoserTree<>(oldestFirst.stream().map(Run::cursor).toList());
   }
 
   @Override
   boolean advance() {
-    while (!ended[winner]) {
-      Cursor input = inputs[winner];
+    for (Cursor input = inputs.front(); input != null; input = inputs.front()) {
       boolean superseded = begun && input.high == high && input.low == low;
       begun = true;
       high = input.high;
@@ -44,54 +21,11 @@ final class MergeCursor extends Cursor {
       units = input.units;
       stamp = input.stamp;
       position = input.position;
-      advanceInput(winner);
-      replay();
+      inputs.advance();
       if (!superseded) {
         return true;
       }
     }
     return false;
-  }
-
-  private void advanceInput(int number) {
-    ended[number] = !inputs[number].advance();
-    fronts[number] = ended[number] ? Long.MAX_VALUE : inputs[number].high ^ Long.MIN_VALUE;
-  }
-
-  /** Plays every match under the node, and returns the winner. */
-  private int play(int node) {
-    if (node >= inputs.length) {
-      return node - inputs.length;
-    }
-    int left = play(2 * node);
-    int right = play(2 * node + 1);
-    boolean leftWins =
-        fronts[left] == fronts[right] ? winsTie(left, right) : fronts[left] < fronts[right];
-    losers[node] = leftWins ? right : left;
-    return leftWins ? left : right;
-  }
-
-  /** Plays the winner's matches again. Each is a coin toss, so a mask stands in for a branch. */
-  private void replay() {
-    int holder = winner;
-    for (int node = (inputs.length + holder) >> 1; node > 0; node >>= 1) {
-      int rival = losers[node];
-      int rivalWins = fronts[rival] < fronts[holder] ? -1 : 0;
-      if (fronts[rival] == fronts[holder] && winsTie(rival, holder)) {
-        rivalWins = -1;
-      }
-      int swap = (rival ^ holder) & rivalWins;
-      losers[node] = rival ^ swap;
-      holder ^= swap;
-    }
-    winner = holder;
-  }
-
-  private boolean winsTie(int one, int other) {
-    if (ended[one] || ended[other]) {
-      return ended[other];
-    }
-    int order = Integer.compareUnsigned(inputs[one].low, inputs[other].low);
-    return order == 0 ? one > other : order < 0;
   }
 }

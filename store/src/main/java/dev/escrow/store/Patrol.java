@@ -7,8 +7,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.Iterator;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads all of a workspace's files through, slowly and again and again. Otherwise a page that
@@ -17,7 +15,6 @@ import org.slf4j.LoggerFactory;
  * so the node serves on for as long as its site cannot spare it.
  */
 final class Patrol {
-  private static final Logger LOG = LoggerFactory.getLogger(Patrol.class);
   private static final long REST_NANOS = HOURS.toNanos(6);
   private static final long ASK_EVERY_NANOS = SECONDS.toNanos(1);
 
@@ -67,9 +64,7 @@ final class Patrol {
         },
         end -> workspace.after(STEP_NANOS, () -> step(file, end, rest)),
         damage -> {
-          LOG.error(
-              "The store is damaged, so this node stops once it can be spared: {}",
-              damage.getMessage());
+          workspace.warnOf(damage);
           stopOnceSpared(file, damage, rest);
         });
   }
@@ -81,10 +76,6 @@ final class Patrol {
       return;
     }
     workspace.after(ASK_EVERY_NANOS, () -> stopOnceSpared(file, damage, rest));
-    Runnable stop =
-        () -> {
-          throw workspace.fatal(damage);
-        };
-    askLeave.accept(() -> workspace.after(0, stop));
+    askLeave.accept(() -> workspace.after(0, () -> workspace.stop(damage)));
   }
 }

@@ -4,14 +4,29 @@ import static dev.escrow.core.Invariants.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Writes a {@link Run} in the background, in steps short enough to let other work in between. */
-final class RunWriter {
+/**
+ * Writes a {@link SortedFile} in the background, in steps short enough to let other work in
+ * between.
+ */
+final class RunWriter<C extends KeyCursor, R extends SortedFile> {
   /** Pacing never slows a run below a step in this time, so that small merges end promptly. */
   private static final long MAX_PAUSE_NANOS = 50_000_000;
+
+  /**
+   * What kind of run to write.
+   *
+   * @param rows at least as many as its source has
+   */
+  record Format<C extends KeyCursor, R extends SortedFile>(
+      String fileName,
+      long rows,
+      Supplier<Page.Writer<C>> pages,
+      BiFunction<FrameFile, List<Page.Range>, R> run) {}
 
   /**
    * What to write.
@@ -20,19 +35,19 @@ final class RunWriter {
    * @param durationNanos the time over which to spread the work
    * @param onProgress is given the readable part of the run, each time that it grows by a partition
    */
-  record Order(
-      Extent extent,
-      Supplier<Cursor> source,
+  record Order<C extends KeyCursor, R extends SortedFile>(
+      Format<C, R> format,
+      Supplier<C> source,
       int residentPlanes,
       long durationNanos,
-      Consumer<Run> onProgress) {}
+      Consumer<R> onProgress) {}
 
   private final Workspace workspace;
   private final FrameFile file;
-  private final Order order;
+  private final Order<C, R> order;
   private final Shape shape;
-  private final Cursor source;
-  private final Page.Writer page;
+  private final C source;
+  private final Page.Writer<C> page;
   private final FilterBuilder filter;
   private final long startNanos;
   private final List<Page.Range> partitions = new ArrayList<>();
@@ -47,13 +62,13 @@ final class RunWriter {
   private IntStream.Builder firstSlots = IntStream.builder();
   private int planesWritten;
 
-  private RunWriter(Workspace workspace, FrameFile file, Order order) {
+  private RunWriter(Workspace workspace, FrameFile file, Order<C, R> order) {
     this.workspace = workspace;
     this.file = file;
     this.order = order;
-    shape = Shape.of(order.extent.puts());
+    shape = Shape.of(order.format.rows);
     source = order.source.get();
-    page = new Page.Writer(order.extent);
+    page = order.format.pages.get();
     filter = new FilterBuilder(shape);
     startNanos = workspace.loop().nanos();
     fences = new int[shape.partitions()][];
@@ -63,13 +78,14 @@ final class RunWriter {
   }
 
   /** Returns the file that it has begun. */
-  static FrameFile write(Workspace workspace, Order order, Consumer<Run> done) {
-    FrameFile file = workspace.createNamed(order.extent.fileName());
-    workspace.compute(() -> new RunWriter(workspace, file, order), writer -> writer.step(done));
+  static <C extends KeyCursor, R extends SortedFile> FrameFile write(
+      Workspace workspace, Order<C, R> order, Consumer<R> done) {
+    FrameFile file = workspace.createNamed(order.format.fileName);
+    workspace.compute(() -> new RunWriter<>(workspace, file, order), writer -> writer.step(done));
     return file;
   }
 
-  private void step(Consumer<Run> done) {
+  private void step(Consumer<R> done) {
     workspace.compute(
         this::addFrames,
         complete -> {
@@ -82,7 +98,7 @@ final class RunWriter {
         });
   }
 
-  private void flushed(Consumer<Run> done) {
+  private void flushed(Consumer<R> done) {
     if (partition > readablePartitions) {
       readablePartitions = partition;
       order.onProgress.accept(toRun());
@@ -91,7 +107,7 @@ final class RunWriter {
   }
 
   private long pauseNanos() {
-    double progress = (double) chargesWritten / order.extent.puts();
+    double progress = (double) chargesWritten / order.format.rows;
     long elapsedNanos = workspace.loop().nanos() - startNanos;
     return Math.clamp((long) (progress * order.durationNanos) - elapsedNanos, 0, MAX_PAUSE_NANOS);
   }
@@ -129,15 +145,15 @@ final class RunWriter {
 
   private void addFences() {
     int[] slots = firstSlots.build().toArray();
-    fences[partition] = Run.withChecksum(slots);
-    long position = partition == 0 ? 0 : Run.startAfter(shape, partitions.getLast());
+    fences[partition] = SortedFile.withChecksum(slots);
+    long position = partition == 0 ? 0 : SortedFile.startAfter(shape, partitions.getLast());
     partitions.add(new Page.Range(position, slots.length));
-    file.add(Run.payloadOf(slots));
+    file.add(SortedFile.payloadOf(slots));
   }
 
   private void addPlanes() {
     for (long[] plane : filter.solve(planesWritten)) {
-      file.add(Run.payloadOf(plane));
+      file.add(SortedFile.payloadOf(plane));
       if (planesWritten < planes.length) {
         planes[planesWritten][partition] = Filter.withParity(plane);
       }
@@ -148,7 +164,7 @@ final class RunWriter {
   private void endPartition() {
     if (++partition < shape.partitions()) {
       Page.Range last = partitions.getLast();
-      long paddingBytes = Run.startAfter(shape, last) - Run.endOf(shape, last);
+      long paddingBytes = SortedFile.startAfter(shape, last) - SortedFile.endOf(shape, last);
       file.add(new byte[(int) paddingBytes - FrameFile.HEADER_BYTES]);
       filter.clear();
       firstSlots = IntStream.builder();
@@ -157,8 +173,8 @@ final class RunWriter {
   }
 
   /** The partitions that are complete. Their fences and planes are shared, and never change. */
-  private Run toRun() {
-    var run = new Run(file, order.extent, List.copyOf(partitions));
+  private R toRun() {
+    R run = order.format.run.apply(file, List.copyOf(partitions));
     run.keep(fences);
     run.keep(new Filter(shape, planes, 0, partition));
     return run;

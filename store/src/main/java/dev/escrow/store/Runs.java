@@ -163,7 +163,8 @@ final class Runs {
           inputs.forEach(input -> input.keep(input.filter().beyond(part.filter())));
         };
     var order =
-        new RunWriter.Order(extent, () -> new MergeCursor(inputs), planes, durationNanos, usePart);
+        new RunWriter.Order<>(
+            Run.format(extent), () -> new MergeCursor(inputs), planes, durationNanos, usePart);
     FrameFile output =
         RunWriter.write(
             workspace,

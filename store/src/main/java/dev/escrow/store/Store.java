@@ -5,6 +5,7 @@ import dev.escrow.core.Image;
 import dev.escrow.core.Key;
 import dev.escrow.core.Shelf;
 import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.dedup.IndexStorage;
 import dev.escrow.host.Host;
 import java.util.Collections;
 import java.util.Iterator;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,14 +84,17 @@ public final class Store {
     }
   }
 
+  private final Host host;
   private final Settings settings;
+  private final LongSupplier keptFreeBytes;
+  private final Filters filters;
   private final Consumer<Runnable> askLeave;
   private final ReadCounts reads = new ReadCounts();
   private final List<Charges> chargesByKind;
   private final Shelf shelf = new CurrentShelf();
   private final SortedMap<Integer, SpillingSpool> spools = new TreeMap<>();
+  private final SortedMap<Integer, DiskIndexStorage> indexes = new TreeMap<>();
   private Workspace workspace;
-  private Filters filters;
 
   public Store(Host host) {
     this(host, Settings.DEFAULTS, () -> 0, Runnable::run);
@@ -105,8 +110,12 @@ public final class Store {
       Host host, Settings settings, LongSupplier keptFreeBytes, Consumer<Runnable> askLeave) {
     this.settings = settings;
     this.askLeave = askLeave;
-    workspace = new Workspace(host.loop(), host.disk(), keptFreeBytes);
-    filters = new Filters(workspace, settings.filterBytes());
+    this.host = host;
+    this.keptFreeBytes = keptFreeBytes;
+    workspace =
+        new Workspace(
+            host.loop(), host.disk(), () -> keptFreeBytes.getAsLong() + indexMergeBytes());
+    filters = new Filters(settings.filterBytes());
     chargesByKind =
         IdKind.ALL.stream()
             .map(_ -> new Charges(settings.tableCharges(), reads, workspace, filters))
@@ -116,6 +125,36 @@ public final class Store {
   /** The shelf and its parts stay valid across a restore. */
   public Shelf shelf() {
     return shelf;
+  }
+
+  /**
+   * The files of the slot's duplicate index, which the first call opens. They share the disk and
+   * the filters' memory with the shelf, but no checkpoint or restore touches them.
+   */
+  public IndexStorage index(int slot) {
+    return indexes.computeIfAbsent(
+        slot, _ -> new DiskIndexStorage(host, slot, filters, reads, () -> bytesKeptFrom(slot)));
+  }
+
+  /** The free space that the log, the shelf and the other indexes may need. */
+  private long bytesKeptFrom(int slot) {
+    DiskIndexStorage own = indexes.get(slot);
+    return keptFreeBytes.getAsLong()
+        + promisedBytes()
+        - (own == null ? 0 : own.mergingBytes() + own.unwrittenBytes());
+  }
+
+  private long indexMergeBytes() {
+    return indexes.values().stream().mapToLong(DiskIndexStorage::mergingBytes).sum();
+  }
+
+  /** How many records the duplicate indexes hold. */
+  public long indexedIds() {
+    return indexes.values().stream().mapToLong(DiskIndexStorage::size).sum();
+  }
+
+  private Stream<RecordRun> indexRuns() {
+    return indexes.values().stream().flatMap(index -> index.runs().stream());
   }
 
   /**
@@ -153,6 +192,8 @@ public final class Store {
   public long promisedBytes() {
     long charges = chargesByKind.stream().mapToLong(Charges::unwritten).sum();
     return workspace.promisedBytes()
+        + indexMergeBytes()
+        + indexes.values().stream().mapToLong(DiskIndexStorage::unwrittenBytes).sum()
         + (long) (charges * Sizing.DISK_BYTES_PER_ID)
         + spools.values().stream().mapToLong(SpillingSpool::unwrittenBytes).sum();
   }
@@ -167,13 +208,14 @@ public final class Store {
     return new Usage(
         chargesByKind.stream().mapToLong(Charges::size).sum(),
         forecasts.stream().mapToDouble(Forecast::idsPerSecond).sum(),
-        chargesByKind.stream()
-            .flatMap(charges -> charges.runs().stream())
+        Stream.concat(
+                chargesByKind.stream().flatMap(charges -> charges.runs().stream()), indexRuns())
             .mapToLong(run -> run.file().size())
             .sum(),
         Forecast.secondsToGrowBy(forecasts, freeDiskBytes),
-        chargesByKind.stream()
-            .flatMap(charges -> charges.searchedRuns().stream())
+        Stream.concat(
+                chargesByKind.stream().flatMap(charges -> charges.searchedRuns().stream()),
+                indexRuns())
             .mapToLong(run -> run.filter().bytes())
             .sum(),
         settings.filterBytes(),
@@ -230,7 +272,7 @@ public final class Store {
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
     new Patrol(workspace, askLeave).scheduleRound();
-    filters = new Filters(workspace, settings.filterBytes());
+    filters.removeAbandoned();
     chargesByKind.forEach(charges -> charges.reset(workspace, filters));
     spools.values().forEach(spool -> spool.reset(workspace));
     try {

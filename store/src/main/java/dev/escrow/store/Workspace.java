@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>Offloaded work cannot be recalled, so each workspace has a folder of its own. Work that
  * outlives its workspace touches only that folder, and nobody hears its result.
  */
-final class Workspace {
+sealed class Workspace permits IndexFolder {
   private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
   private static final String ROOT = "store/";
   private static final String DAMAGE_MARK = ROOT + "damaged";
@@ -99,10 +99,19 @@ final class Workspace {
 
   /** Abandons this workspace, removes all working files, and returns an empty one. */
   Workspace startAfresh() {
-    abandoned = true;
     disk.list(ROOT).stream().filter(path -> !path.equals(DAMAGE_MARK)).forEach(disk::delete);
-    discardFilesOnceIdle();
+    abandon();
     return new Workspace(loop, disk, keptFreeBytes, generation + 1);
+  }
+
+  /** Nobody hears of its work again, and its files go once that work has ended. */
+  void abandon() {
+    abandoned = true;
+    discardFilesOnceIdle();
+  }
+
+  boolean isAbandoned() {
+    return abandoned;
   }
 
   /** A new file. Its name is random, since checkpoints carry files from node to node. */
@@ -111,9 +120,13 @@ final class Workspace {
   }
 
   FrameFile createNamed(String name) {
-    var file = new FrameFile(this, name, ROOT + generation + "/" + filesMade++ + "-" + name);
+    var file = new FrameFile(this, name, pathFor(name));
     files.add(file);
     return file;
+  }
+
+  String pathFor(String name) {
+    return ROOT + generation + "/" + filesMade++ + "-" + name;
   }
 
   /** Freeing a large file's blocks is slow, so it is done off the loop. */
@@ -154,8 +167,15 @@ final class Workspace {
         unlessAbandoned(() -> requireNonNull(outcome.get()).run()));
   }
 
-  private void stop(MalformedException damage) {
+  /** Acts on damage that background work has found. */
+  void stop(MalformedException damage) {
     throw fatal(damage);
+  }
+
+  /** Says that {@link #stop} will follow as soon as the site can do without this node. */
+  void warnOf(MalformedException damage) {
+    LOG.error(
+        "The store is damaged, so this node stops once it can be spared: {}", damage.getMessage());
   }
 
   /** Runs the task on the loop, unless the workspace is abandoned by then. */

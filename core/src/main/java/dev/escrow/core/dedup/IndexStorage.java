@@ -12,8 +12,8 @@ import java.util.function.Consumer;
  * result over on the caller's thread, either at once or later.
  */
 public interface IndexStorage {
-  /** A scan goes through the IDs by the upper half of {@link Key#high}, from 0 up to this. */
-  long SCAN_END = 1L << Integer.SIZE;
+  /** A scan goes from 0 up to this. Only the storage knows what the numbers between them mean. */
+  long SCAN_END = Long.MAX_VALUE;
 
   /**
    * One step of a scan, which may have found nothing.
@@ -21,10 +21,6 @@ public interface IndexStorage {
    * @param next where the following step begins, or {@link #SCAN_END}
    */
   record Page(List<ChargeRecord> records, long next) {}
-
-  static long scanPointOf(Key id) {
-    return id.high() >>> Integer.SIZE;
-  }
 
   /** Every record up to these positions is stored or forgotten. */
   Positions cursors();

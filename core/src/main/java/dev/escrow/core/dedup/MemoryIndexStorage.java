@@ -123,7 +123,7 @@ public final class MemoryIndexStorage implements IndexStorage {
     List<ChargeRecord> found = new ArrayList<>();
     long last = from;
     for (var id : byId.tailMap(new Key(from << Integer.SIZE, Long.MIN_VALUE)).entrySet()) {
-      long point = IndexStorage.scanPointOf(id.getKey());
+      long point = id.getKey().high() >>> Integer.SIZE;
       if (found.size() >= most && point > last) {
         return new Page(found, point);
       }

@@ -15,11 +15,10 @@ import dev.escrow.core.bytes.Encoder;
 public record RecoveryRequest(Configuration configuration, Positions held, long from) {
   public Encoder encode(Encoder out) {
     configuration.encode(out);
-    return held.encode(out).checksum((int) from);
+    return held.encode(out).count(from);
   }
 
   public static RecoveryRequest decode(Decoder in) {
-    return new RecoveryRequest(
-        Configuration.decode(in), Positions.decode(in), Integer.toUnsignedLong(in.checksum()));
+    return new RecoveryRequest(Configuration.decode(in), Positions.decode(in), in.count());
   }
 }
