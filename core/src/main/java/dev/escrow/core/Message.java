@@ -303,7 +303,7 @@ sealed interface Message {
           account,
           in.text(),
           Key.decode(in),
-          Kind.ALL.get(in.below(Kind.ALL.size())),
+          in.oneOf(Kind.ALL),
           Units.decodePositive(in),
           in.below(Topology.MAX_SITES),
           in.count(),
