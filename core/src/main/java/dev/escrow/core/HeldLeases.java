@@ -84,7 +84,7 @@ final class HeldLeases {
   }
 
   private long wallLeadMillis() {
-    return site.wallClock.wallMillis() - site.nowMillis;
+    return site.wallClock.millis() - site.nowMillis;
   }
 
   boolean areOfUseFor(int decider) {

@@ -41,6 +41,8 @@ final class WallClock implements Component {
   /** The time for which this site has had no leader, by its wall clock. */
   private long lostMillis;
 
+  private long steadySinceMillis;
+
   // The wall clock's lead over the ledger's when it was last above suspicion, and when that was.
   private long trustedLeadMillis;
   private long trustedMillis = -1;
@@ -90,6 +92,12 @@ final class WallClock implements Component {
    */
   void mayHaveLostTime(long resumedMillis) {
     lostMillis += Math.max(0, resumedMillis - wallMillis);
+    steadySinceMillis = site.nowMillis + 1;
+  }
+
+  /** Whether the ledger's clock has lost no time since it showed this. */
+  boolean isSteadySince(long millis) {
+    return millis >= steadySinceMillis;
   }
 
   /** Follows the time of an entry. */
@@ -165,6 +173,7 @@ final class WallClock implements Component {
             .setToldMillis(toldMillis)
             .setUntoldSites(untoldSites)
             .setLostMillis(lostMillis)
+            .setSteadySinceMillis(steadySinceMillis)
             .setTrustedLeadMillis(trustedLeadMillis)
             .setTrustedMillis(trustedMillis);
     for (int peer = 0; peer < site.topology.size(); peer++) {
@@ -186,6 +195,7 @@ final class WallClock implements Component {
     toldMillis = state.getToldMillis();
     untoldSites = state.getUntoldSites();
     lostMillis = state.getLostMillis();
+    steadySinceMillis = state.getSteadySinceMillis();
     trustedLeadMillis = state.getTrustedLeadMillis();
     trustedMillis = state.getTrustedMillis();
     for (WallClockState.Peer peer : state.getPeersList()) {
