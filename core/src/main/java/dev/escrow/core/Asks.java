@@ -126,7 +126,7 @@ final class Asks implements Component {
     long allowedMillis =
         Math.min(
             site.backpressure.allowedMillis(site.topology.stewardOf(account))
-                + site.view.slow().addedMillis(),
+                + site.view.addedMillis(),
             Backpressure.STUCK_MILLIS);
     return open.count - open.recent.since(site.nowMillis - allowedMillis - DECIDING_MILLIS)
         >= MOST_OVERDUE;

@@ -333,7 +333,7 @@ final class Purchases implements Component {
       return false;
     }
     int present = site.topology.stewardOf(purchase.sale.account());
-    return (present == purchase.steward && !site.view.knowsItIsCut(present))
+    return (present == purchase.steward && site.view.of(present) != Reach.CUT)
         || (present != site.self && site.mayBeUnknownTo(present));
   }
 

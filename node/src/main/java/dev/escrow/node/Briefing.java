@@ -14,7 +14,7 @@ import dev.escrow.core.bytes.Decoder;
  */
 record Briefing(long term, Decoder in, long earliestNanos, long latestNanos) {
   /** Handovers are how a site is upgraded, so this must change whenever any share does. */
-  static final int FORMAT = 9;
+  static final int FORMAT = 10;
 
   /** It errs on the late side, which never makes a silence seem longer than it was. */
   long time() {

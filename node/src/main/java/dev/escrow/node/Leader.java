@@ -81,7 +81,6 @@ final class Leader {
   private final StaleAttempts stale;
   private final TopUpDelays topUps;
   private final Ticketing ticketing;
-  private final Sightings sightings;
   private final LastingLoss loss;
   private final ReplicaComparison replicas;
   private final EntryGap entryGap;
@@ -108,6 +107,10 @@ final class Leader {
   private int longStallsInARow;
   private boolean proposalScheduled;
   private boolean deposed;
+  private View proposedView;
+
+  /** Whether the next entry follows an election or a long stall: see {@link Entry#wasAway}. */
+  private boolean wasAway = true;
 
   /**
    * @param afterAbsence whether the site has been without a leader for long
@@ -162,7 +165,7 @@ final class Leader {
             this::accept,
             this::forward,
             this::doubtNanos);
-    sightings = new Sightings(ledger.view());
+    proposedView = ledger.view();
     loss = new LastingLoss(loop.nanos());
     links =
         new Links(
@@ -197,14 +200,12 @@ final class Leader {
   }
 
   private View allSilent() {
-    View proposed = sightings.proposed();
     return new View(
         ~(1 << self),
-        proposed.cut(),
-        proposed.watched(),
-        proposed.blocked(),
-        proposed.unaware(),
-        proposed.slow());
+        proposedView.cut(),
+        proposedView.watched(),
+        proposedView.blocked(),
+        proposedView.addedMillis());
   }
 
   private final class Indexes implements Link.Indexes {
@@ -316,7 +317,6 @@ final class Leader {
     if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
       out.count(term + 1).count(Briefing.FORMAT).count(sites);
-      sightings.brief(out, view());
       links.brief(out);
       host.network().send(new NodeId(self, successor), Channel.SITES, out.take());
     }
@@ -333,7 +333,6 @@ final class Leader {
   void takeBriefing(Briefing briefing) {
     // The other node may run another release, or its cluster file name more or fewer sites.
     if (briefing.in().count() == Briefing.FORMAT && briefing.in().count() == sites) {
-      sightings.takeBriefing(briefing);
       links.takeBriefing(briefing);
     }
   }
@@ -394,14 +393,10 @@ final class Leader {
     long overdueNanos = log.majorityOverdueNanos();
     departed = log.departed();
     inTouch = backed && overdueNanos == 0;
-    if (!backed) {
-      sightings.fellSilent();
-    }
     router.tick(now);
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
     noteLoss(now);
     challenges.tick(now);
-    sightings.saw(view());
     if (view().cut() != 0) {
       drafts.expectBacklog();
     }
@@ -491,14 +486,11 @@ final class Leader {
 
     if (stalledNanos >= Reachability.AWAY_NANOS) {
       links.startOver(allSilent(), now);
-      sightings.fellSilent();
+      wasAway = true;
       mayBeDeserted = true;
       longStallsInARow++;
     } else if (stalledNanos >= STALL_NANOS) {
       links.reachability().excuse(stalledNanos, now);
-    }
-    if (links.reachability().takeOutlastedEchoes(now)) {
-      sightings.fellSilent();
     }
     return now;
   }
@@ -508,7 +500,8 @@ final class Leader {
         || stale.needAnEntry()
         || drafts.pressing()
         || router.hasReports()
-        || sightings.needAnEntry(view());
+        || wasAway
+        || !view().equals(proposedView);
   }
 
   private void proposeSoon() {
@@ -564,7 +557,7 @@ final class Leader {
             elapsedMillis,
             loop.wallMillis(),
             view(),
-            sightings.propose(view()),
+            wasAway,
             challenges.propose(),
             replicas.takeTiming(),
             inbox.takeReceipts(),
@@ -575,6 +568,8 @@ final class Leader {
             links.departuresUnknownTo(ledger),
             router.takeReports(),
             stale.takeConfirmations(now));
+    proposedView = entry.view();
+    wasAway = false;
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
     inFlight.add(new Proposal(entry, ready, batch));

@@ -78,19 +78,10 @@ final class PeerLiveness {
   /** Heartbeats that outlast beacons by this much show that the network blocks UDP. */
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
 
-  /**
-   * A site has noticed a cut by the time that this one declares it, if a round trip is this short.
-   */
-  private static final long PROMPT_ROUND_TRIP_NANOS =
-      Leg.BROKEN_AFTER_NANOS - 2 * SILENT_AFTER_NANOS;
-
   final int site;
   private final Lookout lookout;
   private final int self;
   private final long rttNanos;
-
-  /** How long an earlier leader's round trips took, if they were slow. */
-  private final long inheritedTripNanos;
 
   /** Whom it hears, by its latest packet. */
   Hearing says = Hearing.NONE;
@@ -124,28 +115,11 @@ final class PeerLiveness {
   /** When it was first cut, or this node away, since it was last up. */
   private OptionalLong lostNanos = OptionalLong.empty();
 
-  /** Like {@link #echoedNanos}, but no pause moves it. Or when this site last caught up. */
-  private long trustedNanos;
-
-  /** When the last pause of this node ended that was excused. */
-  private long excusedNanos;
-
   /** How long the latest echo took. It is 0 until this site's leader has had one. */
   private long roundTripNanos;
 
-  /** A round trip that ended before that echo's packet left. So the site has seen one as long. */
-  private long knownTripNanos;
-
-  /** The next of those, and when it ended. */
-  private long nextTripNanos;
-
-  private long nextTripEndNanos;
-
   /** When that echo came. */
   private long echoCameNanos;
-
-  /** Once it is cut, until when it may still be reading packets from before that. */
-  private OptionalLong awareNanos;
 
   private long doubtEndNanos;
   private boolean up;
@@ -168,7 +142,6 @@ final class PeerLiveness {
     this.site = site;
     this.rttNanos = rttNanos;
     this.roundTripNanos = roundTripNanos;
-    inheritedTripNanos = Millis.toNanos(inherited.slow().millisTo(site));
     brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
     workedOutNanos = workedInNanos = reachedNanos = echoedNanos;
     if (site != self && inherited.up(site)) {
@@ -186,11 +159,7 @@ final class PeerLiveness {
     stalledNanos = wasCut && isBlind() ? nowNanos - LONGEST_STALL_NANOS : nowNanos;
     provenNanos = nowNanos;
     doubtEndNanos = nowNanos;
-    trustedNanos = excusedNanos = echoCameNanos = nextTripEndNanos = nowNanos;
-    awareNanos =
-        wasCut && !has(inherited.unaware(), site)
-            ? OptionalLong.of(nowNanos)
-            : OptionalLong.empty();
+    echoCameNanos = nowNanos;
   }
 
   void heard(boolean direct, long nanos) {
@@ -237,19 +206,10 @@ final class PeerLiveness {
       return;
     }
     says = hearing;
-    if (has(says.anyhow(), self) && echo.orElse(trustedNanos) - trustedNanos > 0) {
-      trustedNanos = echo.getAsLong();
-    }
     if (has(says.anyhow(), self) && echo.orElse(echoedNanos) - echoedNanos > 0) {
       reachedNanos = echoedNanos = echo.getAsLong();
       roundTripNanos = nowNanos - echoedNanos;
       echoCameNanos = nowNanos;
-      if (echoedNanos - nextTripEndNanos >= 0) {
-        knownTripNanos = nextTripNanos;
-        nextTripNanos = roundTripNanos;
-        nextTripEndNanos = nowNanos;
-      }
-      knownTripNanos = Math.min(knownTripNanos, roundTripNanos);
       if (direct) {
         lookout.sawRoundTrip(site, nowNanos - echoedNanos, nowNanos);
         workedOutNanos = echoedNanos;
@@ -260,7 +220,6 @@ final class PeerLiveness {
 
   /** This node was not running for a while, so that much silence says nothing of the site. */
   void excuse(long pauseNanos, boolean isCut, long nowNanos) {
-    excusedNanos = nowNanos;
     heardNanos += pauseNanos;
     heardDirectNanos += pauseNanos;
     if (!isCut) {
@@ -271,19 +230,6 @@ final class PeerLiveness {
         graceEndNanos = later(graceEndNanos, nowNanos + rttNanos + HEALING_SLACK_NANOS);
       }
     }
-  }
-
-  /**
-   * Whether it has stayed up, through pauses that were each excused or a delay that is still
-   * growing, for so long that it may have begun to act without this site. This says so once, and
-   * the caller must then catch up with it.
-   */
-  boolean takeOutlastedEcho(long nowNanos) {
-    boolean paused = excusedNanos - trustedNanos > 0;
-    long itWaitsNanos = paused ? 0 : Math.max(0, knownTripNanos - PROMPT_ROUND_TRIP_NANOS);
-    boolean outlasted = up && nowNanos - trustedNanos >= Leg.BROKEN_AFTER_NANOS + itWaitsNanos;
-    trustedNanos = outlasted ? nowNanos : trustedNanos;
-    return outlasted;
   }
 
   /** Takes in what the packets and the beacons show now, and returns whether a cut is proven. */
@@ -313,7 +259,6 @@ final class PeerLiveness {
     }
     if (up || (mayOnlyBeSlow(nowNanos) && !provenCut && isHeard(nowNanos))) {
       lostNanos = OptionalLong.empty();
-      awareNanos = OptionalLong.empty();
     }
     return provenCut;
   }
@@ -340,9 +285,6 @@ final class PeerLiveness {
     if (up || !(provenCut || (presumed && nowNanos - graceEndNanos >= 0))) {
       return false;
     }
-    if (awareNanos.isEmpty()) {
-      awareNanos = OptionalLong.of(awareNanos(nowNanos));
-    }
     if (!isLost()) {
       doubtEndNanos = doubtEndNanos(nowNanos);
       lostNanos = OptionalLong.of(nowNanos);
@@ -350,27 +292,6 @@ final class PeerLiveness {
     }
     provenNanos = nowNanos;
     return true;
-  }
-
-  /** Over a slow route it sees the silence, or hears of it from us, up to a round trip late. */
-  private long awareNanos(long nowNanos) {
-    long tripNanos =
-        roundTripNanos > 0
-            ? roundTripNanos
-            : Math.max(inheritedTripNanos, rttNanos + lookout.reportedSlowerNanos(site));
-    return nowNanos + tripNanos - PROMPT_ROUND_TRIP_NANOS;
-  }
-
-  /** Its round trip, if a later leader would have to wait for it after a cut, and otherwise 0. */
-  long slowTripNanos(long nowNanos) {
-    long tripNanos = roundTripNanos > 0 ? roundTripNanos : inheritedTripNanos;
-    boolean knowsItIsCut = awareNanos.isPresent() && !mayBeUnaware(nowNanos);
-    return tripNanos > PROMPT_ROUND_TRIP_NANOS && !knowsItIsCut ? tripNanos : 0;
-  }
-
-  /** Whether, though cut off, it may still take this site to be in reach. */
-  boolean mayBeUnaware(long nowNanos) {
-    return awareNanos.orElse(nowNanos) - nowNanos > 0;
   }
 
   /** A new leader that has had no echo knows only that the cut may be old. */
@@ -429,16 +350,9 @@ final class PeerLiveness {
             provenNanos,
             graceEndNanos,
             doubtEndNanos,
-            trustedNanos,
-            excusedNanos,
-            echoCameNanos,
-            nextTripEndNanos)
+            echoCameNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
-    out.signed(roundTripNanos)
-        .signed(knownTripNanos)
-        .signed(nextTripNanos)
-        .flag(awareNanos.isPresent());
-    awareNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
+    out.signed(roundTripNanos);
     says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
   }
@@ -453,14 +367,8 @@ final class PeerLiveness {
     provenNanos = briefing.time();
     graceEndNanos = briefing.time();
     doubtEndNanos = briefing.time();
-    trustedNanos = briefing.time();
-    excusedNanos = briefing.time();
     echoCameNanos = briefing.time();
-    nextTripEndNanos = briefing.time();
     roundTripNanos = briefing.in().signed();
-    knownTripNanos = briefing.in().signed();
-    nextTripNanos = briefing.in().signed();
-    awareNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();
     says = Hearing.decode(briefing.in());
     hadReports = briefing.in().flag();
     lostNanos = briefing.in().flag() ? OptionalLong.of(briefing.time()) : OptionalLong.empty();

@@ -25,9 +25,6 @@ final class Reachability {
   /** A break that is this old no longer matters. */
   static final int LONGEST_CALM_MILLIS = 2_500;
 
-  /** A slow round trip is rounded up to this, so that its jitter seldom needs an entry. */
-  private static final long TRIP_STEP_MILLIS = 100;
-
   private static final long ADDED_STEP_MILLIS = 80;
 
   private final Topology topology;
@@ -93,15 +90,6 @@ final class Reachability {
     }
   }
 
-  /** Whether {@link PeerLiveness#takeOutlastedEcho} holds for any site. */
-  boolean takeOutlastedEchoes(long nowNanos) {
-    boolean any = false;
-    for (PeerLiveness peer : peers) {
-      any |= peer.takeOutlastedEcho(nowNanos);
-    }
-    return any;
-  }
-
   void update(long nowNanos) {
     updatedNanos = nowNanos;
     int direct = sitesWhere(peer -> peer.isHeardDirectly(nowNanos));
@@ -118,28 +106,13 @@ final class Reachability {
             cut,
             sitesWhere(PeerLiveness::isWatched),
             sitesWhere(PeerLiveness::isBlocked),
-            cut & sitesWhere(peer -> peer.mayBeUnaware(nowNanos)),
-            slowRoutes(nowNanos));
-  }
-
-  private View.SlowRoutes slowRoutes(long nowNanos) {
-    int sites = 0;
-    long longestNanos = 0;
-    for (PeerLiveness peer : peers) {
-      long tripNanos = peer.slowTripNanos(nowNanos);
-      sites |= tripNanos > 0 ? 1 << peer.site : 0;
-      longestNanos = Math.max(longestNanos, tripNanos);
-    }
-    return new View.SlowRoutes(
-        sites,
-        Math.ceilDiv(longestNanos, Millis.toNanos(TRIP_STEP_MILLIS)) * TRIP_STEP_MILLIS,
-        addedMillis(nowNanos));
+            addedMillis(nowNanos));
   }
 
   /** Each change costs an entry, so a small one is ignored. */
   private long addedMillis(long nowNanos) {
     long millis = lookout.addedDelayNanos(nowNanos) / Millis.toNanos(1);
-    long lastMillis = view.slow().addedMillis();
+    long lastMillis = view.addedMillis();
     if (millis < ADDED_STEP_MILLIS) {
       return 0;
     }
