@@ -241,7 +241,8 @@ final class Sites {
   }
 
   boolean remembers(int site, Key id) {
-    return shelves.get(site).charges(IdKind.REDEMPTION).get(id) != null;
+    return Arrays.stream(IdKind.values())
+        .anyMatch(kind -> shelves.get(site).charges(kind).get(id) != null);
   }
 
   /** The first steward writes to every site, which shows each that it is a founder. */
