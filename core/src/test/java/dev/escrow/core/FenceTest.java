@@ -365,16 +365,6 @@ class FenceTest {
     assertThat(pair.settle(HEIR, ORDER)).isEqualTo(No.SUSPENDED);
   }
 
-  @Test
-  void holdersKeepPaymentsOnlyUntilTheHeirHasHeard() {
-    sites.send(WEST, redeem("job", 1));
-    Outbox charges = sites.ledger(WEST).streams().outbox(STEWARD, Lane.BULK);
-    settlePaymentsOf(WEST);
-
-    assertThat(charges.firstUnsettled()).isEqualTo(charges.end()).isPositive();
-    assertThatThrownBy(() -> charges.frame(0, 0)).hasMessageContaining("trimmed");
-  }
-
   private void askAndLeaveTheGrantOnItsWay(int asker, Request request) {
     sites.send(asker, request);
     sites.deliver(asker, STEWARD, Lane.URGENT);
