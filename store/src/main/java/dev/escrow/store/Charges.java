@@ -36,9 +36,9 @@ final class Charges implements Shelf.Charges {
 
   /**
    * The store is congested while its sealed tables have room for this many charges: four of the
-   * largest by default, which take 180 MB and hold 40 s of the busiest site's IDs.
+   * largest by default, which take 220 MB and hold 40 s of the busiest site's IDs.
    */
-  private static final long MAX_SEALED_CAPACITY = 4 << 20;
+  static final long MAX_SEALED_CAPACITY = 4 << 20;
 
   /** The table's cache lines are loaded for this many keys at once, so that the misses overlap. */
   private static final int KEYS_AHEAD = 32;
@@ -286,8 +286,8 @@ final class Charges implements Shelf.Charges {
     }
   }
 
-  boolean congested() {
-    return sealedCapacity >= MAX_SEALED_CAPACITY;
+  long sealedCapacity() {
+    return sealedCapacity;
   }
 
   Forecast forecast(IdKind kind, long nowSecond) {

@@ -60,7 +60,12 @@ record Forecast(IdKind kind, List<Run> oldestFirst, long nowSecond, long keptSec
       roomBytes += expiry.bytes;
     }
     double seconds = roomBytes / bytesPerSecond;
-    long keptSeconds = kinds.stream().mapToLong(Forecast::keptSeconds).max().orElse(0);
+    long keptSeconds =
+        kinds.stream()
+            .filter(each -> each.idsPerSecond() > 0)
+            .mapToLong(Forecast::keptSeconds)
+            .max()
+            .orElse(0);
     long longestKeptSeconds = keptSeconds + keptSeconds / MergePolicy.GENERATIONS;
     return seconds < longestKeptSeconds ? seconds : Double.POSITIVE_INFINITY;
   }

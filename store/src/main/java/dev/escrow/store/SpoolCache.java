@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The blocks of a {@link SpillingSpool} that have been read back from the disk. Readers go through
  * a spool in order, each at its own place, so the cache reads ahead of each in the background. It
- * evicts the least recently used block, and empties itself once nobody reads.
+ * evicts the blocks that a reader has passed, and then the least recently used. It empties itself
+ * once nobody reads.
  */
 final class SpoolCache {
   /** About 4 MiB, which serves five readers that are far apart. */
@@ -78,7 +79,7 @@ final class SpoolCache {
   byte @Nullable [] readWithoutWaiting(long number) {
     Block block = find(number);
     if (block == null) {
-      fetch(number);
+      fetch(number, BLOCKS_PER_READ);
       return null;
     }
     return use(block, number);
@@ -102,10 +103,18 @@ final class SpoolCache {
     wasUsed = true;
     if (block != lastUsed) {
       lastUsed = block;
+      demote(find(block.start() - 1));
       keep(block);
       readAheadOf(block);
     }
     return block.get(number);
+  }
+
+  private void demote(@Nullable Block passed) {
+    if (passed != null) {
+      leastRecentFirst.removeIf(other -> other.start() == passed.start());
+      leastRecentFirst.addFirst(passed);
+    }
   }
 
   private void keep(Block block) {
@@ -135,23 +144,24 @@ final class SpoolCache {
     for (int cached = 0; cached < BLOCKS_AHEAD; cached++) {
       Block ahead = find(next);
       if (ahead == null) {
-        fetch(next);
+        fetch(next, BLOCKS_PER_READ);
         return;
       }
       next = ahead.end();
     }
   }
 
-  private void fetch(long number) {
+  /** Reads so many blocks in the background, from the one that holds the record. */
+  private void fetch(long number, int wanted) {
     Span span = spanOf.apply(number);
-    if (span == null || !beingRead.add(span)) {
+    if (wanted == 0 || span == null || !beingRead.add(span)) {
       return;
     }
     FrameFile own = span.file().reopened();
     workspace.read(
         () -> {
           try {
-            return readBlocks(own, span, number, BLOCKS_PER_READ);
+            return readBlocks(own, span, number, wanted);
           } finally {
             own.close();
           }
@@ -159,6 +169,7 @@ final class SpoolCache {
         blocks -> {
           beingRead.remove(span);
           blocks.forEach(this::keep);
+          fetch(blocks.getLast().end(), wanted - blocks.size());
         });
   }
 

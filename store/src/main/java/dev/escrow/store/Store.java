@@ -175,12 +175,11 @@ public final class Store {
 
   /** Whether so many charges wait in memory for the disk that the caller should put no more. */
   public boolean congested() {
+    long capacity = 0;
     for (Charges charges : chargesByKind) {
-      if (charges.congested()) {
-        return true;
-      }
+      capacity += charges.sealedCapacity();
     }
-    return false;
+    return capacity >= Charges.MAX_SEALED_CAPACITY;
   }
 
   /** The size of the working files, other than those that a checkpoint calls by these names. */

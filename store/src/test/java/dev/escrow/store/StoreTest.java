@@ -191,7 +191,7 @@ class StoreTest {
     assertThat(rig.disk.usedBytes()).isZero();
   }
 
-  /** As a census reads its site's backlog and its accounts' names, once in each round. */
+  /** As a site reads its accounts' names, once after each fence. */
   @Test
   void aSpoolThatIsReadInOrderMakesTheLoopWaitOnlyAtFirst() {
     Shelf.Spool spool = shelf.spool(0);

@@ -55,7 +55,7 @@ class WrongLeaderTest {
   void aBitThatFlipsInATableStopsTheNodeAndIsNeverWritten() throws Exception {
     leader.charges().put(JOB, PAID);
     long[][] pages = (long[][]) field(field(leader.charges(), "active"), "pages");
-    pages[0][4] ^= 1; // The first charge's key.
+    pages[0][5] ^= 1; // The first charge's key.
 
     assertThatThrownBy(() -> leader.checkpoint("saved", List.of()))
         .hasMessageContaining("check this machine's memory");
