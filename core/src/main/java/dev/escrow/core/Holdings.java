@@ -230,6 +230,7 @@ final class Holdings implements Component {
     if (units > 0) {
       credit(charge.account(), units);
       open(charge.account()).add(RETURNED, units);
+      site.observer.returned(charge, units);
       site.noteGivenBack(charge.account(), units);
     }
     report(charge.account());

@@ -67,12 +67,14 @@ public final class Ledger {
   /** How often a ledger that {@link #wantsTicks} should get an entry, even an empty one. */
   static final long TICK_MILLIS = 250;
 
+  final Site site;
+  final Books books;
+  final Claims claims;
+
   private final Components components = new Components();
-  private final Site site;
   private final RequestIds redemptionIds;
   private final PurchaseIds purchaseIds;
   private final Deferrals deferrals;
-  private final Books books;
   private final Holdings holdings;
   private final Asks asks;
   private final Redemptions redemptions;
@@ -145,7 +147,7 @@ public final class Ledger {
     books.onReported(totalsSweep::onReported);
     settlement = new Settlement(site, voids, totalsSweep);
     barriers = components.add("barriers", new Barriers(site, holdings));
-    Claims claims = components.add("claims", new Claims(site, books, barriers));
+    claims = components.add("claims", new Claims(site, books, barriers));
     var hints = components.add("remainder hints", new RemainderHints(site));
     refusals = components.add("refusals", new Refusals(site, claims, hints));
     unneededOffers = components.add("unneeded offers", new UnneededOffers(site, books));

@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import dev.escrow.core.dedup.ChargeRecord;
+
 /** Hears what a ledger does. Every replica of a site tells its own observer the same story. */
 public interface Observer {
   /** What follows, up to {@link #applied}, is the work of this entry. They count from 0. */
@@ -18,6 +20,9 @@ public interface Observer {
 
   /** Rights left for another site. */
   default void transferred(int to, Key account, long units) {}
+
+  /** So many more units of this site's charge have come back, since it was a duplicate. */
+  default void returned(ChargeRecord charge, long units) {}
 
   /** A redemption could not be answered in its own entry. */
   default void waited(Request.Redeem request) {}

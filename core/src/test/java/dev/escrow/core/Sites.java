@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.dedup.IndexReport;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +50,12 @@ final class Sites {
 
   /** The sites whose indexes stand still, a bit each. */
   int stoppedIndexes;
+
+  /** The slots for which the test runs indexes of its own, a bit each. */
+  int slotsIndexedByTest;
+
+  /** By site, who hears of its entries, answers, transfers and returned duplicates. */
+  final Map<Integer, Observer> observers = new HashMap<>();
 
   private final Placement placement;
   private final List<List<IndexNode>> indexes = new ArrayList<>();
@@ -136,8 +143,33 @@ final class Sites {
           @Override
           public void answered(long ticket, Answer answer) {
             requireNonNull(pending.get(site).remove(ticket), "one answer each").answer = answer;
+            observerOf(site).answered(ticket, answer);
+          }
+
+          @Override
+          public void applying(long number, Entry entry) {
+            observerOf(site).applying(number, entry);
+          }
+
+          @Override
+          public void applied() {
+            observerOf(site).applied();
+          }
+
+          @Override
+          public void transferred(int to, Key account, long units) {
+            observerOf(site).transferred(to, account, units);
+          }
+
+          @Override
+          public void returned(ChargeRecord charge, long units) {
+            observerOf(site).returned(charge, units);
           }
         });
+  }
+
+  private Observer observerOf(int site) {
+    return observers.getOrDefault(site, new Observer() {});
   }
 
   static Key key(String name) {
@@ -308,8 +340,9 @@ final class Sites {
     List<IndexReport> last = List.of();
     while (runsIndexes(site)) {
       List<IndexReport> reports =
-          indexes.get(site).stream()
-              .map(node -> report(site, node))
+          IntStream.range(0, topology.slots())
+              .filter(slot -> (slotsIndexedByTest >> slot & 1) == 0)
+              .mapToObj(slot -> report(site, index(site, slot)))
               .filter(Objects::nonNull)
               .toList();
       if (reports.isEmpty()) {
