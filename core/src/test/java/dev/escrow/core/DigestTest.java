@@ -70,7 +70,7 @@ class DigestTest {
   @Test
   void aReplicaWhoseShelfHasLostAnIdAppliesNothingOnceTheOthersDigestIsInTheLog() {
     finishRound(ORDER, JOB);
-    secondShelf.charges(IdKind.REDEMPTION).forgetBefore(1);
+    secondShelf.charges(IdKind.OWN).forgetBefore(1);
     finishRound(JOB);
     long ticket = second.nextTicket();
     assertThatThrownBy(() -> finishRound(JOB)).isInstanceOf(Digest.MismatchException.class);
@@ -137,7 +137,7 @@ class DigestTest {
             false,
             agreed,
             Map.of(),
-            null);
+            List.of());
     return Entry.decode(new Decoder(entry.encode(new Encoder()).take()));
   }
 }

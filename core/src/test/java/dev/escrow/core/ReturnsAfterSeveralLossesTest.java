@@ -192,7 +192,7 @@ class ReturnsAfterSeveralLossesTest {
     }
 
     private void deliverMostLinks() {
-      int slow = heirLags ? STEWARD * SITES + sites.topology.heirOf(STEWARD) : -1;
+      int slow = heirLags ? STEWARD * SITES + sites.topology.configuration().heirOf(0) : -1;
       for (int link = 0; link < SITES * SITES; link++) {
         for (Lane lane : Lane.ALL) {
           if (random.nextInt(4) > 0
