@@ -160,9 +160,16 @@ final class Books implements Component {
 
   /** Lets placement move the rights that no waiting request needs. */
   void place(Book book) {
-    if (!expectsAsk(book.account) && book.hasRightsToPlace()) {
+    if (!expectsAsk(book.account) && book.hasRightsToPlace() && !isOnlyRestated(book)) {
       placement.place(book);
     }
+  }
+
+  /** A new steward must not move the rights of idle accounts by books that are half filled in. */
+  private boolean isOnlyRestated(Book book) {
+    return book.settlesMillis() == 0
+        && !site.reconfiguration.isComplete(site.topology.slotOf(book.account))
+        && book.notes() == null;
   }
 
   /** A hint that the book and the notes of an account with this prefix will soon be needed. */

@@ -101,9 +101,6 @@ final class Reads implements Component {
   private void begin(long ticket, Request request) {
     var read = new Read(++lastNumber, ticket, request, site.uncutSites(), !site.partitioned());
     Key id = request instanceof Request.Lookup lookup ? lookup.id().key() : null;
-    if (id != null && site.generations.current() < lostIdsEndGeneration) {
-      read.ask = claims.openAsk(slotOf(read), id);
-    }
     add(read);
     site.sendToAll(read.awaitedSites, new Poll(request.account(), read.number, id));
   }
@@ -246,7 +243,7 @@ final class Reads implements Component {
     if (!read.reachesAll) {
       return No.UNDECIDED;
     }
-    if (read.ask != Position.START && !isSearched(slotOf(read), id, read.ask)) {
+    if (site.generations.current() < lostIdsEndGeneration && !searchIndex(read, id)) {
       return mayWait ? null : No.UNDECIDED;
     }
     Cost largest = read.largestCharge();
@@ -257,8 +254,17 @@ final class Reads implements Component {
     return mayBeLost || read.mayYetBeCharged() ? No.UNDECIDED : No.NOT_CHARGED;
   }
 
-  private boolean isSearched(int slot, Key id, long ask) {
-    return site.comparisons.isRecovered(slot) && site.comparisons.of(slot, id).asks() >= ask;
+  /** Asks the index once it has every fenced site's charges, and tells whether it has answered. */
+  private boolean searchIndex(Read read, Key id) {
+    int slot = slotOf(read);
+    if (!site.comparisons.isRecovered(slot)) {
+      return false;
+    }
+    if (read.ask == Position.START) {
+      read.ask = claims.openAsk(slot, id);
+      byAsk.put(new AskPlace(slot, read.ask), read);
+    }
+    return site.comparisons.of(slot, id).asks() >= read.ask;
   }
 
   private @Nullable Answer balance(Read read, boolean mayWait) {
