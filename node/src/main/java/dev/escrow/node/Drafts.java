@@ -8,6 +8,7 @@ import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
 import dev.escrow.core.Ledger;
 import dev.escrow.core.Request;
+import dev.escrow.core.dedup.IndexReport;
 import dev.escrow.host.Loop;
 import dev.escrow.log.DiskSpace;
 import dev.escrow.store.Store;
@@ -48,7 +49,8 @@ final class Drafts {
   private static final int WINDOWS_PER_MARGIN = 8;
 
   /** The contents of the next entry, with what the store holds for their IDs. */
-  record Draft(List<Attempt> attempts, List<Frame> frames, IdPrefetch prefetch) {}
+  record Draft(
+      List<Attempt> attempts, List<Frame> frames, List<IndexReport> reports, IdPrefetch prefetch) {}
 
   private final Loop loop;
   private final Ledger ledger;
@@ -223,7 +225,7 @@ final class Drafts {
   }
 
   /** Begins a draft, unless one is being looked up, and runs the task once it is ready. */
-  void begin(boolean withCalls, long nowNanos, Runnable onReady) {
+  void begin(boolean withCalls, List<IndexReport> reports, long nowNanos, Runnable onReady) {
     if (lookingUp) {
       return;
     }
@@ -241,7 +243,8 @@ final class Drafts {
 
     List<Frame> frames =
         bulk.isEmpty() ? inbox.takeFrames(size.requests()) : inbox.takeUrgent(size.requests());
-    var ids = new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList());
+    var ids =
+        new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList(), reports);
     frames.addAll(0, lookedUp);
     takenFrames = frames;
     lookingUp = true;
@@ -252,7 +255,7 @@ final class Drafts {
         prefetch -> {
           prefetches.forEach(prefetch::add);
           lookingUp = false;
-          ready = new Draft(batch, frames, prefetch);
+          ready = new Draft(batch, frames, reports, prefetch);
           onReady.run();
         });
   }

@@ -50,12 +50,12 @@ final class LaneSender<F> {
 
     @Override
     public long end() {
-      return outbox.sendableEnd();
+      return outbox.end();
     }
 
     @Override
     public Slice<Frame> slice(long first, int maxBytes) {
-      Frame frame = outbox.frameToSend(first, maxBytes);
+      Frame frame = outbox.frame(first, maxBytes);
       return new Slice<>(frame, frame.end(), frame.bytes(), frame.wireBytes());
     }
   }

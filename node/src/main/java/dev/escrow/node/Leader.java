@@ -533,7 +533,7 @@ final class Leader {
     } else {
       boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
       entryGap.entryBegan(now);
-      drafts.begin(!holding, now, this::propose);
+      drafts.begin(!holding, router.takeReports(), now, this::propose);
     }
   }
 
@@ -566,7 +566,7 @@ final class Leader {
             drafts.disksAreFull(),
             replicas.takeAgreedDigest(),
             links.departuresUnknownTo(ledger),
-            router.takeReports(),
+            ready.reports(),
             stale.takeConfirmations(now));
     proposedView = entry.view();
     wasAway = false;
