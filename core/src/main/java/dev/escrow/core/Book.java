@@ -260,22 +260,17 @@ public final class Book {
     return sum(members(), at -> Long.signum(get(POSITION, at))) > 0;
   }
 
-  /**
-   * All that the sites are known to have sold. If fenced sites have passed on more than that
-   * explains, the rest came from a sale whose news was lost with them.
-   */
+  /** All that the sites are known to have sold. */
   long purchased() {
+    return sum((1 << sites()) - 1, at -> get(SOLD, at)) + forgottenSales();
+  }
+
+  /** What members have had from fenced sites beyond their known sales. It was bought too. */
+  long forgottenSales() {
     int fenced = site.topology.roster().fenced();
-    int slot = site.topology.slotOf(account);
-    long sold = sum(members() | fenced, at -> get(SOLD, at));
-    if (fenced == 0 || !site.reconfiguration.isComplete(slot)) {
-      return sold;
-    }
-    long mayBeDuplicates =
-        site.comparisons.isRecovered(slot)
-            ? books.voids.dueTo(fenced, account)
-            : sum(fenced, at -> Long.signum(get(POSITION, at)) * get(SPENT, at));
-    return sold + Math.max(0, -lost() - mayBeDuplicates);
+    return fenced != 0 && site.reconfiguration.isComplete(site.topology.slotOf(account))
+        ? Math.max(0, netFromFenced() - sum(fenced, at -> get(SOLD, at)))
+        : 0;
   }
 
   /**

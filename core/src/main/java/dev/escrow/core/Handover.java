@@ -17,8 +17,10 @@ import java.util.function.LongConsumer;
  * <ol>
  *   <li>Every member passes on the lost sites' latest sales, which some member may lack.
  *   <li>It sends each steward the lost sites' totals as it knows them, and then {@link PassedOn}.
- *   <li>A steward that has had all that, and every restatement, copies its books to the sites that
- *       may lack them: new members, a new heir, and all members if it has inherited a slot.
+ *   <li>A steward that has had all that, and every restatement, enters the sales that no member
+ *       heard of, as far as their rights survive.
+ *   <li>It copies its books to the sites that may lack them: new members, a new heir, and all
+ *       members if it has inherited a slot.
  *   <li>It sends the members that are not founders the IDs of its accounts' purchases.
  * </ol>
  *
@@ -140,6 +142,9 @@ final class Handover implements Component {
     if (stage == Stage.LOST_TOTALS && passOnLostTotals() && deferrals.isEmpty()) {
       passedOn[site.self] = fenced();
       site.sendInBulk(fenced() == 0 ? 0 : site.others(), new PassedOn(fenced(), 0));
+      enter(Stage.FORGOTTEN_SALES);
+    }
+    if (stage == Stage.FORGOTTEN_SALES && enterForgottenSales()) {
       enter(Stage.BOOKS);
     }
     if (stage == Stage.BOOKS && (owedBooks == 0 || copyBooks())) {
@@ -184,13 +189,33 @@ final class Handover implements Component {
     }
   }
 
-  private boolean copyBooks() {
-    for (int rest = site.topology.slotsOf(site.self); rest != 0; rest &= rest - 1) {
-      if (!site.reconfiguration.isComplete(Integer.numberOfTrailingZeros(rest))) {
-        return false;
-      }
+  private boolean enterForgottenSales() {
+    int slots = site.topology.slotsOf(site.self);
+    int complete = site.topology.slotsWhere(site.reconfiguration::isComplete);
+    return slots == 0
+        || ((slots & ~complete) == 0
+            && isReceived()
+            && visit(
+                fenced() == 0 ? 0 : books.table.size(),
+                row -> enterForgottenSales(books.table.key((int) row))));
+  }
+
+  /** Otherwise those units would be taken off the write-off of the next site to be lost. */
+  private void enterForgottenSales(Key account) {
+    if (site.topology.stewardOf(account) != site.self) {
+      return;
     }
-    return isReceived() && visit(names.size(), each -> copyBook(names.get(each)));
+    Book book = books.read(account);
+    long units = book.forgottenSales();
+    if (units > 0) {
+      int seller = Integer.numberOfTrailingZeros(fenced()); // Only the fenced sites' sum matters.
+      book.learn(seller, Totals.ofSold(book.totals(seller).sold() + units));
+      site.sendInBulk(site.others(), BookCopy.of(book, fenced(), ""));
+    }
+  }
+
+  private boolean copyBooks() {
+    return visit(names.size(), each -> copyBook(names.get(each)));
   }
 
   private void copyBook(Names.Name name) {

@@ -51,8 +51,9 @@ class CopiedIdsTest {
   }
 
   private void pass(long millis) {
-    for (int part = 0; part < 30; part++) {
-      sites.elapse(millis / 30);
+    long parts = Math.max(30, millis / LossStories.STEP_MILLIS);
+    for (int part = 0; part < parts; part++) {
+      sites.elapse(millis / parts);
       sites.runUntilSettled();
       for (int link = 0; link < sites.count() * sites.count(); link++) {
         if (sites.ledger(link / sites.count()).view().up(link % sites.count())) {
@@ -234,7 +235,7 @@ class CopiedIdsTest {
     Sites.Pending retry = sites.sendAll(survivors()[0], jobs("job", 1)).getFirst();
     pass(30_000);
 
-    assertThat(retry.answer).isEqualTo(new Yes(1, WEST, true));
+    assertThat(retry.answer).isEqualTo(new Yes(1, EAST, true));
   }
 
   @Test

@@ -63,6 +63,7 @@ class FenceTest {
   @Test
   void whatASiteWasHeardToSpendIsNotWrittenOff() {
     sites.settle(WEST, redeem("heard", 5));
+    sites.settle(STEWARD, new Request.Balance(ACME));
     sites.isolate(WEST);
     sites.send(WEST, redeem("unheard", 7));
     fence(WEST, HEIR);
@@ -145,7 +146,7 @@ class FenceTest {
     sites.send(WEST, redeem("job", 10));
     fence(STEWARD, WEST);
 
-    assertThat(sites.settle(HEIR, redeem("job", 10))).isEqualTo(new Yes(10, WEST, true));
+    assertThat(sites.settle(HEIR, redeem("job", 10))).isEqualTo(new Yes(10, HEIR, false));
     assertExactlyLeft(40, WEST);
   }
 
@@ -348,8 +349,10 @@ class FenceTest {
     assertThat(rest.isYes()).isTrue();
     fence(STEWARD, WEST);
 
-    assertThat(sites.settle(HEIR, new Request.Balance(ACME)))
-        .isEqualTo(new Answer.Balance(101, List.of(0L, kept, 0L), true));
+    var balance = (Answer.Balance) requireNonNull(sites.settle(HEIR, new Request.Balance(ACME)));
+    assertThat(balance).extracting("purchased", "complete").containsExactly(101L, true);
+    assertThat(balance.heldBySite().getFirst()).isZero();
+    assertThat(balance.heldBySite().stream().mapToLong(each -> each).sum()).isEqualTo(kept);
   }
 
   @Test
@@ -362,7 +365,7 @@ class FenceTest {
     pair.send(HEIR, new Request.Fence(STEWARD, true));
     pair.runUntilSettled();
 
-    assertThat(pair.settle(HEIR, ORDER)).isEqualTo(No.SUSPENDED);
+    assertThat(pair.settle(HEIR, ORDER)).isEqualTo(new Yes(100, STEWARD, true));
   }
 
   private void askAndLeaveTheGrantOnItsWay(int asker, Request request) {
@@ -634,18 +637,19 @@ class FenceTest {
   }
 
   @Test
-  void aLookupDeniesNoChargeThatANewSiteMayStillMake() {
+  void aLookupThatMissesANewSiteDeniesNoChargeThatItLaterMakes() {
     int newcomer = sites.join();
-    Pending parked = sites.send(newcomer, redeem("job", 10));
+    Pending early = sites.send(newcomer, redeem("job", 10));
     Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
     for (int founder : List.of(HEIR, WEST)) {
       sites.deliver(STEWARD, founder, Lane.URGENT);
       sites.deliver(founder, STEWARD, Lane.URGENT);
     }
-    assertThat(lookup.answer).isEqualTo(No.UNDECIDED);
+    assertThat(lookup.answer).isEqualTo(No.NOT_CHARGED);
 
     sites.runUntilSettled();
-    assertThat(parked.isYes()).isTrue();
+    assertThat(early.answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(100);
     assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("other"))))
         .isEqualTo(No.NOT_CHARGED);
   }
@@ -654,7 +658,7 @@ class FenceTest {
   void aLookupDeniesNoSuchChargeUnderALeaderWithTheOldFile() {
     Topology oldFile = sites.topology;
     int newcomer = sites.join();
-    Pending parked = sites.send(newcomer, redeem("job", 10));
+    Pending early = sites.send(newcomer, redeem("job", 10));
     sites.elect(STEWARD, oldFile);
     Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
     for (int founder : List.of(HEIR, WEST)) {
@@ -664,19 +668,20 @@ class FenceTest {
     sites.elect(STEWARD, sites.topology);
     sites.runUntilSettled();
 
-    assertThat(parked.isYes()).isTrue();
-    assertThat(lookup.answer).isEqualTo(No.UNDECIDED);
+    assertThat(early.answer).isEqualTo(No.UNDECIDED);
+    assertThat(lookup.answer).isEqualTo(No.NOT_CHARGED);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(100);
   }
 
   @Test
-  void unitsThatANewSiteHadFromALostStewardAreNotCalledInsufficient() {
+  void aNewSiteThatTheHeirHasMissedHasNoUnitsThatItsRefusalLeavesOut() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
     long kept = pair.ledger(HEIR).held(ACME);
     int newcomer = pair.join();
     pair.deliver(HEIR, STEWARD, Lane.URGENT); // The heir expects it, and never hears from it.
     pair.isolate(HEIR);
-    assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
+    assertThat(pair.settle(newcomer, redeem("job", 10))).isEqualTo(No.UNDECIDED);
     pair.send(HEIR, new Request.Fence(STEWARD, true));
     pair.runUntilSettled();
 
@@ -684,7 +689,10 @@ class FenceTest {
     pair.runUntilSettled();
     pair.elapse(10_000);
 
-    assertThat(more.answer).isEqualTo(No.UNDECIDED);
+    assertThat(more.answer).isEqualTo(No.INSUFFICIENT);
+    pair.isolate(STEWARD);
+    pair.runUntilSettled();
+    assertThat(pair.ledger(HEIR).held(ACME) + pair.ledger(newcomer).held(ACME)).isEqualTo(kept);
   }
 
   @Test
@@ -692,14 +700,14 @@ class FenceTest {
     int newcomer = sites.joinUnlistedAt(1 << HEIR);
     Pending early = sites.send(newcomer, redeem("job", 10));
     sites.runUntilSettled();
-    assertThat(early.answer).isNull();
+    assertThat(early.answer).isEqualTo(No.UNDECIDED);
     assertThat(sites.ledger(newcomer).held(ACME)).isZero();
 
     sites.reload(STEWARD);
     sites.elect(HEIR, sites.topology);
     sites.runUntilSettled();
 
-    assertThat(early.isYes()).isTrue();
+    assertThat(sites.settle(newcomer, redeem("job", 10))).isEqualTo(new Yes(10, newcomer, false));
     assertExactlyLeft(90, newcomer);
   }
 
@@ -742,13 +750,10 @@ class FenceTest {
   }
 
   @Test
-  void butNotIfAnyMemberHadHeardFromIt() {
+  void butNotIfEveryMemberHadHeardFromIt() {
     int newcomer = sites.join();
-    sites.deliver(STEWARD, HEIR, Lane.URGENT);
-    sites.deliver(WEST, HEIR, Lane.URGENT);
+    sites.runUntilQuiet();
     sites.send(newcomer, redeem("job", 10));
-    sites.deliver(newcomer, HEIR, Lane.URGENT);
-    assertThat(sites.ledger(HEIR).topology().roster().has(newcomer)).isTrue();
 
     fence(newcomer, STEWARD);
     sites.reload(STEWARD);
@@ -776,7 +781,7 @@ class FenceTest {
   }
 
   @Test
-  void anHeirWhoseNextLeaderHasTheOldFileStillExpectsTheNewSite() {
+  void thatRefusalIsRightTooIfTheHeirsNextLeaderHasTheOldFile() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
     long kept = pair.ledger(HEIR).held(ACME);
@@ -785,7 +790,7 @@ class FenceTest {
     pair.deliver(HEIR, STEWARD, Lane.URGENT);
     pair.isolate(HEIR);
     pair.elect(HEIR, oldFile);
-    assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
+    assertThat(pair.settle(newcomer, redeem("job", 10))).isEqualTo(No.UNDECIDED);
     pair.send(HEIR, new Request.Fence(STEWARD, true));
     pair.runUntilSettled();
 
@@ -793,7 +798,10 @@ class FenceTest {
     pair.runUntilSettled();
     pair.elapse(10_000);
 
-    assertThat(more.answer).isEqualTo(No.UNDECIDED);
+    assertThat(more.answer).isEqualTo(No.INSUFFICIENT);
+    pair.isolate(STEWARD);
+    pair.runUntilSettled();
+    assertThat(pair.ledger(HEIR).held(ACME) + pair.ledger(newcomer).held(ACME)).isEqualTo(kept);
   }
 
   @Test
@@ -807,13 +815,13 @@ class FenceTest {
 
     Pending purchase = sites.send(newcomer, topUp);
     sites.runUntilSettled();
-    assertThat(purchase.answer).isNull();
+    assertThat(purchase.answer).isEqualTo(No.UNDECIDED);
     assertThat(sites.ledger(newcomer).held(ACME)).isZero();
-    assertThat(sites.settle(newcomer, redeem("job", 5))).isEqualTo(No.CUT_OFF);
+    assertThat(sites.settle(newcomer, redeem("job", 5))).isEqualTo(No.UNDECIDED);
 
     sites.heal();
     sites.runUntilSettled();
-    assertThat(purchase.isYes()).isTrue();
+    assertThat(sites.settle(newcomer, topUp)).isEqualTo(new Yes(5, newcomer, false));
     assertExactlyLeft(105, HEIR);
   }
 
@@ -826,11 +834,11 @@ class FenceTest {
     var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", newcomer), 5, newcomer);
     Pending purchase = sites.send(newcomer, topUp);
     assertThat(sites.settle(newcomer, redeem("job", 1))).isNotNull();
-    assertThat(purchase.answer).isNull();
+    assertThat(purchase.answer).isEqualTo(No.UNDECIDED);
 
     fence(STEWARD, HEIR);
 
-    assertThat(purchase.isYes()).isTrue();
+    assertThat(sites.settle(newcomer, topUp)).isEqualTo(new Yes(5, newcomer, false));
   }
 
   @Test
@@ -841,23 +849,23 @@ class FenceTest {
     var topUp = new Request.Purchase(ACME, "acme", sites.minted("top-up", newcomer), 5, newcomer);
     Pending purchase = sites.send(newcomer, topUp);
     sites.runUntilSettled();
-    assertThat(purchase.answer).isNull();
+    assertThat(purchase.answer).isEqualTo(No.UNDECIDED);
 
     fence(STEWARD, HEIR);
 
-    assertThat(purchase.isYes()).isTrue();
+    assertThat(sites.settle(newcomer, topUp)).isEqualTo(new Yes(5, newcomer, false));
     assertExactlyLeft(55, newcomer);
   }
 
   @Test
-  void whatANewSiteHadFromALostStewardLeavesTheWriteOffAndIsNoPurchase() {
+  void aNewSiteThatOnlyALostStewardHadHeardChangesNeitherWriteOffNorPurchases() {
     Sites pair = new Sites(2, 50, new EvenSplit());
     pair.settle(STEWARD, ORDER);
     long kept = pair.ledger(HEIR).held(ACME);
     int newcomer = pair.join();
     pair.deliver(HEIR, STEWARD, Lane.URGENT); // The heir expects it, and never hears from it.
     pair.isolate(HEIR);
-    assertThat(pair.settle(newcomer, redeem("job", 10))).isInstanceOf(Yes.class);
+    assertThat(pair.settle(newcomer, redeem("job", 10))).isEqualTo(No.UNDECIDED);
     pair.send(HEIR, new Request.Fence(STEWARD, true));
     pair.runUntilSettled();
     assertThat(pair.ledger(HEIR).writtenOff(0).losses())
@@ -866,9 +874,9 @@ class FenceTest {
     pair.isolate(STEWARD); // Only now does the heir hear of the new site.
     pair.runUntilSettled();
 
-    long left = kept + pair.ledger(newcomer).held(ACME);
+    assertThat(pair.ledger(HEIR).held(ACME) + pair.ledger(newcomer).held(ACME)).isEqualTo(kept);
     assertThat(pair.ledger(HEIR).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", 100 - 10 - left, 0));
+        .containsExactly(new Loss("acme", 100 - kept, 0));
     assertThat(pair.settle(HEIR, new Request.Balance(ACME)))
         .isInstanceOfSatisfying(
             Answer.Balance.class, balance -> assertThat(balance.purchased()).isEqualTo(100));

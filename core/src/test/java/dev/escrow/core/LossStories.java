@@ -15,6 +15,9 @@ abstract class LossStories {
   static final Key ACME = Sites.key("acme");
   static final long HOUR = 3_600_000;
 
+  /** Time passes in steps of about this long at most, since each can end only one generation. */
+  static final long STEP_MILLIS = 600_000;
+
   static final class NoLoans extends EvenSplit {
     @Override
     public void place(Book book) {}
@@ -36,9 +39,10 @@ abstract class LossStories {
   }
 
   void pass(long millis) {
-    for (int part = 0; part < 10; part++) {
+    long parts = Math.max(10, millis / STEP_MILLIS);
+    for (int part = 0; part < parts; part++) {
       sites.runUntilSettled();
-      sites.elapse(millis / 10);
+      sites.elapse(millis / parts);
     }
     sites.runUntilSettled();
   }

@@ -23,6 +23,19 @@ class MostUnitsTest {
     return new Request.Purchase(ACME, "acme", id, units, site);
   }
 
+  /** The new site has had a header from every member, but none of the steward's messages. */
+  private static int joinUntilItServes(Sites sites) {
+    int newcomer = sites.join();
+    for (int link = 0; link < newcomer * newcomer; link++) {
+      sites.deliver(link / newcomer, link % newcomer, Lane.URGENT);
+    }
+    for (int member = 0; member < newcomer; member++) {
+      sites.deliver(newcomer, member, Lane.URGENT);
+      sites.deliver(member, newcomer, Lane.URGENT);
+    }
+    return newcomer;
+  }
+
   @Test
   void aFullAccountBuysNothingMoreAtAnySite() {
     var sites = new Sites(3, 50, new EvenSplit());
@@ -49,7 +62,7 @@ class MostUnitsTest {
   void norDoesItAtASiteThatIsStillJoining() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
-    int newcomer = sites.join();
+    int newcomer = joinUntilItServes(sites);
     sites.send(newcomer, order(sites, "one", newcomer, 1));
     sites.runUntilSettled();
 
@@ -64,7 +77,7 @@ class MostUnitsTest {
       sites.settle(STEWARD, new Request.Purchase(Sites.key(name), name, own(name), Units.MAX, 0));
     }
     sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
-    int newcomer = sites.join();
+    int newcomer = joinUntilItServes(sites);
     Pending order = sites.send(newcomer, order(sites, "one", newcomer, 1));
     sites.runUntilQuiet();
     sites.reload(STEWARD);
@@ -185,7 +198,7 @@ class MostUnitsTest {
   @Test
   void anOrdinaryAccountThatBuysAtAJoiningSiteStillBuysInALaterCut() {
     var sites = new Sites(3, 50, new EvenSplit());
-    int newcomer = sites.join();
+    int newcomer = joinUntilItServes(sites);
     Pending first = sites.send(newcomer, order(sites, "first", newcomer, 1));
     sites.runUntilSettled();
     sites.isolate(newcomer);
@@ -198,8 +211,8 @@ class MostUnitsTest {
   void andInACutDuringTheJoinThoughAnotherAccountIsLarge() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(Sites.key("big"), "big", own("all"), Units.MAX, 0));
-    int newcomer = sites.join();
-    sites.runUntilQuiet(List.of(Lane.URGENT));
+    int newcomer = joinUntilItServes(sites);
+    sites.deliver(STEWARD, newcomer, Lane.URGENT);
     Invariants.check(sites.ledger(newcomer).isCounting(), "the site is still joining");
     sites.isolate(newcomer);
 

@@ -134,4 +134,17 @@ class WriteOffsTest extends LossStories {
 
     assertThat(heldBySurvivors() + writtenOff()).isEqualTo(95);
   }
+
+  /** See journal/write-offs-from-totals.md. */
+  @Test
+  @ExpectedToFail(
+      value = "A write-off goes by the lost site's reported totals, and not by its copied charges",
+      withExceptions = AssertionError.class)
+  void aChargeThatWasCopiedButNotReportedIsNotWrittenOff() {
+    sites.settle(WEST, redeem("job", 5));
+    loseAndFence(WEST);
+
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", 15, 0));
+  }
 }

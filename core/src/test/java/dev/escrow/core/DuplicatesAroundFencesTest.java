@@ -11,10 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An heir returns a duplicate that the lost steward cannot have returned, and no other. */
-class WithheldChargesTest {
+/** A duplicate comes back once, whatever the lost steward had done about it. */
+class DuplicatesAroundFencesTest {
   private static final int STEWARD = 0;
   private static final int HEIR = 1;
   private static final int WEST = 2;
@@ -73,8 +72,9 @@ class WithheldChargesTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1", "2, 3", "3, 2"})
-  void butNothingReturnsForChargesThatLieOverThatPeriodApart(int firstPayer, int secondPayer) {
-    assertThat(costUnderAShortenedPeriod(firstPayer, 92, secondPayer)).isEqualTo(8);
+  void soItDoesForChargesOverThatPeriodApartSinceNothingExpiresInTheCut(
+      int firstPayer, int secondPayer) {
+    assertThat(costUnderAShortenedPeriod(firstPayer, 92, secondPayer)).isEqualTo(5);
   }
 
   /** The lost steward's longer period stays in force until its fence. */
@@ -142,11 +142,12 @@ class WithheldChargesTest {
     return IntStream.range(0, 1 << 5);
   }
 
-  /** Only the payer that is lost too had been sent the duplicate, or told how much was read. */
+  /** Only the payer that is lost too had been sent the void of its duplicate. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
   void whatALostPayerWasSentIsNotReturnedAgain(int trips) {
     for (int payer : List.of(SOUTH, WEST)) {
+      sites.elapse(1);
       charge(payer, 5);
       sites.deliver(payer, STEWARD, Lane.BULK);
     }
@@ -210,9 +211,11 @@ class WithheldChargesTest {
     assertThat(cost()).isEqualTo(5);
   }
 
-  /** EAST's clock is heard last, after WEST has become strict in the census of SOUTH's fence. */
+  /**
+   * The cut keeps the ID in force for 30 hours. EAST is the last to restate after SOUTH's fence.
+   */
   @Test
-  void norOneThatItFoundInThatSitesPostponedReport() {
+  void threeChargesAcrossALongCutAndTwoFencesCostOne() {
     charge(HEIR, 5);
     sites.runUntilSettled();
     sites.cutOff(1 << SOUTH | 1 << EAST);
@@ -239,7 +242,7 @@ class WithheldChargesTest {
     lose(STEWARD);
     beginToFence(STEWARD);
 
-    assertThat(cost()).isEqualTo(10);
+    assertThat(cost()).isEqualTo(5);
   }
 
   private void deliverAllBut(int from, int to) {
@@ -254,9 +257,6 @@ class WithheldChargesTest {
 
   /** See journal/bug-duplicate-returned-twice.md. */
   @Test
-  @ExpectedToFail(
-      value = "after two losses at once only a charge that never left its site pays for a refund",
-      withExceptions = AssertionError.class)
   void aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteIsLostToo() {
     charge(WEST, 5);
     charge(EAST, 5);
@@ -268,14 +268,14 @@ class WithheldChargesTest {
     assertThat(cost()).isEqualTo(5);
   }
 
-  /** The new site has joined through the steward alone, and only it has heard how much was read. */
+  /** The new site has reached the steward alone. */
   @Test
-  void whatANewSiteWasSentUnseenIsNotReturnedAgain() {
+  void aNewSiteThatOnlyTheStewardHasHeardMakesNoDuplicate() {
     int newcomer = sites.join();
     for (int site = HEIR; site < newcomer; site++) {
       sites.deliver(site, STEWARD, Lane.URGENT);
     }
-    assertThatALoanToAnUnseenSiteIsNotRepeated(WEST, newcomer);
+    assertThatAnUnseenSiteChargesNothing(WEST, newcomer);
   }
 
   /** The first payer joined after the others had announced the second, which its file lacks. */
@@ -292,10 +292,10 @@ class WithheldChargesTest {
     assertThat(sites.settle(first, sale)).isInstanceOf(Answer.Yes.class);
     bought += sale.units();
     sites.reload(first);
-    assertThatALoanToAnUnseenSiteIsNotRepeated(first, second);
+    assertThatAnUnseenSiteChargesNothing(first, second);
   }
 
-  private void assertThatALoanToAnUnseenSiteIsNotRepeated(int payer, int newcomer) {
+  private void assertThatAnUnseenSiteChargesNothing(int payer, int newcomer) {
     int others = (1 << newcomer) - 1 - (1 << STEWARD);
     charge(payer, 5);
     sites.deliver(payer, STEWARD, Lane.BULK);
@@ -306,8 +306,9 @@ class WithheldChargesTest {
     }
     var sale = new Request.Purchase(ACME, "acme", sites.minted("more", newcomer), 5, newcomer);
     sites.runUntilQuiet();
-    assertThat(sites.settle(newcomer, sale)).isInstanceOf(Answer.Yes.class);
-    charge(newcomer, 5);
+    assertThat(sites.settle(newcomer, sale)).isEqualTo(Answer.No.UNDECIDED);
+    assertThat(sites.settle(newcomer, new Request.Redeem(ACME, own("job"), 5)))
+        .isEqualTo(Answer.No.UNDECIDED);
     sites.runUntilQuiet();
     sites.cutOff(1 << STEWARD | 1 << newcomer);
     beginToFence(STEWARD);
@@ -315,7 +316,7 @@ class WithheldChargesTest {
     sites.elect(payer, sites.topology);
     lose(STEWARD);
 
-    assertThat(cost() + sale.units()).isGreaterThanOrEqualTo(5);
+    assertThat(cost()).isEqualTo(5);
   }
 
   @Test
@@ -383,7 +384,7 @@ class WithheldChargesTest {
     lose(HEIR);
     sites.send(WEST, new Request.Fence(HEIR, true));
 
-    assertThat(cost()).isGreaterThanOrEqualTo(5);
+    assertThat(cost()).isEqualTo(5);
   }
 
   /** That heir finds the withheld charges by an inquiry, or is told of them in its census. */
@@ -406,6 +407,6 @@ class WithheldChargesTest {
     beginToFence(STEWARD);
     beginToFence(HEIR);
 
-    assertThat(cost()).isGreaterThanOrEqualTo(5);
+    assertThat(cost()).isEqualTo(5);
   }
 }
