@@ -265,12 +265,18 @@ public final class Book {
     return sum((1 << sites()) - 1, at -> get(SOLD, at)) + forgottenSales();
   }
 
-  /** What members have had from fenced sites beyond their known sales. It was bought too. */
+  /** What fenced sites have passed on beyond their known sales. Its news was lost with them. */
   long forgottenSales() {
     int fenced = site.topology.roster().fenced();
-    return fenced != 0 && site.reconfiguration.isComplete(site.topology.slotOf(account))
-        ? Math.max(0, netFromFenced() - sum(fenced, at -> get(SOLD, at)))
-        : 0;
+    int slot = site.topology.slotOf(account);
+    if (fenced == 0 || !site.reconfiguration.isComplete(slot)) {
+      return 0;
+    }
+    long mayBeDuplicates =
+        site.comparisons.isRecovered(slot)
+            ? books.voids.dueTo(fenced, account)
+            : sum(fenced, at -> Long.signum(get(POSITION, at)) * get(SPENT, at));
+    return Math.max(0, -lost() - mayBeDuplicates);
   }
 
   /**

@@ -247,9 +247,9 @@ class CopiedIdsTest {
     assertThat(held()).isEqualTo(1);
   }
 
-  /** As under a steward that lives, the ID's period runs from the payment that counts. */
+  /** Its payer has said yes, so a voided charge replays for as long as any other. */
   @Test
-  void aLaterVoidPaymentDoesNotLengthenThePeriod() {
+  void aLaterVoidPaymentLastsForItsOwnPeriodAndNoLonger() {
     charge(WEST, "job", 1);
     pass(20 * HOUR);
     charge(EAST, "job", 1);
@@ -257,6 +257,8 @@ class CopiedIdsTest {
     sites.settle(EAST, new Request.Redeem(ACME, own("the duplicate's unit"), 1));
     fence(STEWARD, WEST);
     pass(10 * HOUR);
+    assertReplayed("job", 1, EAST);
+    pass(18 * HOUR);
     Sites.Pending anew = sites.sendAll(HEIR, jobs("job", 1)).getFirst();
     pass(30_000);
 
