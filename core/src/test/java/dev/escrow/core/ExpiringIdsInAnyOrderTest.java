@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
  * Own IDs are retried at any site throughout their retention period, and used again long after it.
  * Meanwhile sites are cut off or switched off for days, lanes stall, disks fill and wall clocks
- * jump. Each use of an ID must cost once. Only in a game in which sites go off may one cost
- * nothing, and then only if the steward has been off, or if it began less than a period after the
- * last was reported.
+ * jump. No use of an ID may cost more than once. Each answer and the final cost must be exactly
+ * those of the {@link IdHistory}.
  */
 class ExpiringIdsInAnyOrderTest {
   private static final int STEWARD = 0;
@@ -21,19 +21,31 @@ class ExpiringIdsInAnyOrderTest {
   private static final long BOUGHT = 1L << 50;
 
   @Test
-  void everyUseOfAnIdCostsOnce() {
+  void noUseCostsTwiceAndOneIsFreeOnlyWithinTheWindowOfAnother() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 600); seed++) {
       try {
-        new Game(new SplittableRandom(seed)).play();
+        new Game(new SplittableRandom(seed), 0).play();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }
     }
   }
 
+  /** Faults hold the generations back, so here a calm day follows each heal. */
+  @Test
+  void idsThatExpireBetweenFaultsCostAgain() {
+    long paidAgain = 0;
+    for (int seed = 0; seed < 50; seed++) {
+      var game = new Game(new SplittableRandom(seed), 24);
+      game.play();
+      paidAgain += game.histories().filter(IdHistory::wasPaidAgain).count();
+    }
+    assertThat(paidAgain).isGreaterThan(20);
+  }
+
   /** One use of an ID, with its retries. */
   private static final class Use {
-    final RequestId id;
+    final IdHistory id;
     final long units;
     final int firstHour;
 
@@ -43,7 +55,7 @@ class ExpiringIdsInAnyOrderTest {
     boolean isFollowed;
     boolean followsInDoubt;
 
-    Use(RequestId id, long units, int firstHour) {
+    Use(IdHistory id, long units, int firstHour) {
       this.id = id;
       this.units = units;
       this.firstHour = firstHour;
@@ -54,13 +66,14 @@ class ExpiringIdsInAnyOrderTest {
     private final SplittableRandom random;
     private final Sites sites;
     private final boolean sitesGoOff;
+    private final int calmHours;
     private final List<Use> uses = new ArrayList<>();
     private int hour;
-    private long mayPassForRetries;
     private boolean stewardIsFull;
     private boolean stewardWentOff;
 
-    Game(SplittableRandom random) {
+    Game(SplittableRandom random, int calmHours) {
+      this.calmHours = calmHours;
       this.random = random;
       sites = new Sites(3 + random.nextInt(2), 50, new EvenSplit());
       sitesGoOff = random.nextBoolean();
@@ -74,7 +87,17 @@ class ExpiringIdsInAnyOrderTest {
       settle();
 
       long cost = uses.stream().mapToLong(use -> use.units).sum();
-      assertThat(BOUGHT - sites.heldEverywhere(ACME)).isBetween(cost - mayPassForRetries, cost);
+      assertThat(BOUGHT - sites.heldEverywhere(ACME))
+          .isLessThanOrEqualTo(cost)
+          .isEqualTo(histories().mapToLong(IdHistory::cost).sum());
+    }
+
+    Stream<IdHistory> histories() {
+      return uses.stream().map(use -> use.id).distinct();
+    }
+
+    private IdHistory newId() {
+      return new IdHistory(ACME, Sites.own("job" + uses.size()));
     }
 
     private void act(int site) {
@@ -86,7 +109,7 @@ class ExpiringIdsInAnyOrderTest {
         case 4 -> sites.wallMillis += random.nextLong(-100, 100) * HOUR;
         case 5 -> interrupt(site);
         case 6, 7, 8, 9, 10, 11, 12, 13 -> passHours(1 + random.nextInt(8));
-        case 14, 15 -> begin(site, new Use(Sites.own("job" + uses.size()), anyUnits(), hour));
+        case 14, 15 -> begin(site, new Use(newId(), anyUnits(), hour));
         case 16, 17, 18, 19, 20, 21, 22, 23, 24, 25 -> repeat(site);
         default -> deliver(site, random.nextInt(sites.count()));
       }
@@ -135,6 +158,11 @@ class ExpiringIdsInAnyOrderTest {
       sites.runUntilSettled();
       confirmAll();
       uses.forEach(use -> use.reportedHour = Math.min(use.reportedHour, hour));
+      for (int step = 0; step < 2 * calmHours; step++) {
+        sites.elapse(HOUR / 2);
+        sites.runUntilSettled();
+      }
+      hour += calmHours;
     }
 
     private long anyUnits() {
@@ -160,14 +188,12 @@ class ExpiringIdsInAnyOrderTest {
             !sitesGoOff || (!stewardWentOff && !use.followsInDoubt && hour - 28 > use.reportedHour);
         var next = new Use(use.id, surelyNew ? anyUnits() : use.units, hour);
         next.followsInDoubt = !surelyNew;
-        mayPassForRetries += surelyNew ? 0 : next.units;
         begin(site, next);
       }
     }
 
     private void send(int site, Use use) {
-      assertThat(sites.send(site, new Request.Redeem(ACME, use.id, use.units)).answer)
-          .isInstanceOf(Answer.Yes.class);
+      use.id.redeem(sites, site, use.units);
     }
   }
 }

@@ -111,7 +111,7 @@ class RetentionTest {
       if (hour <= 24) {
         assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
       }
-      sites.elapse(HOUR);
+      pass(2, HOUR / 2);
     }
     assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, false));
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
@@ -134,41 +134,48 @@ class RetentionTest {
     buy("first", 100);
     setRetentionEverywhere(30);
     sites.settle(EAST, job(5));
-    pass(30, 1_000);
+    pass(30 * 8, 125);
     assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
-    pass(5, 1_000);
+    pass(5 * 8, 125);
 
     assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, false));
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
   }
 
   @Test
-  void ownIdsAgeWhileTheirSiteIsOff() {
+  void ownIdsAgeOnlyOnceTheirSiteIsBack() {
+    var order = new Request.Purchase(ACME, "acme", own("first"), 100, STEWARD);
     buy("first", 100);
     sites.settle(STEWARD, job(5));
     pass(1, HOUR);
+
     sites.elapseWithout(STEWARD, 60 * 24 * HOUR);
     sites.runUntilQuiet();
 
+    assertThat(sites.settle(STEWARD, job(5))).isEqualTo(new Yes(5, STEWARD, true));
+    assertThat(sites.settle(STEWARD, order)).isEqualTo(new Yes(100, STEWARD, true));
+    pass(2 * 26, HOUR / 2);
     assertThat(sites.settle(STEWARD, job(5))).isEqualTo(new Yes(5, STEWARD, false));
-    assertThat(
-            sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("first"), 100, STEWARD)))
-        .isEqualTo(new Yes(100, STEWARD, false));
+    pass(30, 24 * HOUR);
+    assertThat(sites.settle(STEWARD, order)).isEqualTo(new Yes(100, STEWARD, false));
   }
 
   @Test
-  void soDoThoseOfItsLastMinutes() {
+  void anOwnIdDoesNotAgeWhileAnotherSiteIsOff() {
     buy("first", 100);
     sites.settle(EAST, job(5));
     pass(2, 60_000);
-    sites.elapseWithout(EAST, 60 * 24 * HOUR);
+
+    sites.elapseWithout(WEST, 60 * 24 * HOUR);
     sites.runUntilQuiet();
 
+    assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, true));
+    pass(2 * 27, HOUR / 2);
     assertThat(sites.settle(EAST, job(5))).isEqualTo(new Yes(5, EAST, false));
   }
 
   @Test
-  void thoseThatASiteChargesAfterItWasOffDoNotAgeWithThem() {
+  void anIdThatIsChargedAfterAnOutageLastsTheWholePeriod() {
     buy("first", 100);
     pass(1, HOUR);
     sites.elapseWithout(EAST, 60 * 24 * HOUR);
@@ -179,7 +186,7 @@ class RetentionTest {
   }
 
   @Test
-  void norDoThoseThatItChargesAfterItsMachinesWereSuspended() {
+  void anIdThatIsChargedAfterASuspensionLastsTheWholePeriod() {
     buy("first", 100);
     pass(2, HOUR);
     sites.elapseUnevenly(EAST, 30 * HOUR, 0);
@@ -213,15 +220,16 @@ class RetentionTest {
 
   /** Its disks and its clocks are those of a site that restarts with its wall clock far ahead. */
   @Test
-  @ExpectedToFail(
-      value = "no other site can say how long it was off",
-      withExceptions = AssertionError.class)
-  void ownIdsAgeWhileTheOnlySiteIsOff() {
+  void ownIdsAgeOnlyOnceTheOnlySiteIsBack() {
     var lone = new Sites(1, 50, new EvenSplit());
     lone.settle(STEWARD, new Request.Purchase(ACME, "acme", own("first"), 100, STEWARD));
     lone.settle(STEWARD, job(5));
     lone.elapseWithout(STEWARD, 60 * 24 * HOUR);
 
+    assertThat(lone.settle(STEWARD, job(5))).isEqualTo(new Yes(5, STEWARD, true));
+    for (int step = 0; step < 2 * 27; step++) {
+      lone.elapse(HOUR / 2);
+    }
     assertThat(lone.settle(STEWARD, job(5))).isEqualTo(new Yes(5, STEWARD, false));
   }
 

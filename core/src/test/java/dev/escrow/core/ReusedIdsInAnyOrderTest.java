@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.EnumSource;
  * lose time, and fill their disks, and in half of the games the steward is lost. Each ID has an
  * account of its own, so that no error can hide another.
  *
- * <p>No use may ever cost more than once. Each must cost exactly once, unless lost time could not
- * be placed. Then it may pass for a retry of its neighbour, and the two cost the larger amount.
+ * <p>No use may ever cost more than once. Each answer and the final cost must be exactly those of
+ * the {@link IdHistory}.
  */
 class ReusedIdsInAnyOrderTest {
   private static final int STEWARD = 0;
@@ -26,7 +26,7 @@ class ReusedIdsInAnyOrderTest {
   /** What goes wrong besides the cuts and the steward's full disks. */
   enum Fault {
     NOTHING,
-    /** Any survivor's disks fill, which may hide a duplicate but must never make one up. */
+    /** Any survivor's disks fill. */
     FULL_SURVIVORS,
     /** One site goes off again and again, and the wall clocks are right. */
     OUTAGES_OF_ONE_SITE,
@@ -42,7 +42,7 @@ class ReusedIdsInAnyOrderTest {
 
   @ParameterizedTest
   @EnumSource
-  void everyUseCostsOnce(Fault fault) {
+  void noUseCostsTwiceAndOneIsFreeOnlyWithinTheWindowOfAnother(Fault fault) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 200); seed++) {
       try {
         new Game(new SplittableRandom(seed), fault).play();
@@ -52,7 +52,24 @@ class ReusedIdsInAnyOrderTest {
     }
   }
 
-  /** A census must then tell a site's payments apart by their order. */
+  /** Faults hold the generations back, so here a calm day follows each heal. */
+  @ParameterizedTest
+  @EnumSource
+  void idsThatExpireBetweenFaultsCostAgain(Fault fault) {
+    long paidAgain = 0;
+    for (int seed = 0; seed < 30; seed++) {
+      var game = new Game(new SplittableRandom(seed), fault);
+      game.calmHours = 24;
+      try {
+        game.play();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+      paidAgain += game.jobs.stream().filter(job -> job.history.wasPaidAgain()).count();
+    }
+    assertThat(paidAgain).isGreaterThan(20);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"SUSPENSIONS", "WRONG_CLOCKS"})
   void alsoIfAllAmountsAreEqualAndTheStewardIsLost(Fault fault) {
@@ -70,7 +87,11 @@ class ReusedIdsInAnyOrderTest {
 
   private record Use(long units, int firstHour) {}
 
-  private record Job(String name, List<Use> uses) {
+  private record Job(String name, List<Use> uses, IdHistory history) {
+    Job(String name) {
+      this(name, new ArrayList<>(), new IdHistory(Sites.key(name), Sites.own(name)));
+    }
+
     Key account() {
       return Sites.key(name);
     }
@@ -84,10 +105,10 @@ class ReusedIdsInAnyOrderTest {
     private boolean losesSteward;
     private boolean amountsVary;
     private final List<Job> jobs =
-        IntStream.range(0, 3).mapToObj(job -> new Job("job" + job, new ArrayList<>())).toList();
+        IntStream.range(0, 3).mapToObj(job -> new Job("job" + job)).toList();
     private int hour;
     private int lost;
-    private int lostTime;
+    private int calmHours;
     private int fullSurvivors;
     private boolean stewardIsFull;
 
@@ -123,10 +144,9 @@ class ReusedIdsInAnyOrderTest {
 
     private void audit(Job job) {
       long most = job.uses.stream().mapToLong(Use::units).sum();
-      long least =
-          fault.leavesDoubt() ? job.uses.stream().mapToLong(Use::units).max().orElse(0) : most;
+      long cost = job.history.cost();
       long held = sites.heldEverywhere(job.account());
-      assertThat(BOUGHT - held).as("rights spent on %s", job).isGreaterThanOrEqualTo(least);
+      assertThat(BOUGHT - held).as("rights spent on %s", job).isGreaterThanOrEqualTo(cost);
       if (lost != 0) {
         held -= sites.ledger(STEWARD).held(job.account());
         held +=
@@ -135,9 +155,7 @@ class ReusedIdsInAnyOrderTest {
                 .mapToLong(Loss::units)
                 .sum();
       }
-      assertThat(BOUGHT - held)
-          .as("cost of %s", job)
-          .isBetween(least, lost != 0 && fault == Fault.FULL_SURVIVORS ? BOUGHT : most);
+      assertThat(BOUGHT - held).as("cost of %s", job).isLessThanOrEqualTo(most).isEqualTo(cost);
     }
 
     private int holder() {
@@ -177,7 +195,6 @@ class ReusedIdsInAnyOrderTest {
       }
       int hours = random.nextBoolean() ? 0 : random.nextInt(60);
       hour += hours;
-      lostTime |= 1 << site;
       if (fault == Fault.SUSPENSIONS && site == unreliable && random.nextBoolean()) {
         sites.elapseUnevenly(site, hours * HOUR, 0);
       } else {
@@ -212,13 +229,17 @@ class ReusedIdsInAnyOrderTest {
     private void settle() {
       sites.cutOff(lost);
       sites.runUntilSettled();
+      for (int step = 0; step < 2 * calmHours; step++) {
+        sites.elapse(HOUR / 2);
+        sites.runUntilSettled();
+      }
+      hour += calmHours;
     }
 
     private long unitsFor(Job job) {
       return amountsVary ? 100L * (1 + random.nextInt(1_000)) + job.uses.size() : 100;
     }
 
-    /** A site that has lost time may still have its own record of an earlier use. */
     private void send(int site) {
       Job job = jobs.get(random.nextInt(jobs.size()));
       boolean isNew = job.uses.isEmpty() || hour - job.uses.getLast().firstHour > 24 + 28;
@@ -226,20 +247,8 @@ class ReusedIdsInAnyOrderTest {
       if (hour - use.firstHour >= 24) {
         return;
       }
-      Answer answer =
-          sites.send(site, new Request.Redeem(job.account(), Sites.own(job.name), use.units))
-              .answer;
-      boolean takenForAnEarlierUse =
-          answer == Answer.No.ID_REUSED
-              || (isNew && answer instanceof Answer.Yes yes && yes.replayed());
-      if (takenForAnEarlierUse) {
-        assertThat(fault.leavesDoubt() || (lostTime >> site & 1) != 0)
-            .as("%s at site %d", answer, site)
-            .isTrue();
-        return;
-      }
-      assertThat(answer).as("at site %d, %s", site, job).isInstanceOf(Answer.Yes.class);
-      if (isNew) {
+      Answer answer = job.history.redeem(sites, site, use.units);
+      if (isNew && answer instanceof Answer.Yes yes && !yes.replayed()) {
         job.uses.add(use);
       }
     }

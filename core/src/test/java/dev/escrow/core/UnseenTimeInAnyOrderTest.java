@@ -23,9 +23,7 @@ class UnseenTimeInAnyOrderTest {
   private static final long BOUGHT = 1L << 40;
 
   enum Fault {
-    /** Each use must cost exactly once, unless the steward or the payer is lost. */
     OUTAGES,
-    /** No use may cost twice, here and below. */
     SUSPENSIONS,
     SUSPENSIONS_THAT_STOP_THE_WALL_CLOCK,
     /** The other sites are suspended too, so that only the wall clocks show the time. */
@@ -33,8 +31,8 @@ class UnseenTimeInAnyOrderTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SUSPENSIONS_OF_EVERY_SITE")
-  void noUseCostsTwiceAndOnlyASuspensionMakesOneFree(Fault fault) {
+  @EnumSource
+  void anIdCostsItsLargestChargeHoweverLongTheCut(Fault fault) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 100); seed++) {
       try {
         new Game(new SplittableRandom(seed), fault).play();
@@ -46,21 +44,26 @@ class UnseenTimeInAnyOrderTest {
 
   @Test
   @ExpectedToFail(
-      value = "the two clocks that we read show the same if the wall clocks were stepped",
+      value =
+          "A write-off goes by the lost site's last known totals, and not by its copied charges",
       withExceptions = AssertionError.class)
-  void evenIfEverySiteIsSuspended() {
+  void aLostPayersWriteOffLeavesOutTheChargesThatWereCopied() {
     for (int seed = 0; seed < 100; seed++) {
-      new Game(new SplittableRandom(seed), Fault.SUSPENSIONS_OF_EVERY_SITE).play();
+      var game = new Game(new SplittableRandom(seed), Fault.SUSPENSIONS);
+      game.writeOffsMayBeLarger = 1 << STEWARD;
+      game.play();
     }
   }
 
   private static final class Job {
     final String name;
+    final IdHistory history;
     final List<Long> uses = new ArrayList<>();
     int firstHour;
 
     Job(String name) {
       this.name = name;
+      history = new IdHistory(Sites.key(name), Sites.own(name));
     }
 
     Key account() {
@@ -74,6 +77,9 @@ class UnseenTimeInAnyOrderTest {
     private final Sites sites = new Sites(4, 50, new EvenSplit());
     private final List<Job> jobs = IntStream.range(0, 6).mapToObj(n -> new Job("job" + n)).toList();
     private int hour;
+
+    /** The sites whose write-off may include units that they have spent, a bit each. */
+    private int writeOffsMayBeLarger = 1 << STEWARD | 1 << PAYER;
 
     Game(SplittableRandom random, Fault fault) {
       this.random = random;
@@ -151,20 +157,14 @@ class UnseenTimeInAnyOrderTest {
       }
       long units =
           isNew ? 100L * (1 + random.nextInt(1_000)) + job.uses.size() : job.uses.getLast();
-      var request = new Request.Redeem(job.account(), Sites.own(job.name), units);
-      Answer answer = sites.send(site, request).answer;
-      // A site that has lost time may still have its own record of an earlier use.
-      if (answer != Answer.No.ID_REUSED) {
-        assertThat(answer).isInstanceOf(Answer.Yes.class);
-        if (isNew) {
-          job.uses.add(units);
-          job.firstHour = hour;
-        }
+      Answer answer = job.history.redeem(sites, site, units);
+      if (isNew && answer != Answer.No.ID_REUSED) {
+        job.uses.add(units);
+        job.firstHour = hour;
       }
     }
 
     private void audit(Job job, int lost) {
-      long most = job.uses.stream().mapToLong(Long::longValue).sum();
       long largest = job.uses.stream().mapToLong(Long::longValue).max().orElse(0);
       long left = sites.heldEverywhere(job.account());
       if (lost < sites.count()) {
@@ -176,10 +176,10 @@ class UnseenTimeInAnyOrderTest {
                 .sum();
       }
       // What a lost site had spent and told nobody of is in its write-off.
-      long least = lost == STEWARD ? 0 : fault == Fault.OUTAGES ? most : largest;
+      long least = (writeOffsMayBeLarger >> lost & 1) != 0 ? 0 : largest;
       assertThat(BOUGHT - left)
           .as("cost of %s with site %d lost", job.uses, lost)
-          .isBetween(least, most);
+          .isBetween(least, largest);
     }
   }
 }

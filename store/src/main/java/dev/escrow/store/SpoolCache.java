@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * once nobody reads.
  */
 final class SpoolCache {
-  /** About 4 MiB, which serves five readers that are far apart. */
-  private static final int MAX_BLOCKS = 64;
+  /** About 6 MiB, which serves eight readers that are far apart. */
+  private static final int MAX_BLOCKS = 96;
 
   private static final int BLOCKS_PER_READ = 8;
 
