@@ -1,13 +1,12 @@
 package dev.escrow.core;
 
+import dev.escrow.core.dedup.ChargeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Each own ID is sent to several sites, some with other units, while rights are scarce. So there
- * are duplicates, shared grants and withdrawals in flight when a site is lost. The books must then
+ * are duplicates, grants and withdrawals in flight when a site is lost. The books must then
  * be exact to the unit, but for the limits of docs/guarantees.md, which are worked out ID by ID
  * from what the callers were told.
  */
@@ -35,26 +34,19 @@ class BooksInAnyOrderTest {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, true));
   }
 
-  /**
-   * A yes that was not a replay.
-   *
-   * @param fenced the sites that it knew to be fenced
-   * @param lostSteward the steward that it knew of, if that was lost already and so never heard
-   */
-  private record Payment(int site, long units, int fenced, int lostSteward) {}
+  /** A yes that was not a replay. */
+  private record Payment(int site, long units) {}
 
   private static final class Game extends RosterGame {
     private final boolean doomedSitesSpend;
     private final Map<Key, List<Payment>> payments = new HashMap<>();
     private final List<Sent> waiting = new ArrayList<>();
-    private final Set<Integer> stewards = new HashSet<>();
     private long bought;
     private int newestId;
 
     Game(SplittableRandom random, boolean doomedSitesSpend) {
       super(random, true);
       this.doomedSitesSpend = doomedSitesSpend;
-      stewards.add(sites.topology.stewardOf(ACME));
     }
 
     @Override
@@ -108,19 +100,13 @@ class BooksInAnyOrderTest {
     }
 
     private void notePayments() {
-      survivors().forEach(site -> stewards.add(sites.ledger(site).topology().stewardOf(ACME)));
       for (Sent attempt : waiting) {
         if (attempt.pending().answer instanceof Answer.Yes yes && !yes.replayed()) {
-          int steward = sites.ledger(attempt.site()).topology().stewardOf(ACME);
           payments
               .computeIfAbsent(
                   ((Request.Redeem) attempt.request()).id().key(), _ -> new ArrayList<>())
               .add(
-                  new Payment(
-                      attempt.site(),
-                      yes.units(),
-                      fencedAt(attempt.site()),
-                      isLost(steward) ? steward : Topology.NOBODY));
+                  new Payment(attempt.site(), yes.units()));
         }
       }
       waiting.removeIf(attempt -> attempt.pending().answer != null);
@@ -139,7 +125,7 @@ class BooksInAnyOrderTest {
           .isLessThanOrEqualTo(bought);
       assertThat(charged)
           .as("what is neither held nor written off, given " + payments.values())
-          .isBetween(cost - total(this::mayBeWrittenOff), cost + total(this::mayBePaidTwice));
+          .isBetween(cost - total(this::mayBeWrittenOff), cost + mayBePaidTwice());
     }
 
     /** What a lost site spent may not have been reported. */
@@ -147,15 +133,18 @@ class BooksInAnyOrderTest {
       return paid.stream().filter(p -> isLost(p.site)).mapToLong(Payment::units).sum();
     }
 
-    private long mayBePaidTwice(List<Payment> paid) {
-      return stewards.stream().filter(this::isLost).mapToLong(lost -> hiddenBy(lost, paid)).sum();
-    }
-
-    /** A lost steward alone had heard of a payment by a site that was lost before it. */
-    private long hiddenBy(int steward, List<Payment> paid) {
-      Predicate<Payment> hidden =
-          p -> isLost(p.site) && p.site != steward && (p.fenced >> steward & 1) == 0;
-      return Math.min(most(paid, hidden), most(paid, hidden.negate()));
+    /** Nobody can find the duplicate of a lost site's charge that no survivor has a copy of. */
+    private long mayBePaidTwice() {
+      List<ChargeRecord> copies =
+          survivors().boxed().flatMap(site -> sites.index(site, sites.topology.slotOf(ACME)).storage.records().stream()).toList();
+      long units = 0;
+      for (var ofId : payments.entrySet()) {
+        List<Payment> paid = ofId.getValue();
+        Predicate<Payment> known =
+            p -> !isLost(p.site) || copies.stream().anyMatch(c -> c.payer() == p.site && c.id().equals(ofId.getKey()));
+        units += paid.stream().filter(known.negate()).mapToLong(Payment::units).sum() + most(paid, known) - most(paid, _ -> true);
+      }
+      return units;
     }
 
     private long total(ToLongFunction<List<Payment>> ofOneId) {

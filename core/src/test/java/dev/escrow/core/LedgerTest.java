@@ -122,7 +122,8 @@ class LedgerTest {
     sites.heal();
     sites.runUntilQuiet();
     assertThat(sites.settle(STEWARD, redeem(own("a"), 5))).isEqualTo(new Yes(5, STEWARD, true));
-    assertThat(sites.settle(STEWARD, redeem(own("a"), 7))).isEqualTo(new Yes(7, WEST, true));
+    assertThat(sites.settle(WEST, redeem(own("a"), 7))).isEqualTo(new Yes(7, WEST, true));
+    assertThat(sites.settle(STEWARD, redeem(own("a"), 7))).isEqualTo(No.ID_REUSED);
     assertThat(sites.settle(STEWARD, redeem(own("a"), 6))).isEqualTo(No.ID_REUSED);
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(93);
   }
@@ -311,7 +312,7 @@ class LedgerTest {
       if (lagMillis < 1000) {
         assertThat(read.answer).extracting("complete").isEqualTo(true);
       } else {
-        assertThat(read.answer).as("with no site out of reach").isEqualTo(Answer.No.UNDECIDED);
+        assertThat(read.answer).isEqualTo(new Answer.Balance(100, List.of(50L, 23L, 25L), false, 1));
       }
     }
   }
@@ -348,7 +349,10 @@ class LedgerTest {
     sites.elapse(23 * HOUR_MILLIS);
     assertThat(sites.settle(EAST, redeem(minted, 1))).isEqualTo(new Yes(1, EAST, true));
 
-    sites.elapse(28 * HOUR_MILLIS);
+    for (int hour = 0; hour < 28; hour++) {
+      sites.elapse(HOUR_MILLIS);
+      sites.runUntilQuiet();
+    }
     sites.wallMillis = Sites.EPOCH_MILLIS;
     assertThat(sites.settle(EAST, redeem(minted, 1))).isEqualTo(No.EXPIRED);
     assertThat(sites.settle(EAST, redeem(own("a"), 1))).isEqualTo(new Yes(1, EAST, false));
@@ -379,16 +383,19 @@ class LedgerTest {
   void aSiteThatHasRewrittenItsPastIsNotHeededAndStopsServing() {
     Sites fork = new Sites(3, 250, new EvenSplit());
     fork.settle(STEWARD, purchase(own("order-100"), 100));
-    fork.send(EAST, redeem(own("b"), 1));
-    fork.send(EAST, redeem(own("c"), 1));
+    fork.send(EAST, redeem(own("b"), 26));
+    fork.send(EAST, redeem(own("c"), 26));
     buy(100);
-    sites.settle(EAST, redeem(own("a"), 1));
+    sites.send(EAST, redeem(own("a"), 26));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    long cursor = sites.ledger(STEWARD).streams().cursor(EAST, Lane.URGENT);
+    assertThat(fork.ledger(EAST).streams().outbox(STEWARD, Lane.URGENT).end()).isGreaterThan(cursor);
     sites.replace(EAST, fork);
 
-    sites.deliver(EAST, STEWARD, Lane.BULK);
-    assertThat(sites.ledger(STEWARD).streams().cursor(EAST, Lane.BULK)).isOne();
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    assertThat(sites.ledger(STEWARD).streams().cursor(EAST, Lane.URGENT)).isEqualTo(cursor);
 
-    sites.confirm(EAST, STEWARD, Lane.BULK);
+    sites.confirm(EAST, STEWARD, Lane.URGENT);
     assertThat(sites.send(EAST, redeem(own("d"), 1)).answer).isEqualTo(No.UNDECIDED);
   }
 
@@ -407,7 +414,7 @@ class LedgerTest {
       Request ghost = new Request.Redeem(Sites.key("ghost-" + n), own("job-" + n), 1);
       assertThat(sites.settle(n % 3, ghost)).isEqualTo(No.INSUFFICIENT);
     }
-    sites.elapse(RecentRefusals.KEEP_MILLIS + 1);
+    sites.elapse(RecentRefusals.KEEP_MILLIS + Topology.TRAVEL_BUDGET_MILLIS + 1);
     int[] bytes = new int[3];
     for (int site = 0; site < 3; site++) {
       Image image = sites.ledger(site).image();

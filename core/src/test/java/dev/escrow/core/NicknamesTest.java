@@ -18,12 +18,17 @@ class NicknamesTest {
   }
 
   @Test
-  void aChargeCostsTheLinkItsIdAndFourBytes() {
+  void aReportCostsTheLinkThreeBytesForItsAccount() {
     Key acme = Sites.key("acme");
     buy(acme, 100);
     sites.send(EAST, new Request.Redeem(acme, Sites.own("a"), 1));
-    assertThat(sites.ledger(EAST).streams().outbox(STEWARD, Lane.BULK).frame(0, 1).bytes())
-        .isEqualTo(16 + 4);
+    sites.send(STEWARD, new Request.Balance(acme));
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    Outbox outbox = sites.ledger(EAST).streams().outbox(STEWARD, Lane.URGENT);
+    int reportBytes = 7;
+    int polledBytes = 10;
+    assertThat(outbox.frame(outbox.end() - 1, 1).bytes())
+        .isEqualTo(3 + reportBytes + polledBytes);
   }
 
   @Test

@@ -74,7 +74,7 @@ class ReadsTest {
     Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.elapse(1_000);
-    assertThat(lookup.answer).isEqualTo(Answer.No.UNDECIDED);
+    assertThat(lookup.answer).isEqualTo(new Answer.Yes(50, WEST, true));
   }
 
   @ParameterizedTest
@@ -143,7 +143,7 @@ class ReadsTest {
   }
 
   @Test
-  void duringALostStewardsCensusAReadStatesWhatEachSiteHolds() {
+  void whileSitesRestateAfterAFenceAReadStatesWhatEachSiteHolds() {
     var sites = new Sites(3, 250, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
     List<Long> held =
@@ -173,7 +173,7 @@ class ReadsTest {
   }
 
   @Test
-  void duringAJoinsCensusAGiftOnItsWayIsNotReadAsRedeemed() {
+  void whileSitesRestateAfterAJoinAGiftOnItsWayIsNotReadAsRedeemed() {
     var sites = new Sites(3, 250, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 100, STEWARD));
     sites.isolate(STEWARD);

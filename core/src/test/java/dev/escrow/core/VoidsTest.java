@@ -96,6 +96,7 @@ class VoidsTest {
   @Test
   void behindABacklogABalanceHasTotalsAndAnySiteCanRedeemItsRemainder() {
     sites.settle(EAST, job("checked", 3));
+    sites.settle(STEWARD, new Request.Balance(ACME));
     for (int turn = 0; turn < 3; turn++) {
       sites.elapse(5_000);
     }
