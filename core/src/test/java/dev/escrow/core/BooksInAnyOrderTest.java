@@ -1,8 +1,8 @@
 package dev.escrow.core;
 
-import dev.escrow.core.dedup.ChargeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.core.dedup.ChargeRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Each own ID is sent to several sites, some with other units, while rights are scarce. So there
- * are duplicates, grants and withdrawals in flight when a site is lost. The books must then
- * be exact to the unit, but for the limits of docs/guarantees.md, which are worked out ID by ID
- * from what the callers were told.
+ * are duplicates, grants and withdrawals in flight when a site is lost. The books must then be
+ * exact to the unit, but for the limits of docs/guarantees.md, which are worked out ID by ID from
+ * what the callers were told.
  */
 class BooksInAnyOrderTest {
   private static final String NAME = "acme";
@@ -105,8 +105,7 @@ class BooksInAnyOrderTest {
           payments
               .computeIfAbsent(
                   ((Request.Redeem) attempt.request()).id().key(), _ -> new ArrayList<>())
-              .add(
-                  new Payment(attempt.site(), yes.units()));
+              .add(new Payment(attempt.site(), yes.units()));
         }
       }
       waiting.removeIf(attempt -> attempt.pending().answer != null);
@@ -136,13 +135,23 @@ class BooksInAnyOrderTest {
     /** Nobody can find the duplicate of a lost site's charge that no survivor has a copy of. */
     private long mayBePaidTwice() {
       List<ChargeRecord> copies =
-          survivors().boxed().flatMap(site -> sites.index(site, sites.topology.slotOf(ACME)).storage.records().stream()).toList();
+          survivors()
+              .boxed()
+              .flatMap(
+                  site -> sites.index(site, sites.topology.slotOf(ACME)).storage.records().stream())
+              .toList();
       long units = 0;
       for (var ofId : payments.entrySet()) {
         List<Payment> paid = ofId.getValue();
         Predicate<Payment> known =
-            p -> !isLost(p.site) || copies.stream().anyMatch(c -> c.payer() == p.site && c.id().equals(ofId.getKey()));
-        units += paid.stream().filter(known.negate()).mapToLong(Payment::units).sum() + most(paid, known) - most(paid, _ -> true);
+            p ->
+                !isLost(p.site)
+                    || copies.stream()
+                        .anyMatch(c -> c.payer() == p.site && c.id().equals(ofId.getKey()));
+        units +=
+            paid.stream().filter(known.negate()).mapToLong(Payment::units).sum()
+                + most(paid, known)
+                - most(paid, _ -> true);
       }
       return units;
     }

@@ -312,7 +312,8 @@ class LedgerTest {
       if (lagMillis < 1000) {
         assertThat(read.answer).extracting("complete").isEqualTo(true);
       } else {
-        assertThat(read.answer).isEqualTo(new Answer.Balance(100, List.of(50L, 23L, 25L), false, 1));
+        assertThat(read.answer)
+            .isEqualTo(new Answer.Balance(100, List.of(50L, 23L, 25L), false, 1));
       }
     }
   }
@@ -349,8 +350,8 @@ class LedgerTest {
     sites.elapse(23 * HOUR_MILLIS);
     assertThat(sites.settle(EAST, redeem(minted, 1))).isEqualTo(new Yes(1, EAST, true));
 
-    for (int hour = 0; hour < 28; hour++) {
-      sites.elapse(HOUR_MILLIS);
+    for (int halfHour = 0; halfHour < 56; halfHour++) {
+      sites.elapse(HOUR_MILLIS / 2);
       sites.runUntilQuiet();
     }
     sites.wallMillis = Sites.EPOCH_MILLIS;
@@ -389,7 +390,8 @@ class LedgerTest {
     sites.send(EAST, redeem(own("a"), 26));
     sites.deliver(EAST, STEWARD, Lane.URGENT);
     long cursor = sites.ledger(STEWARD).streams().cursor(EAST, Lane.URGENT);
-    assertThat(fork.ledger(EAST).streams().outbox(STEWARD, Lane.URGENT).end()).isGreaterThan(cursor);
+    assertThat(fork.ledger(EAST).streams().outbox(STEWARD, Lane.URGENT).end())
+        .isGreaterThan(cursor);
     sites.replace(EAST, fork);
 
     sites.deliver(EAST, STEWARD, Lane.URGENT);

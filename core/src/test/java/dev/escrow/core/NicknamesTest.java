@@ -25,10 +25,9 @@ class NicknamesTest {
     sites.send(STEWARD, new Request.Balance(acme));
     sites.deliver(STEWARD, EAST, Lane.URGENT);
     Outbox outbox = sites.ledger(EAST).streams().outbox(STEWARD, Lane.URGENT);
-    int reportBytes = 7;
+    int reportBytes = 6;
     int polledBytes = 10;
-    assertThat(outbox.frame(outbox.end() - 1, 1).bytes())
-        .isEqualTo(3 + reportBytes + polledBytes);
+    assertThat(outbox.frame(outbox.end() - 1, 1).bytes()).isEqualTo(3 + reportBytes + polledBytes);
   }
 
   @Test

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One site is down, and two others charge the same job of 100 units. See
@@ -39,6 +38,12 @@ class ReturnedUnitsTest {
     return new Request.Redeem(ACME, own(id), units);
   }
 
+  /** A partition's refusal does not wait for the index, but must not outlast the duplicate. */
+  private static void assertServedByItsRetry(Sites sites, Pending first, long units) {
+    assertThat(first.isYes() || first.answer == No.CUT_OFF).as("%s", first.answer).isTrue();
+    assertThat(sites.settle(EAST, job("all", units))).isInstanceOf(Yes.class);
+  }
+
   private void chargeItAgainInACutThatHeals() {
     sites.cutOff(1 << WEST | 1 << DOWN);
     sites.settle(WEST, job("twice", 100));
@@ -46,36 +51,33 @@ class ReturnedUnitsTest {
   }
 
   @Test
-  void aRequestThatOnlyTheDuplicateCoversWaitsForTheBacklog() {
+  void aRequestThatOnlyTheDuplicateCoversIsCutOffUntilTheBacklogHasArrived() {
     chargeItAgainInACutThatHeals();
     Pending all = sites.send(EAST, job("all", inReach));
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.reload(STEWARD);
     sites.elapse(500);
     sites.runUntilQuiet(List.of(Lane.URGENT));
-    assertThat(all.answer).isNull();
+    assertThat(all.answer).isEqualTo(No.CUT_OFF);
 
     sites.runUntilQuiet();
-    assertThat(all.answer).isInstanceOf(Yes.class);
+    assertServedByItsRetry(sites, all, inReach);
   }
 
   @Test
-  void andForOneThatHasQueuedBehindTheBacklog() {
+  void aDuplicateThatQueuedBehindTheBacklogServesARetry() {
     sites.cutOff(1 << WEST | 1 << DOWN);
     sites.settle(WEST, job("in the cut", 10));
     sites.isolate(DOWN);
     sites.runUntilQuiet(List.of(Lane.URGENT));
-    long backlogEnd = sites.ledger(WEST).streams().outbox(STEWARD, Lane.BULK).end();
     sites.send(WEST, job("twice", 100));
     sites.elapse(1_000);
-    while (sites.ledger(STEWARD).streams().cursor(WEST, Lane.BULK) < backlogEnd) {
-      sites.deliverOneRecord(WEST, STEWARD, Lane.BULK);
-    }
+    sites.deliverCharges(WEST, STEWARD, 1);
     Pending all = sites.send(EAST, job("all", inReach - 10));
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.runUntilQuiet();
 
-    assertThat(all.answer).isInstanceOf(Yes.class);
+    assertServedByItsRetry(sites, all, inReach - 10);
   }
 
   @Test
@@ -117,13 +119,12 @@ class ReturnedUnitsTest {
   }
 
   @Test
-  void aRequestWaitsForADuplicateThatNoCutHasHeldUp() {
-    assertThat(askJustBehindADuplicate().answer).isNotEqualTo(No.CUT_OFF);
+  void aCutOffDoesNotWaitForTheIndex() {
+    assertThat(askJustBehindADuplicate().answer).isEqualTo(No.CUT_OFF);
   }
 
-  /** The IDs of the site that is down had arrived, but not the report of that spending. */
   @Test
-  void soItDoesThoughTheSiteThatIsDownHasSpendingToReport() {
+  void aDuplicateServesARetryThoughTheSiteThatIsDownHasSpendingToReport() {
     sites.heal();
     sites.settle(DOWN, job("unreported", 100));
     sites.isolate(DOWN);
@@ -132,32 +133,28 @@ class ReturnedUnitsTest {
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.runUntilQuiet();
 
-    assertThat(all.answer).isInstanceOf(Yes.class);
+    assertServedByItsRetry(sites, all, inReach);
   }
 
   @Test
-  void andThoughTheDuplicateWasPaidFromAGift() {
+  void aDuplicateThatWasPaidFromAGiftServesARetry() {
     sites.see(WEST, 0, 1 << STEWARD | 1 << DOWN);
     long held = sites.ledger(WEST).held(ACME);
     assertThat(sites.settle(WEST, job("all that is here", held))).isInstanceOf(Yes.class);
     assertThat(sites.settle(WEST, job("twice", 100))).isInstanceOf(Yes.class);
     sites.isolate(DOWN);
     sites.runUntilQuiet(List.of(Lane.URGENT));
-    while (sites.ledger(STEWARD).streams().cursor(WEST, Lane.BULK) + 1
-        < sites.ledger(WEST).streams().outbox(STEWARD, Lane.BULK).end()) {
-      sites.deliverOneRecord(WEST, STEWARD, Lane.BULK);
-    }
+    sites.deliverCharges(WEST, STEWARD, 1);
     Pending all = sites.send(EAST, job("all", inReach - held));
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.runUntilQuiet();
 
-    assertThat(all.answer).isInstanceOf(Yes.class);
+    assertServedByItsRetry(sites, all, inReach - held);
   }
 
-  /** The first payment is known only to its payer and to a steward that is lost. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void andThoughAnHeirHasYetToFindTheFirstPayment(boolean idComesFirst) {
+  void aDuplicateThatAnHeirFindsServesARetry(boolean idComesFirst) {
     Sites five = new Sites(5, 50, new EvenSplit());
     int south = 4;
     five.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 6_000, STEWARD));
@@ -179,12 +176,11 @@ class ReturnedUnitsTest {
     five.runUntilQuiet(List.of(Lane.URGENT));
     five.runUntilQuiet();
 
-    assertThat(all.answer).isInstanceOf(Yes.class);
+    assertServedByItsRetry(five, all, left);
   }
 
-  /** A member with full disks answers no inquiry, since those come in the bulk lane. */
   @Test
-  void butNotForMoreThanAllThatHasBeenSpent() {
+  void anHeirSaysCutOffBehindABacklog() {
     Sites five = new Sites(5, 50, new EvenSplit());
     five.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 6_000, STEWARD));
     five.elapse(5_000);
@@ -207,9 +203,6 @@ class ReturnedUnitsTest {
    * than the account has spent, but more than its one payment since the fence could bring back.
    */
   @Test
-  @ExpectedToFail(
-      value = "the heir awaits that member's reply: see journal/bug-cut-off-behind-a-duplicate.md",
-      withExceptions = AssertionError.class)
   void anHeirRefusesThoughAMemberInReachTakesNoIds() {
     sites.heal();
     sites.runUntilSettled();
