@@ -54,7 +54,7 @@ final class Sites {
   /** The slots for which the test runs indexes of its own, a bit each. */
   int slotsIndexedByTest;
 
-  /** By site, who hears of its entries, answers, transfers and returned duplicates. */
+  /** By site, who hears of its entries, answers, sales, transfers and returned duplicates. */
   final Map<Integer, Observer> observers = new HashMap<>();
 
   private final Placement placement;
@@ -154,6 +154,11 @@ final class Sites {
           @Override
           public void applied() {
             observerOf(site).applied();
+          }
+
+          @Override
+          public void toppedUp(Key purchaseId) {
+            observerOf(site).toppedUp(purchaseId);
           }
 
           @Override
