@@ -108,7 +108,7 @@ class FlippedBitsTest {
   }
 
   private static Object field(Object owner, String name) throws ReflectiveOperationException {
-    var field = owner.getClass().getDeclaredField(name);
+    var field = (owner instanceof Run ? SortedFile.class : owner.getClass()).getDeclaredField(name);
     field.setAccessible(true);
     return requireNonNull(field.get(owner));
   }
