@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -64,25 +65,23 @@ final class Refusals implements Component {
     }
   }
 
-  /** Refuses what it can of a line, a batch at a time, until the line is down to that size. */
+  /** Refuses what it can of a line, oldest batch first, until the line is down to that size. */
   void review(Book book, Line line, int leastLeft) {
+    BooleanSupplier hasTime = () -> line.size() > leastLeft;
     InsufficiencyProof proof = null;
     int catchingUp = site.partitioned() ? catchingUp() : 0;
     long inReach = book.within(site.uncutSites());
     for (AskBatch batch : List.copyOf(line.batches.values())) {
-      if (line.size() <= leastLeft) {
-        break;
-      }
       if (InsufficiencyProof.booksAreComplete(site, batch)) {
         proof = proof != null ? proof : new InsufficiencyProof(site, book, claims.grants);
-        refuseAsInsufficient(book, proof, batch, batch.minted);
-        refuseAsInsufficient(book, proof, batch, batch.own);
+        refuseAsInsufficient(book, proof, batch, batch.minted, hasTime);
+        refuseAsInsufficient(book, proof, batch, batch.own, hasTime);
       }
       if (site.partitioned() && (catchingUp & ~batch.passed()) == 0) {
-        refuseAbove(inReach, batch, claim -> cutOff(claim, inReach));
+        refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach));
       }
       if (site.nowMillis - batch.dueMillis > MAX_WAIT_MILLIS) {
-        refuseAbove(0, batch, claim -> Refuse.undecided(claim.asker.ticket()));
+        refuseAbove(0, batch, hasTime, claim -> Refuse.undecided(claim.asker.ticket()));
       }
     }
     if (proof != null && line.size() > 0) {
@@ -109,7 +108,11 @@ final class Refusals implements Component {
   }
 
   private void refuseAsInsufficient(
-      Book book, InsufficiencyProof proof, AskBatch batch, NavigableSet<Claim> largestFirst) {
+      Book book,
+      InsufficiencyProof proof,
+      AskBatch batch,
+      NavigableSet<Claim> largestFirst,
+      BooleanSupplier hasTime) {
     int asker = batch.site();
     long ceiling = proof.ceilingFor(asker);
     if (largestFirst.isEmpty() || largestFirst.first().units <= ceiling) {
@@ -119,7 +122,10 @@ final class Refusals implements Component {
     int waited = largestFirst.size();
     boolean copied = false;
     for (Claim claim = largestFirst.first();
-        claim != null && claim.units > ceiling && proof.isCompared(claim, batch);
+        claim != null
+            && hasTime.getAsBoolean()
+            && claim.units > ceiling
+            && proof.isCompared(claim, batch);
         claim = largestFirst.higher(claim)) {
       if (proof.hasOpenGrant(claim)) {
         continue;
@@ -151,9 +157,12 @@ final class Refusals implements Component {
     return sites & site.uncutSites();
   }
 
-  private void refuseAbove(long units, AskBatch batch, Function<Claim, Refuse> verdict) {
+  private void refuseAbove(
+      long units, AskBatch batch, BooleanSupplier hasTime, Function<Claim, Refuse> verdict) {
     for (NavigableSet<Claim> largestFirst : List.of(batch.minted, batch.own)) {
-      while (!largestFirst.isEmpty() && largestFirst.first().units > units) {
+      while (!largestFirst.isEmpty()
+          && largestFirst.first().units > units
+          && hasTime.getAsBoolean()) {
         claims.decide(largestFirst.first(), verdict.apply(largestFirst.first()));
       }
     }
