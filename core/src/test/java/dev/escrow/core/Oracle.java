@@ -300,7 +300,7 @@ final class Oracle {
     long balance = balanceWithout(fenced) - (books.soldInAll() - call.acknowledgedBefore);
     if (balance >= units) {
       List<Call> rivals = grants().stream().filter(rival -> !rival.id().equals(call.id())).toList();
-      debts.add(
+      owe(
           new Debt("wrong refusal: the balance was enough", balance - units + 1, rivals, true));
     }
   }
@@ -334,8 +334,18 @@ final class Oracle {
     long ceiling =
         new InsufficiencyProof(ledger.site, book, ledger.claims.grants).ceilingFor(BYSTANDER);
     if (ceiling < balance) {
-      debts.add(
+      owe(
           new Debt("wrong refusal: the ceiling is too low", balance - ceiling, grants(), false));
+    }
+  }
+
+  private void owe(Debt debt) {
+    debts.add(debt);
+    if (debt.grants.isEmpty()) {
+      throw new AssertionError(debt.problem);
+    }
+    if (TRACES) {
+      System.out.printf("site's figure rests on %d units of open grants%n", debt.units);
     }
   }
 
