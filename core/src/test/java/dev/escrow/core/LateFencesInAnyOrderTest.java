@@ -2,8 +2,11 @@ package dev.escrow.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.core.dedup.ChargeRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -27,17 +30,22 @@ class LateFencesInAnyOrderTest {
   /** No site goes off in these games, since that leaves the dates of its payments in doubt. */
   @Test
   void soDoesEveryLaterUseOfAnId() {
-    playSeeds(/* reusesIds= */ true);
+    assertThat(playSeeds(/* reusesIds= */ true)).as("later uses").isPositive();
   }
 
-  private static void playSeeds(boolean reusesIds) {
+  /** Returns how often an ID was used again. */
+  private static int playSeeds(boolean reusesIds) {
+    int reuses = 0;
     for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
       try {
-        new Game(new SplittableRandom(seed), reusesIds).play();
+        var game = new Game(new SplittableRandom(seed), reusesIds);
+        game.play();
+        reuses += game.reuses();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }
     }
+    return reuses;
   }
 
   private record Job(Request.Redeem request, int firstHour) {}
@@ -47,6 +55,7 @@ class LateFencesInAnyOrderTest {
     private final boolean reusesIds;
     private final Sites sites;
     private final List<Job> jobs = new ArrayList<>();
+    private final Map<RequestId, Long> lastGenerations = new HashMap<>();
     private int hour;
     private int lost;
 
@@ -134,15 +143,35 @@ class LateFencesInAnyOrderTest {
 
     private void begin(int site, RequestId id) {
       jobs.add(new Job(new Request.Redeem(ACME, id, 1L + random.nextInt(1_000)), hour));
-      assertThat(sites.send(site, jobs.getLast().request).isYes()).isTrue();
+      charge(site, jobs.getLast());
+    }
+
+    private void charge(int site, Job job) {
+      assertThat(sites.send(site, job.request).isYes()).isTrue();
+      lastGenerations.merge(job.request.id(), generationAt(site), Math::max);
+    }
+
+    private long generationAt(int site) {
+      return sites.ledger(site).site.generations.current();
+    }
+
+    /** An ID is remembered for longer while any site is out of reach. */
+    private boolean hasExpiredAt(int site, RequestId id) {
+      return generationAt(site) - lastGenerations.getOrDefault(id, 0L) > ChargeRecord.WINDOW;
+    }
+
+    int reuses() {
+      return jobs.size() - lastGenerations.size();
     }
 
     private void retry(int site) {
       if (!jobs.isEmpty()) {
         Job job = jobs.get(Math.max(0, jobs.size() - 1 - random.nextInt(4)));
         if (hour - job.firstHour < 24) {
-          assertThat(sites.send(site, job.request).isYes()).isTrue();
-        } else if (reusesIds && hasLongEnded(job.request.id())) {
+          charge(site, job);
+        } else if (reusesIds
+            && hasLongEnded(job.request.id())
+            && hasExpiredAt(site, job.request.id())) {
           begin(site, job.request.id());
         }
       }

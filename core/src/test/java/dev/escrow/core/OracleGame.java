@@ -112,7 +112,7 @@ final class OracleGame {
       buy(stewardAt(site), Sites.own("order " + pick(4)), 5);
     } else if (dice < 49) {
       send(stewardAt(site), new Request.Lookup(account, Sites.own("job " + pick(ids))));
-    } else if (dice < 53 && !facts.isEmpty()) {
+    } else if (dice < 53 && !facts.isEmpty() && isActive(site)) {
       indexes.standIn(site, facts.getLast().charge);
     } else if (dice < 58) {
       race();
@@ -166,7 +166,7 @@ final class OracleGame {
       oracle.count("joins");
     } else if (pick(3) != 0
         && (fenced >> site & 1) == 0
-        && sites.ledger(site).site.reconfiguration.isActive()
+        && isActive(site)
         && sites.ledger(site).topology().roster().has(other)
         && Integer.bitCount(fenced) <= mostFences) {
       oracle.fenced = fenced;
@@ -253,8 +253,8 @@ final class OracleGame {
 
   private void stepIndex() {
     int site = mostlySteward(pick(sites.count()));
-    if (runs(site)) {
-      indexes.step(site, other -> flows(other, site, CHARGES));
+    if (runs(site) && isActive(site)) {
+      indexes.step(site, other -> isActive(other) && flows(other, site, CHARGES));
     }
   }
 
@@ -378,6 +378,10 @@ final class OracleGame {
 
   private boolean runs(int site) {
     return (destroyed >> site & 1) == 0;
+  }
+
+  private boolean isActive(int site) {
+    return sites.ledger(site).site.reconfiguration.isActive();
   }
 
   private int stewardAt(int site) {

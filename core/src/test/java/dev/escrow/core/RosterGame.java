@@ -17,15 +17,15 @@ abstract class RosterGame {
   final SplittableRandom random;
   final Sites sites;
   final List<Sent> sent = new ArrayList<>();
-  final boolean oneCensusAtATime;
+  final boolean oneChangeAtATime;
   int doomed;
 
   private final Whimsy placement;
   private int lost;
 
-  RosterGame(SplittableRandom random, boolean oneCensusAtATime) {
+  RosterGame(SplittableRandom random, boolean oneChangeAtATime) {
     this.random = random;
-    this.oneCensusAtATime = oneCensusAtATime;
+    this.oneChangeAtATime = oneChangeAtATime;
     placement = new Whimsy(random);
     List<Integer> stewards = List.of(0, 1, 2).subList(0, 1 + random.nextInt(3));
     sites = new Sites(4, stewards, random.nextBoolean() ? 250 : 50, placement);
@@ -56,7 +56,7 @@ abstract class RosterGame {
       int witness = survivor();
       sites.cutOff(lost);
       sites.send(witness, new Request.Fence(doomed, true));
-      if (!oneCensusAtATime && (lost & ~fencedAt(witness)) != 0) {
+      if (!oneChangeAtATime && (lost & ~fencedAt(witness)) != 0) {
         sites.send(survivor(), new Request.Fence(doomed, true));
       }
       if (random.nextBoolean()) {
@@ -65,7 +65,7 @@ abstract class RosterGame {
         sites.cutOff(lost);
       }
       steps(random.nextInt(300));
-      if (oneCensusAtATime) {
+      if (oneChangeAtATime) {
         quieten();
       }
     }

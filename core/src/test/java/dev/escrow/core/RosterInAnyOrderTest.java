@@ -22,19 +22,25 @@ class RosterInAnyOrderTest {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, true, true));
   }
 
-  /** The same holds if a second site is lost in mid-census, even an heir with its steward. */
+  /**
+   * The same holds if a second site is lost in mid-reconfiguration, even an heir with its steward.
+   */
   @Test
   void aSecondLossWritesOffNothingThatASurvivorHasSpent() {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, true, false));
   }
 
-  /** With repeated IDs, unheard sales and a second loss in mid-census, figures may be off. */
+  /**
+   * With repeated IDs, unheard sales and a second loss in mid-reconfiguration, figures may be off.
+   */
   @Test
   void nothingIsOverspentAndAllThatIsLeftCanBeRedeemed() {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, false, false));
   }
 
-  /** A census must count a grant that is held for a stale attempt, whatever comes of that. */
+  /**
+   * A reconfiguration must count a grant that is held for a stale attempt, whatever comes of that.
+   */
   @Test
   void grantsToStaleAttemptsAreNeitherLostNorWrittenOff() {
     RosterGame.playSeeds(SEEDS, random -> new StaleGame(random, true, true));
@@ -47,8 +53,8 @@ class RosterInAnyOrderTest {
 
     private final List<Ticket> stale = new ArrayList<>();
 
-    StaleGame(SplittableRandom random, boolean tidy, boolean oneCensusAtATime) {
-      super(random, tidy, oneCensusAtATime);
+    StaleGame(SplittableRandom random, boolean tidy, boolean oneChangeAtATime) {
+      super(random, tidy, oneChangeAtATime);
     }
 
     @Override
@@ -97,8 +103,8 @@ class RosterInAnyOrderTest {
     /** The purchases that their sellers acknowledged while another site was not cut off. */
     private final Map<Key, Request.Purchase> acknowledgedInReach = new HashMap<>();
 
-    Game(SplittableRandom random, boolean tidy, boolean oneCensusAtATime) {
-      super(random, oneCensusAtATime);
+    Game(SplittableRandom random, boolean tidy, boolean oneChangeAtATime) {
+      super(random, oneChangeAtATime);
       this.tidy = tidy;
     }
 
@@ -137,9 +143,9 @@ class RosterInAnyOrderTest {
               : new Request.Redeem(Sites.key(account), id, 1 + number % 5);
       int decider = request.decidedBy(sites.ledger(site).topology(), site);
       // Two losses in a row could take both copies of a purchase, so then all hear of each at once.
-      boolean unheard = buying && (decider == doomed || isLost(decider) || !oneCensusAtATime);
+      boolean unheard = buying && (decider == doomed || isLost(decider) || !oneChangeAtATime);
       boolean anyIsLost = survivors().count() < sites.count();
-      if (tidy && unheard && (oneCensusAtATime ? isLost(decider) : anyIsLost)) {
+      if (tidy && unheard && (oneChangeAtATime ? isLost(decider) : anyIsLost)) {
         return;
       }
       sent.add(new Sent(decider, request, send(decider, request)));

@@ -11,14 +11,14 @@ import org.junit.jupiter.api.Test;
  * A few own IDs are charged and looked up at many sites, across two fences and the ends of their
  * retention periods. However often an heir returns a duplicate, each ID has cost its units.
  */
-class InquiriesInAnyOrderTest {
+class RetriesAcrossFencesTest {
   private static final String NAME = "acme";
   private static final Key ACME = Sites.key(NAME);
   private static final long HOUR = 3_600_000;
   private static final int SEEDS = 300;
 
   @Test
-  void noInquiryMakesARight() {
+  void noReturnedDuplicateMakesARight() {
     RosterGame.playSeeds(SEEDS, Game::new);
   }
 

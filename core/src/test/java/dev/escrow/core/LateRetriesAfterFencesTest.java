@@ -10,10 +10,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * An heir's inquiries near the end of an ID's retention period. The first heir is lost before the
- * steward, so the second has not been told which duplicates the steward returned.
+ * Retries and lookups at an heir, near the end of an ID's retention period. The first heir is lost
+ * before the steward, so the second has not been told which duplicates the steward returned.
  */
-class LateInquiriesTest {
+class LateRetriesAfterFencesTest {
   private static final int STEWARD = 0;
   private static final int FIRST_HEIR = 1;
   private static final int HEIR = 2;
@@ -112,7 +112,7 @@ class LateInquiriesTest {
     assertThat(heldBySurvivors()).isEqualTo(before);
   }
 
-  /** Until then the heir is full, and forgets every ID that the previews do not repeat. */
+  /** Until then the heir's disks are full. */
   private void takeEastsBacklogAfterTwoDays() {
     for (int hour = 0; hour < 48; hour++) {
       sites.disksFull = true;

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each story begins with 10,000 units in the steward's pool, which lends none unasked. */
-class CensusTest {
+class ReconfigurationTest {
   private static final int STEWARD = 0;
   private static final int HEIR = 1;
   private static final int WEST = 2;
@@ -43,8 +43,8 @@ class CensusTest {
     sites.settle(site, new Request.Purchase(ACME, "acme", id, units, site));
   }
 
-  /** Two sites take one grant, and a cut holds up the second's news until the ID has lapsed. */
-  private void shareAGrantForLongerThanTheRetentionPeriod() {
+  /** Two sites are granted one ID, and a cut holds up the second's news until the ID has lapsed. */
+  private void grantAnIdTwiceForLongerThanTheRetentionPeriod() {
     for (int site : List.of(HEIR, WEST)) {
       sites.send(site, redeem("job", 30));
       sites.deliver(site, STEWARD, Lane.URGENT);
@@ -56,8 +56,8 @@ class CensusTest {
   }
 
   @Test
-  void aJoinDoesNotTakeALateSharedGrantForAPurchase() {
-    shareAGrantForLongerThanTheRetentionPeriod();
+  void aJoinDoesNotTakeALateSecondGrantForAPurchase() {
+    grantAnIdTwiceForLongerThanTheRetentionPeriod();
     int newcomer = sites.join();
     sites.heal();
     sites.deliver(newcomer, STEWARD, Lane.URGENT);
@@ -70,8 +70,8 @@ class CensusTest {
   }
 
   @Test
-  void anHeirCountsALateSharedGrantOnce() {
-    shareAGrantForLongerThanTheRetentionPeriod();
+  void anHeirCountsALateSecondGrantOnce() {
+    grantAnIdTwiceForLongerThanTheRetentionPeriod();
     sites.heal();
     sites.runUntilSettled();
     sites.isolate(STEWARD);
@@ -79,12 +79,13 @@ class CensusTest {
     sites.runUntilSettled();
 
     assertThat(sites.ledger(HEIR).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", BOUGHT - 30, 0));
+        .containsExactly(new Loss("acme", BOUGHT - 60, 0));
+    assertThat(sites.ledger(WEST).held(ACME)).as("the second grant, returned").isEqualTo(30);
   }
 
-  /** Each trip stands for ten seconds of a large census, and a cut follows every third. */
+  /** Each trip stands for ten seconds of a large reconfiguration, and a cut follows every third. */
   @Test
-  void aCensusEndsThoughCutsRecurFasterThanItTakes() {
+  void aReconfigurationEndsThoughCutsRecurFasterThanItTakes() {
     buyAt(WEST, 500);
     sites.isolate(STEWARD);
     sites.send(HEIR, new Request.Fence(STEWARD, false));
@@ -131,7 +132,7 @@ class CensusTest {
     buyAt(WEST, 500);
     int gifts = 9;
     for (int trips = 0; trips < gifts; trips++) {
-      loseFiveMinutesOfACensus();
+      loseFiveMinutesOfAReconfiguration();
       for (int trip = 0; trip < trips; trip++) {
         deliverEachLinkOnce();
       }
@@ -154,7 +155,7 @@ class CensusTest {
     }
   }
 
-  private void loseFiveMinutesOfACensus() {
+  private void loseFiveMinutesOfAReconfiguration() {
     sites.join();
     for (int trip = 0; trip < 3; trip++) {
       deliverEachLinkOnce();
@@ -176,7 +177,7 @@ class CensusTest {
     }
   }
 
-  /** A cut takes five minutes of a join's census, and the next one finds the sites strict again. */
+  /** Two cuts, five minutes apart, follow a join. */
   private void sitOutACutOfTheSteward() {
     buyAt(WEST, 500);
     sites.join();
@@ -192,7 +193,7 @@ class CensusTest {
   }
 
   @Test
-  void aCutAtAnyStageOfACensusKeepsChargesOutOfTheUrgentLaneAndLetsSitesLend() {
+  void aCutAtAnyStageOfAReconfigurationKeepsChargesOutOfTheUrgentLaneAndLetsSitesLend() {
     buyAt(WEST, 50_000);
     for (int trips = 0; trips < 10; trips++) {
       sites.join();
@@ -241,14 +242,104 @@ class CensusTest {
   }
 
   @Test
-  void noChargeReachesAnHeirAheadOfTheFence() {
+  void noMessageInTheBulkLaneArrivesAheadOfTheFence() {
     buyAt(WEST, 100);
     sites.isolate(STEWARD);
+    sites.runUntilSettled();
     sites.send(WEST, new Request.Fence(STEWARD, false));
-    sites.send(WEST, redeem("job", 1));
-    sites.deliver(WEST, HEIR, Lane.BULK);
 
+    assertThat(sites.deliverMessages(WEST, HEIR, Lane.BULK, 0)).isTrue();
     assertThat(sites.ledger(HEIR).topology().stewardOf(ACME)).isEqualTo(HEIR);
+  }
+
+  /** A new leader takes an old cut for silence at first. */
+  @Test
+  void aFenceOfASilentSiteIsUndecidedAndItsRetrySucceedsOnceTheCutIsProven() {
+    var fence = new Request.Fence(EAST, false);
+    assertThat(sites.send(WEST, fence).answer).isEqualTo(Answer.No.NOT_CUT_OFF);
+
+    sites.see(WEST, 1 << EAST, 0);
+    assertThat(sites.send(WEST, fence).answer).isEqualTo(Answer.No.UNDECIDED);
+    assertThat(sites.ledger(WEST).topology().roster().fenced()).isZero();
+
+    sites.see(WEST, 0, 1 << EAST);
+    assertThat(sites.send(WEST, fence).isYes()).isTrue();
+  }
+
+  @Test
+  void aNewSiteTakesNoMessageOrRequestUntilEveryMemberKnowsOfIt() {
+    int newcomer = joinUnknownToEast();
+    sites.reload(newcomer);
+
+    assertThat(sites.ledger(newcomer).streams().cursor(STEWARD, Lane.URGENT)).isZero();
+    assertThat(sites.send(newcomer, redeem("job", 1)).answer).isEqualTo(Answer.No.UNDECIDED);
+
+    sites.heal();
+    sites.runUntilSettled();
+    assertThat(sites.settle(newcomer, redeem("job", 1))).isInstanceOf(Yes.class);
+    assertThat(sites.settle(newcomer, redeem("rest", BOUGHT))).isEqualTo(Answer.No.INSUFFICIENT);
+  }
+
+  @Test
+  void noCallerWaitsForANewSiteThatTakesNoMessagesYet() {
+    buyAt(WEST, 100);
+    joinUnknownToEast();
+
+    assertThat(sites.settle(HEIR, redeem("too much", BOUGHT + 101))).isEqualTo(Answer.No.CUT_OFF);
+    assertThat(sites.settle(HEIR, redeem("all", BOUGHT + 100))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aNewSiteServesOnceTheMemberThatItAwaitsIsFenced() {
+    int newcomer = joinUnknownToEast();
+
+    assertThat(sites.send(WEST, new Request.Fence(EAST, false)).isYes()).isTrue();
+    sites.runUntilSettled();
+
+    assertThat(sites.settle(newcomer, redeem("all", BOUGHT))).isInstanceOf(Yes.class);
+  }
+
+  /** East announces the new site, and is cut off before it hears from it. */
+  private int joinUnknownToEast() {
+    int newcomer = sites.join();
+    List.of(STEWARD, HEIR, WEST).forEach(to -> sites.deliver(EAST, to, Lane.URGENT));
+    sites.isolate(EAST);
+    sites.runUntilSettled();
+    assertThat(sites.ledger(STEWARD).topology().roster().has(newcomer)).isTrue();
+    return newcomer;
+  }
+
+  @Test
+  void aLargeRestatementWaitsForReceiptsAndResumesAfterACutAndARestart() {
+    List<Key> accounts = IntStream.range(0, 20_000).mapToObj(i -> Sites.key("a" + i)).toList();
+    for (int i = 0; i < accounts.size(); i++) {
+      sites.send(
+          WEST,
+          new Request.Purchase(accounts.get(i), "a" + i, sites.minted("o" + i, WEST), 7, WEST));
+      if (i % 100 == 99) {
+        sites.runUntilSettled();
+      }
+    }
+    Key last = accounts.getLast();
+    sites.isolate(STEWARD);
+    sites.send(WEST, new Request.Fence(STEWARD, false));
+    sites.runUntilQuiet();
+
+    assertThat(sites.ledger(HEIR).site.reconfiguration.isComplete()).isFalse();
+    assertThat(sites.settle(EAST, new Request.Redeem(last, own("early"), 8)))
+        .isNotEqualTo(Answer.No.INSUFFICIENT);
+
+    sites.cutOff(1 << STEWARD | 1 << HEIR);
+    sites.runUntilSettled();
+    Outbox toHeir = sites.ledger(WEST).streams().outbox(HEIR, Lane.URGENT);
+    assertThat(toHeir.end()).isEqualTo(sites.ledger(HEIR).streams().cursor(WEST, Lane.URGENT));
+
+    sites.reload(WEST);
+    sites.isolate(STEWARD);
+    sites.runUntilSettled();
+    assertThat(sites.settle(EAST, new Request.Redeem(last, own("late"), 8)))
+        .isEqualTo(Answer.No.INSUFFICIENT);
+    assertThat(sites.settle(EAST, new Request.Redeem(last, own("all"), 7))).isInstanceOf(Yes.class);
   }
 
   @Test
@@ -284,7 +375,7 @@ class CensusTest {
   }
 
   @Test
-  void aGrantSharedWithASiteThatIsLostInTheCensusIsNotTakenForAPurchase() {
+  void aGrantSharedWithASiteThatIsLostInTheReconfigurationIsNotTakenForAPurchase() {
     for (int site : List.of(WEST, EAST)) {
       sites.send(site, redeem("job", BOUGHT));
       sites.deliver(site, STEWARD, Lane.URGENT);
