@@ -11,17 +11,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Own IDs cost what they should, though their sites stand still for most of a period or more. */
+/** Own IDs do not age while a site stands still, and expire as usual once it is back. */
 class LostTimeTest {
   private static final int RETENTION_SECONDS = 20;
 
   private final Story story =
       new Story(_ -> {}, Node.Settings.DEFAULT, RETENTION_SECONDS, 1, "iad", "fra", "sin");
 
-  /** The report leaves when the payer is back, ahead of any date that shows how late it is. */
+  /** The charge leaves its stream only when the payer is back. */
   @ParameterizedTest
   @CsvSource({"false, 12000", "false, 26000", "true, 12000", "true, 26000"})
-  void anIdCountsAgainThoughItsPayerStoppedJustAfterItsYes(boolean isKilled, long offMillis) {
+  void anIdOutlastsAnOutageOfItsPayerJustAfterItsYes(boolean isKilled, long offMillis) {
     story.buy("fra", story.mintedId("fra"), 1000).gets("yes", 500);
     story.buy("sin", story.mintedId("sin"), 1000).gets("yes", 500);
     story.pass(4_000);
@@ -40,13 +40,13 @@ class LostTimeTest {
     story.redeem("sin", "job", 5).gets("yes", 500);
     story.pass(5_000);
 
-    assertBothUsesCost();
+    assertItCostsOnceUntilAPeriodHasPassed();
   }
 
-  /** The report lies in the steward's socket, and its payer is cut off when the steward wakes. */
+  /** The charge lies in the steward's socket, and its payer is cut off when the steward wakes. */
   @ParameterizedTest
   @ValueSource(ints = {0, 200, 400, 600, 800})
-  void andThoughItsStewardStoppedJustBeforeIt(long millis) {
+  void anIdOutlastsAPauseOfItsStewardJustBeforeItsYes(long millis) {
     story.buy("fra", story.mintedId("fra"), 1000).gets("yes", 500);
     story.buy("sin", story.mintedId("sin"), 1000).gets("yes", 500);
     story.pass(4_000 + millis);
@@ -63,12 +63,20 @@ class LostTimeTest {
     cut.heal();
     story.pass(5_000);
 
-    assertBothUsesCost();
+    assertItCostsOnceUntilAPeriodHasPassed();
   }
 
-  private void assertBothUsesCost() {
+  private void assertItCostsOnceUntilAPeriodHasPassed() {
+    assertRedeemed(5);
+    story.pass(1000 * RETENTION_SECONDS);
+    story.redeem("sin", "job", 5).gets("yes", 500);
+    story.pass(5_000);
+    assertRedeemed(10);
+  }
+
+  private void assertRedeemed(long units) {
     assertThat(story.ask(story.leader("iad"), Call.balance(Story.ACCOUNT)).reply())
         .isInstanceOfSatisfying(
-            Reply.Balance.class, balance -> assertThat(balance.redeemed()).isEqualTo(10));
+            Reply.Balance.class, balance -> assertThat(balance.redeemed()).isEqualTo(units));
   }
 }
