@@ -98,7 +98,7 @@ final class Generations implements Component {
   }
 
   /** Tells every member how far this site is ready. */
-  void announce() {
+  private void announce() {
     site.sendToAll(site.others(), new Ready(readyBySite[site.self]));
     leaveIfAllAreReady();
   }

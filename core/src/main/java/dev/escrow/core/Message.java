@@ -635,7 +635,7 @@ sealed interface Message {
   }
 
   /** The sender is ready to leave this generation, or none if it is -1: see {@link Generations}. */
-  record Ready(long generation) implements Rare, Leisurely {
+  record Ready(long generation) implements Rare {
     @Override
     public ReadyProto toProto() {
       return ReadyProto.newBuilder().setGeneration(generation).build();

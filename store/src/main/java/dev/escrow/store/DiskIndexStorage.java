@@ -39,6 +39,9 @@ final class DiskIndexStorage implements IndexStorage {
   /** One commit's records and the next one's, which take 18 MB. */
   private static final int MAX_UNWRITTEN_ROWS = 2 * COMMIT_ROWS;
 
+  /** The free space is checked this often too, or one second of a backlog could take the log's. */
+  private static final int ROWS_PER_CHECK = 1024;
+
   private final Filters filters;
   private final ReadCounts reads;
 
@@ -57,6 +60,7 @@ final class DiskIndexStorage implements IndexStorage {
   private long highestTick;
   private long forgotten = -1;
   private int unwrittenRows;
+  private int uncheckedRows;
   private boolean changed;
   private boolean committing;
   private boolean timerIsSet;
@@ -139,6 +143,10 @@ final class DiskIndexStorage implements IndexStorage {
         unwrittenRows++;
       }
     }
+    uncheckedRows += records.size();
+    if (uncheckedRows >= ROWS_PER_CHECK) {
+      checkRoom();
+    }
     noteChange();
     if (unwrittenRows >= COMMIT_ROWS && !committing) {
       commit();
@@ -176,6 +184,11 @@ final class DiskIndexStorage implements IndexStorage {
     setTimer();
   }
 
+  private void checkRoom() {
+    uncheckedRows = 0;
+    diskIsFull = folder.spareBytes() <= unwrittenBytes();
+  }
+
   private void setTimer() {
     if (!timerIsSet) {
       timerIsSet = true;
@@ -185,7 +198,7 @@ final class DiskIndexStorage implements IndexStorage {
 
   private void onTimer() {
     timerIsSet = false;
-    diskIsFull = folder.spareBytes() <= unwrittenBytes();
+    checkRoom();
     if (changed && !committing) {
       commit();
     } else {
@@ -235,7 +248,7 @@ final class DiskIndexStorage implements IndexStorage {
           published.forEach(run -> run.file().release());
           published = listed;
           committing = false;
-          diskIsFull = folder.spareBytes() <= unwrittenBytes();
+          checkRoom();
           if (unwrittenRows >= COMMIT_ROWS) {
             commit();
           } else if (changed) {

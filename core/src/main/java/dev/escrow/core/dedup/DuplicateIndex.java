@@ -54,8 +54,10 @@ public final class DuplicateIndex {
     if (matcher != null) {
       matcher.advance(input);
     }
-    if (lacksOwnRecords() && hasRoom()) {
-      StreamBatch own = input.ownStreams().read(slot, cursor(input.self()), OWN_RECORDS_PER_STEP);
+    if (lacksOwnRecords()) {
+      // Without room, the cursor still follows the generations, or no record would ever expire.
+      int most = hasRoom() ? OWN_RECORDS_PER_STEP : 0;
+      StreamBatch own = input.ownStreams().read(slot, cursor(input.self()), most);
       if (accept(own) && !own.records().isEmpty() && lacksOwnRecords()) {
         wake.run();
       }

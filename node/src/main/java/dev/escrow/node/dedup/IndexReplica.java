@@ -142,6 +142,9 @@ final class IndexReplica {
   private void onPoll() {
     polledNanos = loop.nanos();
     followLedger();
+    if (!index.hasRoom()) {
+      takeEmptyBatches();
+    }
     sendStatus();
     inflows.forEach(this::fetch);
     recovery.onPoll(ledger.get());
@@ -197,7 +200,18 @@ final class IndexReplica {
     advance();
   }
 
-  private void accept(int payer, byte[] encoded) {
+  /** These need no room, and move the cursors to later generations, so that old records expire. */
+  private void takeEmptyBatches() {
+    for (Inflow inflow : turns) {
+      while (!inflow.batches.isEmpty() && accept(inflow.payer, inflow.batches.getFirst())) {
+        inflow.bytes -= inflow.batches.remove().length;
+      }
+    }
+    turns.removeIf(inflow -> inflow.batches.isEmpty());
+  }
+
+  /** Returns false if the index has no room for the batch, or its payer is not a member here. */
+  private boolean accept(int payer, byte[] encoded) {
     StreamBatch batch;
     try {
       batch = ((Charges) IndexMessage.decode(encoded)).batch();
@@ -206,11 +220,10 @@ final class IndexReplica {
       }
     } catch (MalformedException _) {
       onMalformed.run();
-      return;
+      return true;
     }
     followLedger();
-    // It is dropped only if this node does not have the payer as a member, and so fetches nothing.
-    var _ = index.accept(batch);
+    return index.accept(batch);
   }
 
   private void followLedger() {
