@@ -573,7 +573,7 @@ public final class Ledger {
       }
       case Offer m -> unneededOffers.onOffer(from, m, books.onOffer(from, m));
       case Bought m -> sales.onBought(from, m);
-      case Pong _ -> refusals.onPong(from);
+      case Pong _ -> steward.onPong(from);
       case Message.Barrier m -> pass(from, m);
       case Message.Passed m -> steward.onPassed(from, m);
       case Lend m -> holdings.onLend(m);

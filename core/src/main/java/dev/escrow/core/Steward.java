@@ -130,6 +130,14 @@ final class Steward implements Component {
     reviewAll();
   }
 
+  /** A {@code cut_off} may have waited for this. */
+  void onPong(int from) {
+    refusals.onPong(from);
+    if (site.partitioned()) {
+      changed.addAll(claims.lines.keySet());
+    }
+  }
+
   /** Whether it has left claims that could be decided to the next entry. */
   boolean isBehind() {
     return !behind.isEmpty();
