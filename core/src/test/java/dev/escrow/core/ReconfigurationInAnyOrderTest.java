@@ -20,7 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * strike at every stage of a reconfiguration, and some outlast the retention period. A site is lost
  * only when it has reported everything, so the books must be exact: the purchases are those that
  * were made, and the write-off is what the lost sites held. Only a duplicate that a lost site had
- * taken back may be written off again, by a new steward.
+ * taken back may be written off again, by each new steward.
  */
 class ReconfigurationInAnyOrderTest {
   private static final String NAME = "acme";
@@ -70,6 +70,7 @@ class ReconfigurationInAnyOrderTest {
     private int newestId;
     private long bought;
     private long heldByLostSites;
+    private long mayBeWrittenOffAgain;
     private final long[] returnedBySite = new long[MAX_SITES];
 
     Game(SplittableRandom random, boolean repeatsBeforeAFence) {
@@ -120,7 +121,11 @@ class ReconfigurationInAnyOrderTest {
       settle();
       read();
       heldByLostSites += sites.ledger(doomed).held(ACME);
+      boolean wasSteward = sites.ledger(doomed).topology().stewardOf(ACME) == doomed;
       lost |= 1 << doomed;
+      for (int site = 0; wasSteward && site < MAX_SITES; site++) {
+        mayBeWrittenOffAgain += (lost >> site & 1) * returnedBySite[site];
+      }
       sites.cutOff(lost);
       calm = false;
       newestId++;
@@ -211,7 +216,7 @@ class ReconfigurationInAnyOrderTest {
       assertThat(chargedTwice).as("charged twice").isZero();
       assertThat(writtenOff())
           .as("written off")
-          .isBetween(heldByLostSites, heldByLostSites + mayBeWrittenOffAgain());
+          .isBetween(heldByLostSites, heldByLostSites + mayBeWrittenOffAgain);
       if (held > 0) {
         assertThat(sites.settle(survivor(), new Request.Redeem(ACME, Sites.own("rest"), held)))
             .isInstanceOf(Answer.Yes.class);
@@ -222,14 +227,6 @@ class ReconfigurationInAnyOrderTest {
 
     long writtenOff() {
       return sites.ledger(steward()).writtenOff(0).losses().stream().mapToLong(Loss::units).sum();
-    }
-
-    private long mayBeWrittenOffAgain() {
-      return steward() == sites.topology.firstStewardOf(ACME)
-          ? 0
-          : IntStream.range(0, MAX_SITES)
-              .mapToLong(at -> (lost >> at & 1) * returnedBySite[at])
-              .sum();
     }
 
     private long cost() {
