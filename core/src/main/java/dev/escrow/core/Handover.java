@@ -19,8 +19,8 @@ import java.util.function.LongConsumer;
  *   <li>It sends each steward the lost sites' totals as it knows them, and then {@link PassedOn}.
  *   <li>A steward that has had all that, and every restatement, enters the sales that no member
  *       heard of, as far as their rights survive.
- *   <li>It copies its books to the sites that may lack them: new members, a new heir, and all
- *       members if it has inherited a slot.
+ *   <li>It copies its books to the sites that may lack them: new members, its heir, and all members
+ *       if it has inherited a slot.
  *   <li>It sends the members that are not founders the IDs of its accounts' purchases.
  * </ol>
  *
@@ -81,7 +81,9 @@ final class Handover implements Component {
       boolean inherits = (now.slotsOf(site.self) & ~before.slotsOf(site.self)) != 0;
       int lacking = site.others() & (inherits ? ~0 : ~before.roster().members());
       owedIds |= lacking & -(1 << now.founders());
-      owedBooks |= lacking | (heirsIn(now) & ~heirsIn(before));
+      // After a fence, this steward may have the only record of what the lost site has spent.
+      int informed = fenced() == before.roster().fenced() ? heirsIn(before) : 0;
+      owedBooks |= lacking | (heirsIn(now) & ~informed);
     }
     owedBooks &= site.others();
     owedIds &= site.others();

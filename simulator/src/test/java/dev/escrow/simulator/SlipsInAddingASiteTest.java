@@ -292,17 +292,23 @@ final class SlipsInAddingASiteTest {
     Cluster both = Cluster.of(topology.foundedBy(1), "secret", List.of(3, 1, 1));
     rig.file = both;
     IntStream.range(0, 3).forEach(number -> restart(IAD, number));
-    rig.world.wires().unplug(id -> cutOff && id.site() == DUB);
+    var firewall = rig.world.wires().unplug(id -> cutOff && id.site() == DUB);
     listDub(1);
     startDub();
     rig.file = both;
     rig.machine(2, 0).start();
     rig.pass(8000);
     Call minted = Call.redeem("acme", mint("syd"), 5);
-    assertThat(rig.insist(2, minted)).isEqualTo("yes");
+    assertThat(rig.insist(2, minted)).as("until dub knows of syd").isEqualTo("unavailable");
 
     assertThat(rig.ask(DUB, 0, minted)).isEqualTo("unavailable");
     assertThat(rig.ask(IAD, 0, Call.redeem("acme", mint("gru"), 5))).isEqualTo("invalid");
+    assertThat(rig.ask(IAD, 0, Call.redeem("acme", "nearly all", 895))).isEqualTo("yes");
+
+    firewall.heal();
+    restart(DUB, 0);
+    rig.pass(8000);
+    assertThat(rig.insist(2, minted)).isEqualTo("yes");
   }
 
   @Test
