@@ -22,16 +22,17 @@ final class SizeCommand implements Runnable {
   private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
 
   private record Needs(
-      long ids, long diskBytes, long moreDiskBytesIfOwnIds, List<Machine> machines) {}
+      long ids,
+      long diskBytes,
+      long moreDiskBytesIfOwnIds,
+      long indexDiskBytes,
+      List<Machine> machines) {}
 
   @Option(
       names = "--rate",
       required = true,
       paramLabel = "N",
-      description =
-          "New IDs a second at the site's peak: its own redemptions, those with callers' own"
-              + " IDs that other sites make on the accounts that it stewards, and its share of the"
-              + " copies, which is the cluster's rate of own IDs divided by the number of sites.")
+      description = "The site's own redemptions a second, at its peak.")
   double rate;
 
   @Option(
@@ -39,6 +40,22 @@ final class SizeCommand implements Runnable {
       paramLabel = "N",
       description = "The same, averaged over the retention period; 0 means the peak's.")
   double average;
+
+  @Option(
+      names = "--stewarded",
+      paramLabel = "N",
+      description =
+          "Redemptions a second with callers' own IDs, at all sites together and at the peak, on"
+              + " the accounts that this site stewards.")
+  double stewarded;
+
+  @Option(
+      names = "--copied",
+      paramLabel = "N",
+      description =
+          "The same on the accounts of the two stewards that precede this one in the cluster"
+              + " file, whose IDs it keeps too.")
+  double copied;
 
   @Option(names = "--retention", paramLabel = "SECONDS", description = "retention_s.")
   long retentionSeconds = Topology.DEFAULT_RETENTION_SECONDS;
@@ -50,6 +67,9 @@ final class SizeCommand implements Runnable {
     if (!(rate > 0 && average >= 0 && average <= rate && retentionSeconds > 0)) {
       throw new IllegalArgumentException(
           "the rate and retention must be positive, and the average no more than the rate");
+    }
+    if (!(stewarded >= 0 && copied >= 0)) {
+      throw new IllegalArgumentException("--stewarded and --copied must not be negative");
     }
     var sizing =
         new Sizing(average > 0 ? average : rate, IdKind.MINTED.keptSeconds(retentionSeconds));
@@ -63,6 +83,12 @@ final class SizeCommand implements Runnable {
     text.append(
         "Add %,d GB if they are callers' own IDs, or a share of that if only some are.%n%n"
             .formatted(Math.ceilDiv(listBytes, 1_000_000_000)));
+    long indexBytes = Sizing.indexDiskBytes(averaged(stewarded + copied), ownKeptSeconds());
+    if (indexBytes > 0) {
+      text.append(
+          "Add %,d GB for the duplicate indexes, on any node that may hold them all.%n%n"
+              .formatted(Math.ceilDiv(indexBytes, 1_000_000_000)));
+    }
     text.append("Memory   Reads for each ID   Reads a second at the leader");
     for (Machine m : machines) {
       text.append(
@@ -70,13 +96,25 @@ final class SizeCommand implements Runnable {
               .formatted(
                   m.memoryGib, m.readsPerId, m.readsPerSecond, m.enough ? "enough" : "too little"));
     }
-    output.print(new Needs(sizing.ids(), sizing.diskBytes(), listBytes, machines), text.toString());
+    output.print(
+        new Needs(sizing.ids(), sizing.diskBytes(), listBytes, indexBytes, machines),
+        text.toString());
+  }
+
+  /** Other sites' load is taken to rise and fall as this site's does. */
+  private double averaged(double peak) {
+    return average > 0 ? peak * average / rate : peak;
+  }
+
+  private long ownKeptSeconds() {
+    return IdKind.OWN.keptSeconds(retentionSeconds);
   }
 
   private Machine machine(Sizing sizing, int memoryGib) {
     long heapBytes = (long) (HEAP_SHARE * ((long) memoryGib << 30));
-    double readsPerId = sizing.readsPerId(Store.Settings.filterBytesIn(heapBytes));
-    long reads = Math.round(rate * readsPerId);
-    return new Machine(memoryGib, readsPerId, reads, reads <= Sizing.MOST_READS_PER_SECOND);
+    long records = (long) (averaged(stewarded) * ownKeptSeconds());
+    Sizing.Reads each = sizing.reads(Store.Settings.filterBytesIn(heapBytes), records);
+    long reads = Math.round(rate * each.perId() + stewarded * each.perRecord());
+    return new Machine(memoryGib, each.perId(), reads, reads <= Sizing.MOST_READS_PER_SECOND);
   }
 }

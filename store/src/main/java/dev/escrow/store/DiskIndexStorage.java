@@ -282,6 +282,14 @@ final class DiskIndexStorage implements IndexStorage {
     return runs.all();
   }
 
+  double readsPerSecond() {
+    return runs.readsPerSecond();
+  }
+
+  Growth growth(long keptSeconds) {
+    return runs.growth(keptSeconds);
+  }
+
   /** How many records take up room. */
   long size() {
     return unwrittenRows + runs.all().stream().mapToLong(run -> run.bounds().rows()).sum();

@@ -1,8 +1,7 @@
 package dev.escrow.store;
 
-import static java.util.Comparator.comparingLong;
-
 import dev.escrow.core.IdKind;
+import dev.escrow.store.Growth.Expiry;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,9 +14,6 @@ import java.util.stream.Stream;
 record Forecast(IdKind kind, List<Run> oldestFirst, long nowSecond, long keptSeconds) {
   /** The recent rate is that of this share of the time for which IDs are kept: about an hour. */
   private static final int RECENT_PER_KEPT = 24;
-
-  /** So many bytes are freed so long from now. */
-  private record Expiry(long seconds, double bytes) {}
 
   double idsPerSecond() {
     long sinceSecond = nowSecond - keptSeconds / RECENT_PER_KEPT;
@@ -47,26 +43,7 @@ record Forecast(IdKind kind, List<Run> oldestFirst, long nowSecond, long keptSec
                     run.file().size() + listedBytes * run.extent().puts()));
   }
 
-  /** How long it takes all these to grow by so many bytes, or infinity if they never will. */
-  static double secondsToGrowBy(List<Forecast> kinds, long bytes) {
-    double bytesPerSecond = kinds.stream().mapToDouble(Forecast::bytesPerSecond).sum();
-    double roomBytes = Math.max(1, bytes);
-    List<Expiry> soonestFirst =
-        kinds.stream().flatMap(Forecast::expiries).sorted(comparingLong(Expiry::seconds)).toList();
-    for (Expiry expiry : soonestFirst) {
-      if (roomBytes / bytesPerSecond < expiry.seconds) {
-        break;
-      }
-      roomBytes += expiry.bytes;
-    }
-    double seconds = roomBytes / bytesPerSecond;
-    long keptSeconds =
-        kinds.stream()
-            .filter(each -> each.idsPerSecond() > 0)
-            .mapToLong(Forecast::keptSeconds)
-            .max()
-            .orElse(0);
-    long longestKeptSeconds = keptSeconds + keptSeconds / MergePolicy.GENERATIONS;
-    return seconds < longestKeptSeconds ? seconds : Double.POSITIVE_INFINITY;
+  Growth growth() {
+    return new Growth(bytesPerSecond(), keptSeconds, expiries().toList());
   }
 }

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * expires without being rewritten.
  */
 final class RecordRuns {
-  private static final int FAN_IN_BITS = 3;
+  static final int FAN_IN_BITS = 3;
 
   /** Runs with fewer rows than two to this power count as being of like size. */
   private static final int SMALL_RUN_BITS = 10;
@@ -50,6 +50,7 @@ final class RecordRuns {
   /** There is one merge of each size at a time, so a large one never holds up small ones. */
   private final Set<Integer> mergingTiers = new HashSet<>();
 
+  private final RecentRate rate = new RecentRate();
   private List<RecordRun> all = List.of();
   private long forgotten = -1;
   private boolean filtered;
@@ -70,6 +71,26 @@ final class RecordRuns {
     return congested;
   }
 
+  /** The pages that comparing new records at their recent rate is expected to read. */
+  double readsPerSecond() {
+    return filtered ? rate.perSecond(folder.loop().nanos()) * Search.falseMatches(all) : 0;
+  }
+
+  /** The newest generation is taken to have just begun, so its expiry is never put too early. */
+  Growth growth(long keptSeconds) {
+    List<Growth.Expiry> expiries = new ArrayList<>();
+    for (RecordRun run : all) {
+      long left = run.generation() + Sizing.INDEX_GENERATIONS - generations.lastKey();
+      expiries.add(
+          new Growth.Expiry(
+              left * keptSeconds / Sizing.INDEX_GENERATIONS, (double) run.file().size()));
+    }
+    long rows = all.stream().mapToLong(run -> run.bounds().rows()).sum();
+    double bytesPerRow =
+        expiries.stream().mapToDouble(Growth.Expiry::bytes).sum() / Math.max(1, rows);
+    return new Growth(rate.perSecond(folder.loop().nanos()) * bytesPerRow, keptSeconds, expiries);
+  }
+
   /** From now on the runs have filters in memory. An index that only stores needs none. */
   void keepFilters() {
     if (!filtered) {
@@ -83,6 +104,7 @@ final class RecordRuns {
     RecordBounds bounds =
         tables.stream().map(RecordTable::bounds).reduce(RecordBounds::and).orElseThrow();
     List<Supplier<RecordCursor>> sources = tables.stream().map(RecordTable::snapshot).toList();
+    rate.add(bounds.rows(), folder.loop().nanos());
     write(bounds, sources, Shape.of(bounds.rows()).planes(), 0, done);
   }
 

@@ -1,5 +1,6 @@
 package dev.escrow.store;
 
+import dev.escrow.core.dedup.ChargeRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,6 +22,9 @@ public record Sizing(double idsPerSecond, long keptSeconds) {
 
   /** What a caller's own ID takes beyond a minted one: that, and its position in the stream. */
   public static final int MORE_BYTES_PER_OWN_ID = STREAM_BYTES_PER_ID + 5;
+
+  /** An index keeps the present generation and a window of earlier ones. */
+  static final int INDEX_GENERATIONS = ChargeRecord.WINDOW + 1;
 
   /** What an ordinary SSD sustains with room to spare. Beyond this, callers begin to wait. */
   public static final double MOST_READS_PER_SECOND = 50_000;
@@ -50,8 +54,23 @@ public record Sizing(double idsPerSecond, long keptSeconds) {
     return (long) (DISK_BYTES_PER_ID * (ids() + 2 * generationIds())) + OTHER_DISK_BYTES;
   }
 
+  /** The disk that duplicate indexes take for so many records a second, with room to merge. */
+  public static long indexDiskBytes(double recordsPerSecond, long ownKeptSeconds) {
+    return DiskIndexStorage.DISK_BYTES_PER_RECORD
+        * (INDEX_GENERATIONS + 2L)
+        * (long) (recordsPerSecond * ownKeptSeconds / INDEX_GENERATIONS);
+  }
+
+  /** The pages that are read for each of the site's new IDs, and for each record it compares. */
+  public record Reads(double perId, double perRecord) {}
+
   /** The pages that the leader reads for each new ID, with this much memory for filters. */
   public double readsPerId(long filterBytes) {
+    return reads(filterBytes, 0).perId;
+  }
+
+  /** The reads of a leader whose memory is shared with a steward's index of so many records. */
+  public Reads reads(long filterBytes, long records) {
     List<Shape> shapes = new ArrayList<>();
     long keys = generationIds();
     shapes.addAll(Collections.nCopies(MergePolicy.GENERATIONS, Shape.of(keys)));
@@ -59,9 +78,17 @@ public record Sizing(double idsPerSecond, long keptSeconds) {
       keys = Math.ceilDiv(keys, MergePolicy.WINDOWS_PER_LEVEL);
       shapes.addAll(Collections.nCopies(MergePolicy.WINDOWS_PER_LEVEL, Shape.of(keys)));
     }
-    return Arrays.stream(Filters.share(shapes, filterBytes))
-        .mapToDouble(Filter::falseMatches)
-        .sum();
+    int ownRuns = shapes.size();
+    int fanIn = 1 << RecordRuns.FAN_IN_BITS;
+    int alike = INDEX_GENERATIONS - 1;
+    for (long rows = records / INDEX_GENERATIONS; rows > 0; rows /= fanIn) {
+      shapes.addAll(Collections.nCopies(alike, Shape.of(rows)));
+      alike = rows / fanIn < RecordTable.MAX_ROWS ? 0 : fanIn - 1;
+    }
+    int[] planes = Filters.share(shapes, filterBytes);
+    return new Reads(
+        Arrays.stream(planes, 0, ownRuns).mapToDouble(Filter::falseMatches).sum(),
+        Arrays.stream(planes, ownRuns, planes.length).mapToDouble(Filter::falseMatches).sum());
   }
 
   public boolean fitsMemory(long filterBytes) {

@@ -60,6 +60,7 @@ public final class Store {
    * @param idsPerSecond the recent rate of redemptions' IDs
    * @param secondsUntilDiskFull at that rate, or infinity if IDs expire before the disk is full
    * @param readsPerNewId the pages that a lookup of a new redemption's ID is expected to read
+   * @param indexReadsPerSecond the pages that the duplicate indexes are expected to read
    * @param loadingFilters whether filters are still being read, as they are after a restart
    * @param reads the pages that lookups have read in the background since the node started
    * @param readsOnLoop the pages for which the loop has had to wait since then
@@ -72,15 +73,17 @@ public final class Store {
       long filterBytes,
       long filterBudgetBytes,
       double readsPerNewId,
+      double indexReadsPerSecond,
       boolean loadingFilters,
       long reads,
       long readsOnLoop) {
     public static final Usage NONE =
-        new Usage(0, 0, 0, Double.POSITIVE_INFINITY, 0, 0, 0, false, 0, 0);
+        new Usage(0, 0, 0, Double.POSITIVE_INFINITY, 0, 0, 0, 0, false, 0, 0);
 
     /** Whether lookups need so many reads, for lack of memory, that they slow a leader down. */
     public boolean lacksMemory() {
-      return !loadingFilters && idsPerSecond * readsPerNewId > Sizing.MOST_READS_PER_SECOND;
+      return !loadingFilters
+          && idsPerSecond * readsPerNewId + indexReadsPerSecond > Sizing.MOST_READS_PER_SECOND;
     }
   }
 
@@ -204,6 +207,12 @@ public final class Store {
         redemptions.stream()
             .map(kind -> chargesByKind.get(kind.ordinal()).forecast(kind, nowSecond))
             .toList();
+    long ownKeptSeconds = forecasts.get(redemptions.indexOf(IdKind.OWN)).keptSeconds();
+    List<Growth> growths =
+        Stream.concat(
+                forecasts.stream().map(Forecast::growth),
+                indexes.values().stream().map(index -> index.growth(ownKeptSeconds)))
+            .toList();
     return new Usage(
         chargesByKind.stream().mapToLong(Charges::size).sum(),
         forecasts.stream().mapToDouble(Forecast::idsPerSecond).sum(),
@@ -211,7 +220,7 @@ public final class Store {
                 chargesByKind.stream().flatMap(charges -> charges.runs().stream()), indexRuns())
             .mapToLong(run -> run.file().size())
             .sum(),
-        Forecast.secondsToGrowBy(forecasts, freeDiskBytes),
+        Growth.secondsToGrowBy(growths, freeDiskBytes),
         Stream.concat(
                 chargesByKind.stream().flatMap(charges -> charges.searchedRuns().stream()),
                 indexRuns())
@@ -219,6 +228,7 @@ public final class Store {
             .sum(),
         settings.filterBytes(),
         readsPerNewId(forecasts),
+        indexes.values().stream().mapToDouble(DiskIndexStorage::readsPerSecond).sum(),
         filters.isLoading(),
         reads.offLoop,
         reads.onLoop);

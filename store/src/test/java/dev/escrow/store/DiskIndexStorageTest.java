@@ -238,6 +238,23 @@ class DiskIndexStorageTest {
   }
 
   @Test
+  void itsGrowthAndItsReadsCountInTheForecasts() {
+    rig = new Rig(1, new Store.Settings(256, 1_000, 4096, 0));
+    for (int second = 0; second < 5; second++) {
+      chargeNew(0, 20_000);
+      rig.world.runFor(Duration.ofMillis(1_100));
+    }
+    long bytesPerSecond = rig.usage().diskBytes() / 5;
+    assertThat(rig.store().usage(0, 100 * bytesPerSecond).secondsUntilDiskFull())
+        .isBetween(90.0, 130.0);
+    assertThat(rig.store().usage(0, 200_000 * bytesPerSecond).secondsUntilDiskFull()).isInfinite();
+    assertThat(rig.usage().lacksMemory()).as("while it only stores").isFalse();
+    find(index(), List.of());
+    rig.world.runFor(Duration.ofMillis(100));
+    assertThat(rig.usage().lacksMemory()).isTrue();
+  }
+
+  @Test
   void aSlowDiskLeavesNoRoomOnceMemoryIsFull() {
     rig.disk.setSyncNanos(Duration.ofSeconds(1).toNanos());
     while (index().hasRoom()) {
