@@ -101,6 +101,11 @@ final class LaneSender<F> {
         && inFlightBytes + queuedBytes < MAX_UNAPPLIED_BYTES;
   }
 
+  /** How much more the window would let leave now. */
+  int spareBytes() {
+    return Math.max(0, window.bytes() - inFlightBytes);
+  }
+
   boolean hasRoomInDatagrams() {
     return inFlightBytes < datagramFlightBytes;
   }

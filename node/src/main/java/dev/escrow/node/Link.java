@@ -47,8 +47,8 @@ final class Link {
 
   private static final int CONNECTION_LOAD_BYTES = 320 << 10;
 
-  /** It lasts a fast link for a tick. More would only stand before the next awaited charges. */
-  private static final int PIPE_BACKLOG_BYTES = 128 << 10;
+  /** A pipe is filled only as far as its window is open, and by at most this much in one tick. */
+  private static final int PIPE_BACKLOG_BYTES = 512 << 10;
 
   private static final int MAX_FRAMES_AHEAD = 64;
   private static final int MAX_FRAMES_BRIEFED = 16;
@@ -333,7 +333,9 @@ final class Link {
   }
 
   boolean pipeHasRoom() {
-    return reach != Reach.CUT && pipe.bytesFrom(piped.firstUnsent()) < PIPE_BACKLOG_BYTES;
+    return reach != Reach.CUT
+        && pipe.bytesFrom(piped.firstUnsent())
+            < Math.clamp(piped.spareBytes(), BURST_BYTES, PIPE_BACKLOG_BYTES);
   }
 
   /** The message leaves with the next packet that takes IDs. */

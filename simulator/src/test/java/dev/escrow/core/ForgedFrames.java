@@ -12,12 +12,13 @@ public final class ForgedFrames {
   }
 
   public static Frame fencing(int to, int from, Ledger receiver) {
-    Roster roster = receiver.topology().roster().fencing(to);
-    byte[] record =
-        MessageCodec.recordOf(new Message.Step(roster, Consent.NONE, 0, Census.Stage.BEGUN, 0));
+    Topology topology = receiver.topology();
+    Configuration fenced = topology.configuration().with(topology.roster().fencing(to));
+    var header = new LaneHeader(0, 0, topology.founders(), fenced);
+    byte[] record = MessageCodec.recordOf(new Message.Ping());
     Streams streams = receiver.streams();
     int checksum = Frame.extend(streams.checksum(from, Lane.URGENT), record);
     return new Frame(
-        from, Lane.URGENT, streams.cursor(from, Lane.URGENT), List.of(record), checksum);
+        from, Lane.URGENT, streams.cursor(from, Lane.URGENT), List.of(record), checksum, header);
   }
 }

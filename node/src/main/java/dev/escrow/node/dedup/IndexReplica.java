@@ -45,11 +45,15 @@ final class IndexReplica {
   /** A feed stops before this, so only a stand-in's batches can exceed it. */
   private static final int MAX_QUEUED_BYTES = Feed.MAX_UNACKNOWLEDGED_BYTES + (1 << 20);
 
+  /** A backlog is acknowledged at every so many bytes, so that its feed never waits for a poll. */
+  private static final int ACKNOWLEDGE_BYTES = 256 << 10;
+
   /** One payer's batches that wait for room in the index. */
   private static final class Inflow {
     final int payer;
     final ArrayDeque<byte[]> batches = new ArrayDeque<>();
     int bytes;
+    int unacknowledgedBytes;
     @Nullable Fetch lastFetch;
 
     Inflow(int payer) {
@@ -174,6 +178,7 @@ final class IndexReplica {
     // A new epoch would only bring the same batches to a queue that is still full.
     if (!fetch.equals(inflow.lastFetch) && inflow.bytes <= Feed.MAX_UNACKNOWLEDGED_BYTES) {
       inflow.lastFetch = fetch;
+      inflow.unacknowledgedBytes = 0;
       toSite.accept(Letter.toLeader(slot, node, fetch), payer);
     }
   }
@@ -196,6 +201,10 @@ final class IndexReplica {
         turns.add(inflow);
       }
       accept(inflow.payer, batch);
+      inflow.unacknowledgedBytes += batch.length;
+      if (inflow.unacknowledgedBytes >= ACKNOWLEDGE_BYTES && isPolled()) {
+        fetch(inflow);
+      }
     }
     advance();
   }

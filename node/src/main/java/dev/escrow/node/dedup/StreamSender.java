@@ -20,7 +20,10 @@ import java.util.TreeMap;
  */
 final class StreamSender {
   /** Charges that nobody waits for are gathered for this long. */
-  static final long GATHER_NANOS = MILLISECONDS.toNanos(250);
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(250);
+
+  /** No more than so many are gathered, since a larger burst would hold up a slow link's calls. */
+  private static final int GATHER_RECORDS = 128;
 
   /** A feed that is so few records behind the first is brought level before the first goes on. */
   private static final long NEAR_RECORDS = 1 << 16;
@@ -77,7 +80,8 @@ final class StreamSender {
     // No charge of a new generation is checked until every stream has reached that generation.
     long awaited = Math.max(source.awaited(slot), Position.of(Position.generation(end), 0));
     boolean hurried = toSteward && after < awaited;
-    if ((!hurried && dueNanos - nowNanos > 0) || !pipes.hasRoom(site)) {
+    boolean gathering = dueNanos - nowNanos > 0 && end - after < GATHER_RECORDS;
+    if ((gathering && !hurried) || !pipes.hasRoom(site)) {
       return false;
     }
     StreamBatch batch = source.read(slot, after, BatchCodec.MAX_RECORDS);
