@@ -303,7 +303,7 @@ final class SlipsInAddingASiteTest {
 
     assertThat(rig.ask(DUB, 0, minted)).isEqualTo("unavailable");
     assertThat(rig.ask(IAD, 0, Call.redeem("acme", mint("gru"), 5))).isEqualTo("invalid");
-    assertThat(rig.ask(IAD, 0, Call.redeem("acme", "nearly all", 895))).isEqualTo("yes");
+    assertThat(rig.ask(IAD, 0, Call.redeem("acme", "nearly-all", 895))).isEqualTo("yes");
 
     firewall.heal();
     restart(DUB, 0);
