@@ -75,7 +75,8 @@ final class Books implements Component {
     Book book = open(report.account());
     changed.add(report.account());
     long spent = Math.max(0, report.totals().spent() - book.totals(from).spent());
-    if (book.learn(from, report.totals())) {
+    // A copy of a sale may have raised the totals ahead of the seller's report.
+    if (book.learn(from, report.totals()) || report.bought()) {
       reportListener.accept(report.account(), from);
     }
     book.setTransfers(from, report);
