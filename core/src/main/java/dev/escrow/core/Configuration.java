@@ -7,6 +7,7 @@ import dev.escrow.core.proto.PreferencesProto;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Roster}, and a preference list of sites for each slot of accounts. The first member on
@@ -132,7 +133,7 @@ public final class Configuration {
   }
 
   @Override
-  public boolean equals(Object other) {
+  public boolean equals(@Nullable Object other) {
     return other instanceof Configuration that
         && roster.equals(that.roster)
         && version == that.version;
