@@ -2,6 +2,7 @@ package dev.escrow.api;
 
 import com.google.protobuf.ByteString;
 import dev.escrow.api.v1.Problem;
+import dev.escrow.api.v1.Question;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.TaggedReply;
 import java.util.Map;
@@ -40,6 +41,10 @@ public final class ReplyBatches {
       } else {
         batch.addReplies(toMessage(tag, reply));
       }
+    }
+
+    public void add(Question question) {
+      batch.addQuestions(question);
     }
 
     private Problem encode(Reply.Problem problem) {

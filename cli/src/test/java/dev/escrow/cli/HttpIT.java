@@ -66,6 +66,24 @@ class HttpIT {
   }
 
   @Test
+  void aRedemptionThatFollowsItsOwn404AtOnceIsServedAtAnyNode() throws Exception {
+    String account = demo.accountSpreadWith(900);
+    int served = 0;
+    for (int round = 0; round < 18; round++) {
+      String id = MintedId.mint("fra", System.currentTimeMillis(), new SplittableRandom());
+      String path = "/v1/accounts/" + account + "/redemptions";
+      String site = round < 9 ? "fra" : "iad";
+      Http next = demo.http(site, round / 3 % 3);
+      String redemption =
+          next.request("POST", path, "Idempotency-Key: " + id + "\r\n", "{\"units\": 1}");
+      assertThat(demo.http(site, round % 3).get(path + "/" + id).status()).isEqualTo(404);
+      served += next.sendOnce(redemption).status() == 200 ? 1 : 0;
+    }
+    // A door whose thread stalls dates the retry earlier, and may then rightly ask for another.
+    assertThat(served).isGreaterThan(12);
+  }
+
+  @Test
   void theBalanceAddsUpAndTheLocalViewAgrees() throws Exception {
     String account = demo.accountSpreadWith(900);
     sin.redeem(account, "job-1", 7);

@@ -6,6 +6,7 @@ import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import dev.escrow.api.ReplyBatches;
 import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.Confirmation;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.StatusRequest;
@@ -113,11 +114,17 @@ final class GrpcConnector implements Connector {
       implements Connection {
     @Override
     public void send(long sentNodeNanos, List<TimedCall> calls) {
-      CallBatch.Builder batch = CallBatch.newBuilder().setSentNodeNanos(sentNodeNanos);
+      CallBatch.Builder batch =
+          CallBatch.newBuilder().setSentNodeNanos(sentNodeNanos).setAnswersQuestions(true);
       for (TimedCall timed : calls) {
         batch.addCalls(CallBatches.toMessage(timed.tag(), timed.call(), timed.timeoutNanos()));
       }
       call.sendMessage(batch.build());
+    }
+
+    @Override
+    public void confirm(Confirmation confirmation) {
+      call.sendMessage(CallBatch.newBuilder().addConfirmations(confirmation).build());
     }
 
     @Override
@@ -145,6 +152,7 @@ final class GrpcConnector implements Connector {
       call.request(1);
       listener.hint(ReplyBatches.hint(batch));
       ReplyBatches.read(batch, listener::reply);
+      batch.getQuestionsList().forEach(listener::question);
     }
 
     @Override

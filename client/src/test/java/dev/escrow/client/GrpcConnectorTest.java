@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.Question;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.client.core.Connector;
 import io.grpc.ClientCall;
@@ -72,6 +73,9 @@ class GrpcConnectorTest {
   }
 
   private static final class Indifferent implements Connector.Listener {
+    @Override
+    public void question(Question question) {}
+
     @Override
     public void hint(NodeHint hint) {}
 

@@ -31,6 +31,11 @@ final class HeldVerdicts {
     return byAccount.containsKey(account);
   }
 
+  boolean hasGrant(Key account, long ticket) {
+    Verdict verdict = byAccount.getOrDefault(account, Map.of()).get(ticket);
+    return verdict != null && verdict.grant;
+  }
+
   List<Key> accounts() {
     return List.copyOf(byAccount.keySet());
   }

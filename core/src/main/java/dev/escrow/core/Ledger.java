@@ -703,6 +703,11 @@ public final class Ledger {
     return redemptions.isParkedAsStale(ticket);
   }
 
+  /** Whether only that confirmation keeps the redemption from being charged. */
+  public boolean holdsGrantFor(long ticket) {
+    return redemptions.holdsGrantFor(ticket);
+  }
+
   /**
    * How long the ledger may go without an entry. Its clock advances only with entries, so even an
    * idle ledger needs a few in each retention period in order to forget IDs.

@@ -6,7 +6,6 @@ import dev.escrow.core.bytes.Encoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 
 /**
  * The IDs that this site has lately refused, or that a lookup has asked about. A redemption that
@@ -22,13 +21,12 @@ import java.util.TreeMap;
  */
 final class RecentRefusals {
   /**
-   * An attempt that is older needs a round trip to its caller. HTTP allows nine of those, which
-   * must last a caller who waits for a minute.
+   * The longest wait for a decision, and a fifth more for slewed clocks. An older attempt is stale.
    */
-  static final long KEEP_MILLIS = 10_000;
+  static final long KEEP_MILLIS = 75_000;
 
   static final int MAX_KEPT = 65_536;
-  private static final int ACCOUNT_GROUPS = 256;
+  private static final int ACCOUNT_GROUPS = 1 << 16;
   private static final long ANY_UNITS = 0;
 
   /** How long an attempt has to come again, if its caller is at this site or at another. */
@@ -52,11 +50,12 @@ final class RecentRefusals {
   private long expiredBeforeMillis;
 
   /** The same for those that were forgotten for lack of room, by group of accounts. */
-  private final Map<Integer, Long> evictedBeforeMillis = new TreeMap<>();
+  private final Map<Integer, Long> evictedBeforeMillis = new LinkedHashMap<>();
 
   /** Notes the refusal of a redemption that entered the log at that time. */
   void addRefusal(Redeem request, long enteredMillis) {
     Key id = request.id().key();
+    byId.computeIfPresent(id, (_, earlier) -> request.replaces(earlier.copy) ? null : earlier);
     add(
         id,
         new Refusal(groupOf(request.account()), request.units(), enteredMillis, request.copy()));

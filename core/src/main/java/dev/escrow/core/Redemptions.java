@@ -108,7 +108,12 @@ final class Redemptions {
    */
   private boolean isStale(long ticket, Redeem request, long awaitedMillis) {
     return recentRefusals.anySince(request, awaitedMillis)
-        || parked.twinOf(request, a -> a.ticket() < ticket && a.sinceMillis() >= awaitedMillis)
+        || parked.twinOf(
+                request,
+                a ->
+                    a.ticket() < ticket
+                        && a.sinceMillis() >= awaitedMillis
+                        && !request.replaces(a.request().copy()))
             != null;
   }
 
@@ -212,6 +217,11 @@ final class Redemptions {
   boolean isParkedAsStale(long ticket) {
     Attempt attempt = parked.find(ticket);
     return attempt != null && attempt.stale();
+  }
+
+  boolean holdsGrantFor(long ticket) {
+    Attempt attempt = parked.get(ticket);
+    return attempt != null && parked.held.hasGrant(attempt.request().account(), ticket);
   }
 
   /** What this site alone knows of an ID. Another site may have charged an own ID more. */

@@ -13,8 +13,9 @@ public sealed interface Request {
    * @param forwarded whether the caller asked another site
    * @param ageMillis at most how long before its entry the caller may have given up on it, or 0 if
    *     the caller is surely still waiting
-   * @param copy of a forwarded attempt, the number that its copies share: positive in the first,
-   *     and negative in one that is sent to a later leader. Otherwise 0
+   * @param copy the number that the copies of one try share: positive in the first copy of a call,
+   *     and negative in any other. It is 0 if the refusal of one copy may be told to the caller
+   *     after another has been sent
    */
   record Redeem(Key account, RequestId id, long units, boolean forwarded, long ageMillis, long copy)
       implements Request {
@@ -26,14 +27,20 @@ public sealed interface Request {
       this(account, id, units, forwarded, 0, 0);
     }
 
-    /** Whether it was sent in place of that copy, whose answer its sender then ignores. */
+    /** A node that tries a call again adds this to its {@link #copy}, which starts below it. */
+    public static final long NEXT_TRY = 1L << 53;
+
+    /** Whether it was sent in place of that copy or try, whose answer its sender then ignores. */
     boolean replaces(long otherCopy) {
-      return copy < 0 && otherCopy == -copy;
+      long later = -copy - Math.abs(otherCopy);
+      return copy < 0
+          && otherCopy != 0
+          && (later == 0 ? otherCopy > 0 : later > 0 && later % NEXT_TRY == 0);
     }
 
     @Override
     public Redeem withAge(long millis, long copy) {
-      return new Redeem(account, id, units, forwarded, millis, forwarded ? copy : 0);
+      return new Redeem(account, id, units, forwarded, millis, copy);
     }
   }
 
@@ -128,8 +135,9 @@ public sealed interface Request {
 
   default void encodeWithoutAccount(Encoder out) {
     switch (this) {
-      case Redeem r when r.forwarded ->
-          r.id.encode(out.tag(5).count(r.units).count(r.ageMillis).signed(r.copy));
+      case Redeem r when r.forwarded || r.copy != 0 ->
+          r.id.encode(
+              out.tag(5).count(r.units).count(r.ageMillis).signed(r.copy).flag(r.forwarded));
       case Redeem r -> r.id.encode(out.tag(0).count(r.units).count(r.ageMillis));
       case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
       case Lookup l -> l.id.encode(out.tag(2));
@@ -154,7 +162,8 @@ public sealed interface Request {
         long units = Units.decodePositive(in);
         long ageMillis = in.count();
         long copy = kind == 5 ? in.signed() : 0;
-        yield new Redeem(account, RequestId.decode(in), units, kind == 5, ageMillis, copy);
+        boolean forwarded = kind == 5 && in.flag();
+        yield new Redeem(account, RequestId.decode(in), units, forwarded, ageMillis, copy);
       }
       case 1 -> {
         long units = Units.decodePositive(in);

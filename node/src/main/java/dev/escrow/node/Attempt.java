@@ -1,5 +1,7 @@
 package dev.escrow.node;
 
+import static dev.escrow.core.Request.Redeem.NEXT_TRY;
+
 import dev.escrow.api.NodeClock;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Window;
@@ -14,12 +16,7 @@ final class Attempt {
   static final long NO_TICKET = 0;
 
   /** Set in the numbers of a call that its node may try again, and above every other number. */
-  static final long REPEATABLE = 1L << 54;
-
-  /** The higher bits count those tries. They wrap round long after a site has forgotten one. */
-  private static final long NEXT_TRY = REPEATABLE << 1;
-
-  private static final int TRIES = 128;
+  static final long REPEATABLE = NEXT_TRY >> 1;
 
   /** In place of {@link #seenEntries}, where this leader's own clock has dated the attempt. */
   static final long DATED_HERE = Long.MAX_VALUE / 2;
@@ -38,11 +35,6 @@ final class Attempt {
 
     /** What the way to another site and back takes, if the attempt came from there. */
     default long roundTripNanos() {
-      return 0;
-    }
-
-    /** What slow links on that way now add to it. */
-    default long addedDelayNanos() {
       return 0;
     }
 
@@ -100,14 +92,6 @@ final class Attempt {
    */
   OptionalLong seenNanos = OptionalLong.empty();
 
-  /** Whether this machine stood still for so long that its caller must be taken to have gone. */
-  boolean sleptOn;
-
-  /**
-   * What its deadline has not counted: the time that it lay unread, or this machine stood still.
-   */
-  long missedNanos;
-
   /** Whether a copy may be charged although an earlier one was refused. */
   boolean outlivesRefusals;
 
@@ -122,9 +106,6 @@ final class Attempt {
 
   /** Under which the deciding site's ledger has parked its latest copy. */
   long ticket = NO_TICKET;
-
-  /** When it first got a ticket here. From then on it may have waited for other sites. */
-  OptionalLong parkedNanos = OptionalLong.empty();
 
   /** Whether another site must decide it. */
   boolean goesElsewhere;
@@ -178,7 +159,7 @@ final class Attempt {
    * for a clock that is being slewed.
    */
   Attempt successor(long nowNanos) {
-    long nextNumber = (number + NEXT_TRY) % (NEXT_TRY * TRIES);
+    long nextNumber = number + NEXT_TRY;
     var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
     next.priority = priority;
     next.askedNanos = askedNanos;
@@ -196,7 +177,8 @@ final class Attempt {
 
   /** The request as it enters the log now. */
   Request entering(long ageMillis) {
-    return request.withAge(ageMillis, isResent() ? -number : number);
+    boolean replaceable = source == Source.OTHER_SITE || awaitsDecision;
+    return request.withAge(ageMillis, !replaceable ? 0 : isResent() ? -number : number);
   }
 
   /** Its date, less what its caller may have added while this site's clocks stood still. */
@@ -263,7 +245,7 @@ final class Attempt {
   /** A copy leaves this node. See {@link Request.Redeem#copy}. */
   void passOn() {
     passedOn = true;
-    outlivesRefusals |= goesElsewhere && isResent();
+    outlivesRefusals |= (goesElsewhere || awaitsDecision) && isResent();
   }
 
   /** The leader that it was passed on to has gone. */

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -156,10 +155,6 @@ final class Attempts {
    * @param attempt null for one that this node no longer has
    */
   void confirmWaiting(@Nullable Attempt attempt, Consumer<Boolean> reply) {
-    if (attempt != null && !attempt.done && isGivenUp(attempt)) {
-      drop(attempt);
-      tell(attempt, Answer.No.UNDECIDED);
-    }
     if (attempt == null || attempt.done) {
       reply.accept(false);
       return;
@@ -180,14 +175,6 @@ final class Attempts {
     flushSoon(attempt.origin);
   }
 
-  /** Whether its caller must be taken to have gone, whatever its door says. */
-  private boolean isGivenUp(Attempt attempt) {
-    return attempt.awaitsDecision
-        ? attempt.missedNanos
-            >= Math.max(OtherClock.LONG_NANOS, attempt.deadlineNanos - loop.nanos())
-        : attempt.sleptOn;
-  }
-
   private void tell(Attempt attempt, Answer answer) {
     attempt.origin.answer(attempt, answer);
     flushSoon(attempt.origin);
@@ -196,7 +183,6 @@ final class Attempts {
   void parked(Attempt attempt, long ticket) {
     if (!attempt.isRead()) {
       attempt.ticket = ticket;
-      attempt.parkedNanos = OptionalLong.of(attempt.parkedNanos.orElse(loop.nanos()));
       attempt.origin.parked(attempt.tag, ticket);
       flushSoon(attempt.origin);
     }

@@ -18,9 +18,10 @@ public interface Caller {
 
   /**
    * Replies on the loop whether the caller still waits for this call. A yes lets a refused ID be
-   * charged, so it must rest on a round trip to the caller that began after it was asked for.
+   * charged, so it must be the word of the caller itself, given after it was asked. A caller that
+   * cannot be asked is taken to have gone.
    */
   default void confirmWaiting(long tag, Consumer<Boolean> reply) {
-    reply.accept(isWaiting());
+    reply.accept(false);
   }
 }

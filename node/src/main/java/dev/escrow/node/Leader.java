@@ -55,9 +55,6 @@ final class Leader {
 
   private static final long STALLS_APART_NANOS = Millis.toNanos(1_000);
 
-  /** The promised 500 ms. */
-  private static final long OVERDUE_NANOS = Millis.toNanos(500);
-
   private record Proposal(Entry entry, Drafts.Draft draft, List<Attempt> attempts) {}
 
   private final Host host;
@@ -145,13 +142,8 @@ final class Leader {
     drafts = new Drafts(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
     stale =
         new StaleAttempts(
-            loop,
-            ledger,
-            attempts,
-            this::ageMillis,
-            this::isOverdue,
-            this::enqueue,
-            this::proposeSoon);
+            loop, ledger, attempts, this::ageMillis, this::enqueue, this::proposeSoon);
+
     topUps = new TopUpDelays(ledger, self, sites, site -> links().notices(site));
     ticketing =
         new Ticketing(
@@ -269,29 +261,6 @@ final class Leader {
       unseenMillis = ledger.nowMillis() + inFlight.getFirst().entry.elapsedMillis();
     }
     return Math.max(attempt.ageMillis(nowNanos), nowMillis - unseenMillis);
-  }
-
-  /**
-   * Whether the time is over in which the contract promises the attempt a verdict. A slow link
-   * extends that only if it is on the attempt's way here, or for as long as the attempt had been
-   * parked when it was first doubted. On that way it also holds up the question whether the caller
-   * still waits, which is not counted against the attempt.
-   */
-  private boolean isOverdue(Attempt attempt, long doubtedNanos, long questionedNanos) {
-    long nowNanos = loop.nanos();
-    long onItsWayNanos = attempt.origin.addedDelayNanos();
-    long parkedForNanos = doubtedNanos - attempt.parkedNanos.orElse(doubtedNanos);
-    long dueNanos =
-        OVERDUE_NANOS
-            + attempt.origin.roundTripNanos()
-            + onItsWayNanos
-            + Math.min(onItsWayNanos, nowNanos - questionedNanos)
-            + Math.clamp(parkedForNanos, 0, links.addedDelayNanos());
-    // A date can hide a suspension. The entries cannot, but they overstate an age somewhat.
-    boolean byEntries =
-        attempt.seenEntries != SeenEntries.NONE
-            && Millis.toNanos(ageMillis(attempt, nowNanos)) > dueNanos + OVERDUE_NANOS;
-    return !attempt.awaitsDecision && (nowNanos - attempt.awaitedNanos > dueNanos || byEntries);
   }
 
   EntryGap entryGap() {

@@ -203,9 +203,7 @@ final class Link {
     pipe = new Pipe(home.host.loop().random().nextInt(), now);
     piped = new LaneSender<>(pipe, new Window(Lane.BULK));
     lanes = List.of(urgent, piped, bulk);
-    calls =
-        new RemoteCalls(
-            home.attempts, pacer, home.streams, site, this::rttNanos, this::addedDelayNanos, now);
+    calls = new RemoteCalls(home.attempts, pacer, home.streams, site, this::rttNanos, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;
     followersBeaconNanos = now;
     connectionNanos = now - KEEP_ALIVE_NANOS;
@@ -374,16 +372,6 @@ final class Link {
 
   private long rttNanos() {
     return reachability.rttNanos(relay, site);
-  }
-
-  /** What slow links now add to that round trip. */
-  private long addedDelayNanos() {
-    int self = home.host.self().site();
-    long now = home.host.loop().nanos();
-    return relay == Reachability.NO_RELAY
-        ? home.lookout.addedDelayNanos(self, site, now)
-        : home.lookout.addedDelayNanos(self, relay, now)
-            + home.lookout.addedDelayNanos(relay, site, now);
   }
 
   private void send(long nowNanos) {

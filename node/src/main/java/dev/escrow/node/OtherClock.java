@@ -14,9 +14,6 @@ final class OtherClock {
   /** A reading takes time to come, so a shorter suspension cannot be told from none. */
   private static final long UNSEEN_NANOS = Millis.toNanos(50);
 
-  /** After a longer one the door is not believed, since it times its callers by the same clock. */
-  static final long LONG_NANOS = Millis.toNanos(200);
-
   private static final long DRIFT_ONE_IN = 1_000;
 
   /** When this node's clock showed {@code nanos}, the other showed {@code millis} at least. */
@@ -56,11 +53,7 @@ final class OtherClock {
    * @param steadyMillis the other clock has lost no time since it showed more than this
    */
   void backdate(Attempt attempt, Reading latest, long steadyMillis) {
-    long missedNanos =
-        attempt.sleptOn ? 0 : missedNanos(attempt.awaitedNanos, latest, steadyMillis);
-    attempt.awaitedNanos -= missedNanos;
-    attempt.missedNanos += missedNanos;
-    attempt.sleptOn |= missedNanos >= LONG_NANOS;
+    attempt.awaitedNanos -= missedNanos(attempt.awaitedNanos, latest, steadyMillis);
   }
 
   /**

@@ -87,7 +87,6 @@ final class RemoteCalls implements Attempt.Origin {
   private final Streams streams;
   private final int site;
   private final LongSupplier roundTripNanos;
-  private final LongSupplier addedDelayNanos;
 
   // Those that this site sends.
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
@@ -121,10 +120,8 @@ final class RemoteCalls implements Attempt.Origin {
       Streams streams,
       int site,
       LongSupplier roundTripNanos,
-      LongSupplier addedDelayNanos,
       long nowNanos) {
     this.roundTripNanos = roundTripNanos;
-    this.addedDelayNanos = addedDelayNanos;
     throttle = new Throttle(attempts, nowNanos);
     this.attempts = attempts;
     this.pacer = pacer;
@@ -381,11 +378,6 @@ final class RemoteCalls implements Attempt.Origin {
   @Override
   public long roundTripNanos() {
     return roundTripNanos.getAsLong();
-  }
-
-  @Override
-  public long addedDelayNanos() {
-    return addedDelayNanos.getAsLong();
   }
 
   @Override

@@ -19,20 +19,14 @@ import java.util.function.ToLongBiFunction;
  * dates the attempt by that question. One that is parked is then renewed in its place, and one that
  * was turned back enters the log again.
  *
- * <p>A proxy may say yes for a caller that has gone. So a yes counts only while a verdict is still
- * due, or if the caller has asked to be kept waiting. A later one gets "unavailable", and retries.
+ * <p>Only the caller itself can say yes, which takes a stream. For any other caller the question
+ * ends the attempt as "unavailable", so it is put off until the attempt would be charged.
  */
 final class StaleAttempts {
   /** A question or its reply may be lost. Each wait is twice the last. */
   private static final long FIRST_WAIT_NANOS = Millis.toNanos(100);
 
-  /** Says whether a yes to a question about the attempt comes too late. */
-  interface Limit {
-    boolean isOverdue(Attempt attempt, long doubtedNanos, long questionedNanos);
-  }
-
   private final class Doubt {
-    final long sinceNanos = loop.nanos();
     long ticket = Attempt.NO_TICKET;
     int questions;
     long askAgainNanos;
@@ -42,7 +36,6 @@ final class StaleAttempts {
   private final Ledger ledger;
   private final Attempts attempts;
   private final ToLongBiFunction<Attempt, Long> ageMillis;
-  private final Limit limit;
   private final Consumer<Attempt> enterAgain;
   private final Runnable proposeSoon;
   private final Map<Attempt, Doubt> doubts = new LinkedHashMap<>();
@@ -55,14 +48,12 @@ final class StaleAttempts {
       Ledger ledger,
       Attempts attempts,
       ToLongBiFunction<Attempt, Long> ageMillis,
-      Limit limit,
       Consumer<Attempt> enterAgain,
       Runnable proposeSoon) {
     this.loop = loop;
     this.ledger = ledger;
     this.attempts = attempts;
     this.ageMillis = ageMillis;
-    this.limit = limit;
     this.enterAgain = enterAgain;
     this.proposeSoon = proposeSoon;
   }
@@ -71,7 +62,15 @@ final class StaleAttempts {
     var doubt = new Doubt();
     doubt.ticket = ticket;
     doubts.put(attempt, doubt);
-    ask(attempt, doubt);
+    askIfDue(attempt, doubt, loop.nanos());
+  }
+
+  private void askIfDue(Attempt attempt, Doubt doubt, long nowNanos) {
+    if (doubt.questions > 0
+        ? nowNanos - doubt.askAgainNanos >= 0
+        : attempt.datedByCaller || ledger.holdsGrantFor(doubt.ticket)) {
+      ask(attempt, doubt);
+    }
   }
 
   void turnedBack(Attempt attempt) {
@@ -87,12 +86,7 @@ final class StaleAttempts {
     attempts.confirmWaiting(
         attempt,
         waiting -> {
-          if (!waiting || !doubt.equals(doubts.get(attempt))) {
-            return;
-          }
-          if (limit.isOverdue(attempt, doubt.sinceNanos, askedNanos)) {
-            attempts.answer(attempt, Answer.No.UNDECIDED);
-          } else {
+          if (waiting && doubt.equals(doubts.get(attempt))) {
             attempt.confirmedAt(askedNanos);
             renew(attempt, doubt);
           }
@@ -121,8 +115,8 @@ final class StaleAttempts {
         if (parked) {
           news.put(doubt.ticket, attempt);
         }
-      } else if (nowNanos - doubt.askAgainNanos >= 0) {
-        ask(attempt, doubt);
+      } else {
+        askIfDue(attempt, doubt, nowNanos);
       }
     }
   }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
@@ -14,12 +13,10 @@ import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.RedeemRequest;
 import dev.escrow.server.ScriptedNode.Seen;
-import dev.escrow.server.machine.Sockets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -28,8 +25,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A call that has waited unread is dated no later than it arrived, and its caller is said to wait
- * only if it does. A refusal that the caller got meanwhile is final because of those two.
+ * A call that has waited unread is dated no later than it arrived. That is why a refusal that its
+ * caller got meanwhile is final.
  */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -93,103 +90,6 @@ class PausedDoorsTest {
     }
   }
 
-  @Test
-  void aHangUpThatIsStillUnreadCounts() throws Exception {
-    assumeTrue(Sockets.seesAcknowledgements());
-    RawHttp http = server.http();
-    http.send(redemption(http));
-    Seen call = awaitCalls(1).getFirst();
-    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
-
-    Runnable resume = server.pauseDoors();
-    http.socket.setSoTimeout(1); // TLS would wait for the node's farewell.
-    http.close();
-    var waiting = server.node.confirmWaiting(call);
-    Thread.sleep(PAUSE_MILLIS);
-    resume.run();
-
-    assertThat(waiting.get(10, SECONDS)).isFalse();
-  }
-
-  @Test
-  void aHangUpBehindAFullPipelineCounts() throws Exception {
-    assumeTrue(Sockets.seesAcknowledgements());
-    RawHttp http = server.http();
-    http.send(redemption(http).repeat(300));
-    Seen call = awaitCalls(256).getFirst();
-    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
-    http.send(redemption(http).repeat(100));
-    http.close();
-
-    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isFalse();
-  }
-
-  /** The node's window is closed, so the end of the connection waits in the caller's machine. */
-  @Test
-  void aHangUpBehindMoreThanTheNodeWillReadCounts() throws Exception {
-    assumeTrue(Sockets.seesAcknowledgements());
-    RawHttp http = server.http();
-    http.socket.setSendBufferSize(4 << 20);
-    http.send(patientRedemption(http).repeat(256));
-    Seen call = awaitCalls(256).getFirst();
-    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isTrue();
-    http.send("x".repeat(1_500_000));
-    http.socket.setSoTimeout(1);
-    http.socket.shutdownOutput();
-
-    assertThat(server.node.confirmWaiting(call).get(10, SECONDS)).isFalse();
-    http.close();
-  }
-
-  @Test
-  void aCancellationBehindMoreThanOneTripReadsCounts() throws Exception {
-    assumeFalse(tls, "this caller has no TLS");
-    try (var grpc = new RawGrpc(server.member.grpc())) {
-      int stream = grpc.open(EscrowGrpc.getExchangeMethod().getFullMethodName(), server.admin);
-      var patient = CallBatches.toMessage(7, Call.redeem("held", "job", 1), SECONDS.toNanos(60));
-      grpc.send(stream, CallBatch.newBuilder().addCalls(patient).build().toByteArray());
-      grpc.flush();
-      Seen call = awaitCalls(1).getFirst();
-      var atFirst = server.node.confirmWaiting(call);
-      grpc.answerPing();
-      assertThat(atFirst.get(10, SECONDS)).isTrue();
-
-      Runnable resume = server.pauseDoors();
-      grpc.pad(16 << 20);
-      grpc.reset(stream);
-      // It answers any ping, so that only the cancellation can show that it has gone.
-      Thread.startVirtualThread(
-          new FutureTask<>(
-              () -> {
-                grpc.flush();
-                grpc.answerPing();
-                return null;
-              }));
-      var waiting = server.node.confirmWaiting(call);
-      Thread.sleep(PAUSE_MILLIS);
-      resume.run();
-
-      assertThat(waiting.get(10, SECONDS)).isFalse();
-    }
-  }
-
-  @Test
-  void aCallerThatStillWaitsBehindABacklogIsConfirmedOnceThatIsRead() throws Exception {
-    assumeTrue(Sockets.seesAcknowledgements());
-    try (RawHttp http = server.http()) {
-      http.send(patientRedemption(http));
-      Seen call = awaitCalls(1).getFirst();
-      Runnable resume = server.pauseDoors();
-      String padded = http.start("GET", "/livez") + "Padding: " + "x".repeat(4_000) + "\r\n\r\n";
-      http.send(padded.repeat(20));
-      var waiting = server.node.confirmWaiting(call);
-      Thread.sleep(PAUSE_MILLIS);
-      resume.run();
-
-      assertThat(waiting.get(10, SECONDS)).isTrue();
-    }
-  }
-
   /** If its date stood still, every call would soon be stale, and none could be confirmed. */
   @Test
   void aPipelineThatIsAlwaysFullIsDatedByItsBuffers() throws Exception {
@@ -233,10 +133,10 @@ class PausedDoorsTest {
   }
 
   @Test
-  void aCallInAnUndatedBatchIsNotWaitedForAfterItsOwnTimeout() throws Exception {
+  void aCallInAnUndatedBatchIsDatedBeforeThePause() throws Exception {
     var stream = new TestStream(server.grpc(server.admin));
     stream.send(List.of(Call.redeem("held", "patient", 1)));
-    Seen patient = awaitCalls(1).getFirst();
+    awaitCalls(1);
     Runnable resume = server.pauseDoors();
     long pausedNanos = System.nanoTime();
     var call = CallBatches.toMessage(7, Call.redeem("held", "job", 1), SECONDS.toNanos(1));
@@ -247,31 +147,6 @@ class PausedDoorsTest {
     Seen timedOut = awaitCalls(2).getLast();
     assertThat(timedOut.earliestNanos() - pausedNanos).isNegative();
     assertThat(server.node.confirmWaiting(timedOut).get(10, SECONDS)).isFalse();
-    assertThat(server.node.confirmWaiting(patient).get(10, SECONDS)).isTrue();
-  }
-
-  /**
-   * A date that is ahead of the node's clock is what a caller sends after the node's suspension.
-   */
-  @Test
-  void norIsOneWhoseCallersDateShowsItsTimeoutToBeOver() throws Exception {
-    var stream = new TestStream(server.grpc(server.admin));
-    long sentNanos = System.nanoTime();
-    var call = CallBatches.toMessage(7, Call.redeem("held", "job", 1), SECONDS.toNanos(50));
-    stream.out.onNext(CallBatch.newBuilder().setSentNodeNanos(sentNanos).addCalls(call).build());
-    Seen seen = awaitCalls(1).getFirst();
-    assertThat(server.node.confirmWaiting(seen).get(10, SECONDS)).isTrue();
-
-    Runnable resume = server.pauseDoors();
-    for (int seconds = 0; seconds <= 40; seconds++) {
-      long nanos = sentNanos + SECONDS.toNanos(seconds);
-      stream.out.onNext(CallBatch.newBuilder().setSentNodeNanos(nanos).build());
-    }
-    var waiting = server.node.confirmWaiting(seen);
-    Thread.sleep(PAUSE_MILLIS);
-    resume.run();
-
-    assertThat(waiting.get(10, SECONDS)).isFalse();
   }
 
   /** If its date stood still, every call would soon be stale, and would seem to be given up. */
@@ -301,10 +176,6 @@ class PausedDoorsTest {
 
   private static String redemption(RawHttp http) {
     return http.posting("/v1/accounts/held/redemptions", "job", "{\"units\": 1}");
-  }
-
-  private static String patientRedemption(RawHttp http) {
-    return redemption(http).replace("Host:", "Prefer: wait=60\r\nHost:");
   }
 
   private List<Seen> awaitCalls(int count) {

@@ -1,189 +1,106 @@
 package dev.escrow.server;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.Confirmation;
 import dev.escrow.api.v1.EscrowGrpc;
-import dev.escrow.server.ScriptedNode.Seen;
-import dev.escrow.server.machine.Sockets;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.unix.IntegerUnixChannelOption;
-import java.net.Socket;
+import dev.escrow.api.v1.Question;
+import dev.escrow.api.v1.RedeemRequest;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A caller that may have given up is not said to wait, even if its socket is open as far as the
- * node knows. It may have been refused elsewhere, and a yes would get its ID charged after that.
+ * Only a caller's own word, given after the question, shows that it still waits. It may have been
+ * refused elsewhere while a proxy keeps its connection open.
  */
 class VanishedCallersTest {
-  /** Linux drops a socket's incoming packets if their time to live is below this. */
-  private static final IntegerUnixChannelOption IP_MINTTL =
-      new IntegerUnixChannelOption("IP_MINTTL", 0, 21);
+  @AutoClose private final TestServer server;
 
-  /** The bytes that every response begins with. */
-  private static final int PROBES = "HTTP/1.1 ".length();
-
-  private final EventLoopGroup threads = Sockets.threads("caller", 1);
-  @TempDir private Path folder;
-
-  @AfterEach
-  void stopThreads() {
-    var _ = threads.shutdownGracefully(0, 0, SECONDS);
+  VanishedCallersTest(@TempDir Path folder) {
+    server = TestServer.plain(folder);
   }
 
   @Test
-  void aCloseNotifyOnAnOpenSocketIsAHangUp() throws Exception {
-    assumeTrue(Sockets.seesAcknowledgements());
-    try (var server = TestServer.secured(folder);
-        var staysOpen =
-            new Socket(server.member.http().host(), server.member.http().port()) {
-              @Override
-              public void shutdownOutput() {}
-            }) {
-      RawHttp http = server.http(staysOpen);
-      http.send(redemption(http, 60));
-      Seen call = awaitCall(server);
-      assertThat(confirm(server, call)).isTrue();
-      http.socket.shutdownOutput();
+  void anHttpCallerIsNotSaidToWaitThoughItsConnectionIsOpen() throws Exception {
+    try (RawHttp http = server.http()) {
+      http.send(http.posting("/v1/accounts/held/redemptions", "job", "{\"units\": 1}"));
 
-      assertThat(confirm(server, call)).isFalse();
+      assertThat(ask().get(10, SECONDS)).isFalse();
     }
   }
 
   @Test
-  void anHttpCallerThatIsOutOfReachIsNotSaidToWait() throws Exception {
-    try (var server = TestServer.plain(folder)) {
-      Channel caller = callOverHttp(server, 0);
-      Seen call = awaitCall(server);
-      caller.config().setOption(IP_MINTTL, 255);
+  void aUnaryCallerIsNotSaidToWaitThoughItsConnectionIsOpen() throws Exception {
+    var request = RedeemRequest.newBuilder().setAccount("held").setId("job").setUnits(1).build();
+    var _ = EscrowGrpc.newFutureStub(server.grpc(server.admin)).redeem(request);
 
-      assertThat(confirm(server, call)).isFalse();
-    }
+    assertThat(ask().get(10, SECONDS)).isFalse();
   }
 
   @Test
-  void anHttpCallerThatComesBackInReachIsSaidToWait() throws Exception {
-    try (var server = TestServer.plain(folder)) {
-      Channel caller = callOverHttp(server, 60);
-      Seen call = awaitCall(server);
-      caller.config().setOption(IP_MINTTL, 255);
-      CompletableFuture<Boolean> waiting = server.node.confirmWaiting(call);
-      Thread.sleep(300);
-      assertThat(waiting).isNotDone();
-      caller.config().setOption(IP_MINTTL, 0);
+  void aStreamThatAnswersNoQuestionsIsNotAsked() throws Exception {
+    TestStream stream = callOnAStream(/* answersQuestions= */ false);
 
-      assertThat(waiting.get(10, SECONDS)).isTrue();
-    }
-  }
-
-  @Test
-  void anHttpCallerThatGoesOutOfReachLateInALongWaitIsNotSaidToWait() throws Exception {
-    try (var server = TestServer.plain(folder)) {
-      Channel caller = callOverHttp(server, 8);
-      Seen call = awaitCall(server);
-      for (int i = 0; i < PROBES; i++) {
-        assertThat(confirm(server, call)).isTrue();
-      }
-      caller.config().setOption(IP_MINTTL, 255);
-
-      assertThat(confirm(server, call)).isFalse();
-    }
+    assertThat(ask().get(10, SECONDS)).isFalse();
+    assertThat(questions(stream)).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void probesLeaveTheResponsesAsTheyWere(boolean tls) throws Exception {
-    assumeTrue(Sockets.seesAcknowledgements());
-    try (var server = tls ? TestServer.secured(folder) : TestServer.plain(folder);
-        RawHttp http = server.http()) {
-      for (int probes : new int[] {1, 0, PROBES}) {
-        server.node.seen.clear();
-        http.send(redemption(http, 60));
-        Seen call = awaitCall(server);
-        for (int i = 0; i < probes; i++) {
-          assertThat(confirm(server, call)).isTrue();
-        }
-        server.node.release();
+  void theNodeIsToldWhatTheCallerAnswers(boolean waiting) throws Exception {
+    TestStream stream = callOnAStream(/* answersQuestions= */ true);
+    CompletableFuture<Boolean> told = ask();
+    answer(stream, 0, waiting);
 
-        assertThat(http.read().outcome()).isEqualTo("200");
-      }
-    }
+    assertThat(told.get(10, SECONDS)).isEqualTo(waiting);
   }
 
   @Test
-  void aGrpcCallerThatIsOutOfReachIsNotSaidToWait() throws Exception {
-    try (var server = TestServer.plain(folder);
-        var grpc = new RawGrpc(server.member.grpc())) {
-      Seen call = callOverGrpc(server, grpc, 2);
+  void theAnswerToAnEarlierQuestionDoesNotCountForALaterOne() throws Exception {
+    TestStream stream = callOnAStream(/* answersQuestions= */ true);
+    CompletableFuture<Boolean> earlier = ask();
+    CompletableFuture<Boolean> later = ask();
+    Clusters.await("both questions", () -> questions(stream).size() == 2);
+    answer(stream, 0, true);
+    answer(stream, 0, true);
+    answer(stream, 1, false);
 
-      assertThat(confirm(server, call)).isFalse();
-    }
+    assertThat(earlier.get(10, SECONDS)).isTrue();
+    assertThat(later.get(10, SECONDS)).isFalse();
   }
 
-  /** By then it may have ended on the caller's clock, if either clock is being slewed. */
-  @Test
-  void aCallOnAStreamIsNotWaitedForInTheLastFifthOfItsTimeout() throws Exception {
-    try (var server = TestServer.plain(folder)) {
-      var stream = new TestStream(server.grpc(server.admin));
-      stream.out.onNext(batch(3).setSentNodeNanos(System.nanoTime()).build());
-      Seen call = awaitCall(server);
-      Thread.sleep(2_400);
-
-      assertThat(confirm(server, call)).isFalse();
-    }
+  private TestStream callOnAStream(boolean answersQuestions) throws Exception {
+    var stream = new TestStream(server.grpc(server.admin));
+    var call = CallBatches.toMessage(7, Call.redeem("held", "job", 1), SECONDS.toNanos(60));
+    stream.out.onNext(
+        CallBatch.newBuilder().setAnswersQuestions(answersQuestions).addCalls(call).build());
+    return stream;
   }
 
-  private Channel callOverHttp(TestServer server, int waitSeconds) throws Exception {
-    assumeTrue(Epoll.isAvailable(), "only Linux has the option that makes a socket deaf");
-    Channel caller = Sockets.connecting();
-    threads.register(caller).sync();
-    caller.connect(server.member.http().resolve()).sync();
-    try (RawHttp http = server.http()) {
-      caller.writeAndFlush(Unpooled.copiedBuffer(redemption(http, waitSeconds), US_ASCII)).sync();
-    }
-    return caller;
-  }
-
-  private static Seen callOverGrpc(TestServer server, RawGrpc grpc, int timeoutSeconds) {
-    int stream = grpc.open(EscrowGrpc.getExchangeMethod().getFullMethodName(), server.admin);
-    grpc.send(stream, batch(timeoutSeconds).build().toByteArray());
-    grpc.flush();
-    return awaitCall(server);
-  }
-
-  private static CallBatch.Builder batch(int timeoutSeconds) {
-    Call call = Call.redeem("held", "job", 1);
-    return CallBatch.newBuilder()
-        .addCalls(CallBatches.toMessage(7, call, SECONDS.toNanos(timeoutSeconds)));
-  }
-
-  private static String redemption(RawHttp http, int waitSeconds) {
-    String request = http.posting("/v1/accounts/held/redemptions", "job", "{\"units\": 1}");
-    return waitSeconds == 0
-        ? request
-        : request.replace("Host:", "Prefer: wait=" + waitSeconds + "\r\nHost:");
-  }
-
-  private static Seen awaitCall(TestServer server) {
+  private CompletableFuture<Boolean> ask() {
     Clusters.await("the call", () -> server.node.seen.size() == 1);
-    return server.node.seen.iterator().next();
+    return server.node.confirmWaiting(server.node.seen.element());
   }
 
-  private static boolean confirm(TestServer server, Seen call) throws Exception {
-    return server.node.confirmWaiting(call).get(10, SECONDS);
+  private static void answer(TestStream stream, int nth, boolean waiting) {
+    Clusters.await("the question", () -> questions(stream).size() > nth);
+    Question question = questions(stream).get(nth);
+    assertThat(question.getTag()).isEqualTo(7);
+    var confirmation = Confirmation.newBuilder().setQuestion(question).setWaiting(waiting);
+    stream.out.onNext(CallBatch.newBuilder().addConfirmations(confirmation).build());
+  }
+
+  private static List<Question> questions(TestStream stream) {
+    return stream.batches.stream().flatMap(batch -> batch.getQuestionsList().stream()).toList();
   }
 }

@@ -2,7 +2,10 @@ package dev.escrow.simulator;
 
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
+import dev.escrow.api.OpenQuestions;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.Confirmation;
+import dev.escrow.api.v1.Question;
 import dev.escrow.client.core.Connector;
 import dev.escrow.client.core.Connector.TimedCall;
 import dev.escrow.host.Loop;
@@ -11,6 +14,7 @@ import dev.escrow.node.Intake;
 import dev.escrow.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One batching stream between a client and a node: the wire, and the door at its far end. */
@@ -60,6 +64,14 @@ final class ClientStream implements Connector.Connection {
   }
 
   @Override
+  public void confirm(Confirmation confirmation) {
+    Door opened = door;
+    if (opened != null) {
+      opened.running.loop().schedule(oneWayNanos, () -> opened.questions.receive(confirmation));
+    }
+  }
+
+  @Override
   public boolean congested() {
     return false;
   }
@@ -71,6 +83,7 @@ final class ClientStream implements Connector.Connection {
 
   private final class Door implements Caller {
     private final SimulatedNode.Running running;
+    private final OpenQuestions questions = new OpenQuestions();
     private List<Tagged> replies = new ArrayList<>();
 
     /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
@@ -99,7 +112,14 @@ final class ClientStream implements Connector.Connection {
 
     @Override
     public void reply(long tag, Reply reply) {
+      questions.forget(tag);
       replies.add(new Tagged(tag, reply));
+    }
+
+    @Override
+    public void confirmWaiting(long tag, Consumer<Boolean> reply) {
+      Question question = questions.ask(tag, reply);
+      world.schedule(oneWayNanos, () -> listener.question(question));
     }
 
     @Override

@@ -34,6 +34,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FinalRefusalsTest {
   private static final List<String> SITES = List.of("iad", "ord", "sin");
 
+  /** What is left of the time that a door holds a refusal, once it has dated the retry early. */
+  private static final int HELD_MILLIS = 10;
+
   @Test
   void aForwardThatACutHeldBackIsNotChargedAfterItsRetryWasCutOff() {
     var story = new Story(3, "iad", "sin");
@@ -49,7 +52,7 @@ class FinalRefusalsTest {
     story.pass(3000);
 
     lookUp(story, "sin", id).gets("not_found", 500);
-    story.redeem("iad", id, 900).gets("yes", 750);
+    story.redeem("iad", id, 900).onAStream().gets("yes", 750);
   }
 
   @Test
@@ -365,6 +368,7 @@ class FinalRefusalsTest {
 
     assertThat(held.answer()).isEqualTo("unavailable");
     assertThat(lookUp(story, home, id).answer()).isEqualTo("not_found");
+    story.pass(HELD_MILLIS);
     story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).gets("yes", 100);
   }
 
@@ -408,9 +412,6 @@ class FinalRefusalsTest {
 
   /** The site has no majority until that follower wakes, so its ledger's clock loses that time. */
   @Test
-  @ExpectedToFail(
-      value = "an election hides the suspension: see journal/bug-suspended-machines.md",
-      withExceptions = AssertionError.class)
   void norIfItsLeaderDiesDuringTheSuspension() {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 1000).answer();
@@ -437,7 +438,8 @@ class FinalRefusalsTest {
     for (int nth = 1; nth <= 2; nth++) {
       story.pass(15_000);
       String id = story.mintedId("sin");
-      Asked waiting = story.ask(story.follower("iad", nth), Call.redeem(ACCOUNT, id, 10));
+      Asked waiting =
+          story.ask(story.follower("iad", nth), Call.redeem(ACCOUNT, id, 10)).onAStream();
       story.pass(5);
       lookUp(story, "sin", id);
       story.ask(story.leader("iad"), Call.lookup(ACCOUNT, story.mintedId("iad"))).answer();
@@ -466,8 +468,8 @@ class FinalRefusalsTest {
 
   /** A door counts a wait from when it reads the call, and says how early that can have come. */
   @ParameterizedTest
-  @CsvSource({"1, not_found", "5, yes"})
-  void norIsOneWhoseWaitEndedWhileItLayUnread(int waitSeconds, String found) {
+  @ValueSource(ints = {1, 5})
+  void aPlainWaitThatLayUnreadDuringALookupIsNotCharged(int waitSeconds) {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 1000).answer();
     NodeRef sleeper = story.follower("iad", 1);
@@ -484,7 +486,7 @@ class FinalRefusalsTest {
     running.loop().execute(intake::submit);
     story.pass(3000);
 
-    assertThat(lookUp(story, "iad", id).answer()).isEqualTo(found);
+    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
   }
 
   @Test
@@ -531,7 +533,10 @@ class FinalRefusalsTest {
     NodeRef node = story.follower("iad", 1);
     story.ask(node, Call.lookup(ACCOUNT, id), Duration.ofSeconds(2)).gets("not_found", 700);
 
-    story.ask(node, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(2)).gets("yes", 1400);
+    story
+        .ask(node, Call.redeem(ACCOUNT, id, 10), Duration.ofSeconds(2))
+        .onAStream()
+        .gets("yes", 1400);
   }
 
   @Test
@@ -544,7 +549,7 @@ class FinalRefusalsTest {
     String id = story.mintedId("sjc");
     lookUp(story, "sjc", id).gets("not_found", 50);
 
-    story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 10)).gets("yes", 1200);
+    story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 10)).onAStream().gets("yes", 1200);
   }
 
   @Test
@@ -682,11 +687,7 @@ class FinalRefusalsTest {
     assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
   }
 
-  /** The nodes see just what they see when a waiting caller is overtaken, which must be served. */
   @Test
-  @ExpectedToFail(
-      value = "a proxy answers the node's probes itself: see journal/bug-lost-hang-up.md",
-      withExceptions = AssertionError.class)
   void norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone() {
     var story = new Story(3, "iad", "sin");
     story.buy("sin", story.mintedId("sin"), 1000).answer();
@@ -706,7 +707,7 @@ class FinalRefusalsTest {
     story.pass(3000);
     String id = story.ownId();
     var _ = story.everyMilli(100, _ -> lookUp(story, "iad", id));
-    Asked waiting = story.ask(story.follower("ord", 1), Call.redeem(ACCOUNT, id, 1));
+    Asked waiting = story.ask(story.follower("ord", 1), Call.redeem(ACCOUNT, id, 1)).onAStream();
     var _ = story.everyMilli(600, _ -> lookUp(story, "iad", id));
 
     waiting.gets("yes", 100);
@@ -717,12 +718,52 @@ class FinalRefusalsTest {
     var story = new Story(3, "iad", "sin");
     story.buy("sin", story.mintedId("sin"), 1000).answer();
     String id = story.mintedId("sin");
-    Asked waiting = story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 1));
+    Asked waiting = story.ask(story.follower("iad", 1), Call.redeem(ACCOUNT, id, 1)).onAStream();
     story.pass(20);
     lookUp(story, "sin", id).gets("not_found", 50);
 
     waiting.gets("yes", 500);
     assertThat(waiting.replayed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"iad, iad", "iad, sin", "sin, sin", "iad,", "sin,"})
+  void aPlainRedemptionThatFollowsItsOwn404IsServedAtAnyNode(String site, @Nullable String home) {
+    var story = new Story(3, "iad", "sin");
+    story.buy("iad", story.ownId(), 1000).answer();
+    story.pass(3000);
+    for (int pair = 0; pair < 9; pair++) {
+      String id = home == null ? story.ownId() : story.mintedId(home);
+      story.ask(story.follower(site, pair / 3), Call.lookup(ACCOUNT, id)).gets("not_found", 1000);
+      story.pass(HELD_MILLIS);
+      story.ask(story.follower(site, pair % 3), Call.redeem(ACCOUNT, id, 1)).gets("yes", 500);
+      story.pass(pair * 333);
+    }
+  }
+
+  @Test
+  void aPlainAttemptThatALookupOvertookIsUnavailableAndItsRetryIsServed() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("sin", story.mintedId("sin"), 1000).answer();
+    Call job = Call.redeem(ACCOUNT, story.mintedId("sin"), 1);
+    for (long millis = 20; millis < 2000; millis += 20) {
+      story.world.schedule(millis * 1_000_000, () -> lookUp(story, "sin", job.id()));
+    }
+    story.ask(story.follower("iad", 1), job).gets("unavailable", 500);
+    story.ask(story.follower("iad", 1), job).gets("yes", 500);
+  }
+
+  @Test
+  void twoPlainCopiesOfARequestThatNeedsAnotherSiteBothGetItsYes() {
+    var story = new Story(3, "iad", "sin");
+    story.buy("iad", story.ownId(), 1000).answer();
+    story.pass(3000);
+    Call job = Call.redeem(ACCOUNT, story.ownId(), 1000);
+    Asked one = story.ask(story.leader("sin"), job);
+    Asked other = story.ask(story.follower("sin", 1), job);
+
+    one.gets("yes", 500);
+    other.gets("yes", 500);
   }
 
   @Test
@@ -734,7 +775,7 @@ class FinalRefusalsTest {
       story.redeem("iad", id, 10).gets("insufficient", 500);
       Story.Asked topUp = story.buy("iad", story.ownId(), 10);
       story.pass(5); // The retry must follow the refusal closely, so it does not await the witness.
-      story.ask(node, Call.redeem(ACCOUNT, id, 10)).gets("yes", 500);
+      story.ask(node, Call.redeem(ACCOUNT, id, 10)).onAStream().gets("yes", 500);
       topUp.gets("yes", 286); // 236 of them are to sin and back.
     }
   }

@@ -54,8 +54,7 @@ final class Story {
     private long tookMillis;
     private boolean hungUp;
     private boolean vanished;
-    private int probes;
-    private int mostProbes = Integer.MAX_VALUE;
+    private boolean answersQuestions;
     private @Nullable Reply reply;
 
     @Override
@@ -74,17 +73,20 @@ final class Story {
 
     @Override
     public void confirmWaiting(long tag, Consumer<Boolean> reply) {
-      reply.accept(!hungUp && !vanished && ++probes <= mostProbes);
+      reply.accept(answersQuestions && !hungUp && !vanished);
+    }
+
+    /**
+     * Says whether it still waits when it is asked, as the library does and a plain caller cannot.
+     */
+    Asked onAStream() {
+      answersQuestions = true;
+      return this;
     }
 
     /** Gives up, but the news of that is lost. */
     void vanish() {
       vanished = true;
-    }
-
-    /** Its door can make only so many round trips to it, as HTTP's can. */
-    void allowProbes(int most) {
-      mostProbes = most;
     }
 
     void hangUp() {

@@ -24,9 +24,6 @@ final class Attempt {
   /** It must not enter the log after this, even if clocks are being slewed. */
   long promisedNanos;
 
-  /** Once it is sent: until when, on the node's clock, the door takes its caller to be waiting. */
-  long trustedNanos;
-
   /** Null until it is sent. */
   @Nullable Window window;
 

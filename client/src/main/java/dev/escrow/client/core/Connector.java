@@ -3,6 +3,8 @@ package dev.escrow.client.core;
 import dev.escrow.api.Call;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.Confirmation;
+import dev.escrow.api.v1.Question;
 import java.util.List;
 
 /** Opens batching streams to a site's nodes. No method calls a listener before it has returned. */
@@ -18,6 +20,9 @@ public interface Connector {
     /** An empty batch asks the node for a hint. The connection may keep the list. */
     void send(long sentNodeNanos, List<TimedCall> calls);
 
+    /** Answers a {@link Listener#question}. */
+    void confirm(Confirmation confirmation);
+
     /** Whether so much is waiting to leave that more should not be sent. */
     boolean congested();
 
@@ -31,6 +36,9 @@ public interface Connector {
     void hint(NodeHint hint);
 
     void reply(long tag, Reply reply);
+
+    /** The node asks whether a call is still awaited. */
+    void question(Question question);
 
     /** The stream broke or never opened. Any code but {@code unavailable} turns the client away. */
     void closed(Reply.Problem why);

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
-import dev.escrow.api.NodeClock;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
@@ -251,8 +250,6 @@ public final class Dispatcher {
             break;
           }
           assign(attempt, link);
-          attempt.trustedNanos =
-              link.date(nowNanos) + timeoutNanos - NodeClock.mostDrift(timeoutNanos);
           attempt.window = window;
           window.callSent();
           link.sent++;
@@ -278,9 +275,6 @@ public final class Dispatcher {
     if (leftNanos > 0 && inGoodHands && !attempt.ended) {
       timers.schedule(Math.min(leftNanos, TICK_NANOS), () -> expire(attempt));
     } else {
-      if (!attempt.ended && attempt.isSent() && attempt.link != null) {
-        attempt.link.noteTimeout(attempt);
-      }
       abandon(attempt, Silence.TIMED_OUT);
     }
   }
@@ -336,6 +330,12 @@ public final class Dispatcher {
       if (link.window(Priority.FRESH).isHolding() || link.window(Priority.OVERDUE).isHolding()) {
         scheduleFlush();
       }
+    }
+
+    @Override
+    public boolean awaits(Link link, long tag) {
+      Attempt attempt = open.find(tag);
+      return attempt != null && attempt.link == link;
     }
 
     @Override

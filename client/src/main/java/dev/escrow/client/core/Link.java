@@ -9,6 +9,8 @@ import dev.escrow.api.NodeHint;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.api.Window;
+import dev.escrow.api.v1.Confirmation;
+import dev.escrow.api.v1.Question;
 import dev.escrow.client.core.Connector.Connection;
 import dev.escrow.client.core.Connector.TimedCall;
 import java.util.List;
@@ -32,6 +34,9 @@ final class Link {
     void changed();
 
     void replied(Link link, long tag, Reply reply);
+
+    /** Whether the attempt with this tag is still open at that node. */
+    boolean awaits(Link link, long tag);
 
     void closed(Link link, Reply.Problem why);
   }
@@ -181,7 +186,7 @@ final class Link {
 
   void send(long nowNanos, List<TimedCall> calls) {
     usedNanos = nowNanos;
-    requireNonNull(stream).send(date(nowNanos), calls);
+    requireNonNull(stream).connection.send(date(nowNanos), calls);
   }
 
   /**
@@ -203,21 +208,6 @@ final class Link {
   /** How far a date falls behind when the node has been quiet for so long. */
   private static long lagNanos(long quietNanos) {
     return Math.max(NodeClock.mostDrift(quietNanos), quietNanos - NodeClock.MOST_AHEAD_NANOS);
-  }
-
-  /**
-   * An attempt has been given up. The node's clock may have stood still, so it is sent a date which
-   * shows that the timeout is over. That arrives before any reply to the node's own probes. A node
-   * that knows as much is sent nothing, since that would add to an overload.
-   */
-  void noteTimeout(Attempt attempt) {
-    if (stream != null
-        && stream.clock != null
-        && stream.hint != null
-        && attempt.trustedNanos - stream.hint.nanos() > 0
-        && attempt.trustedNanos - stream.toldNanos > 0) {
-      stream.send(stream.clock.atLeast(timers.nanos()), List.of());
-    }
   }
 
   /** Probes a node that has been quiet for so long, and judges one that ignores a probe. */
@@ -242,7 +232,7 @@ final class Link {
     if (!probed.awaited && nowNanos - heardNanos >= quietNanos) {
       probed.awaited = true;
       probed.askedNanos = nowNanos;
-      probed.send(probed.date(nowNanos), List.of());
+      probed.connection.send(probed.date(nowNanos), List.of());
     }
   }
 
@@ -269,9 +259,6 @@ final class Link {
     boolean awaited = true;
     boolean stalled;
 
-    /** The latest date that has been sent, or else the first reading. */
-    long toldNanos;
-
     long askedNanos = timers.nanos();
 
     /** Whether calls wait for the node's next word. */
@@ -283,11 +270,6 @@ final class Link {
       }
       long aheadNanos = clock.atLeast(nowNanos) - hint.nanos();
       return hint.nanos() + Math.min(aheadNanos, NodeClock.MOST_AHEAD_NANOS);
-    }
-
-    void send(long dateNanos, List<TimedCall> calls) {
-      toldNanos = dateNanos - toldNanos > 0 ? dateNanos : toldNanos;
-      connection.send(dateNanos, calls);
     }
 
     @Override
@@ -302,7 +284,6 @@ final class Link {
       heardNanos = timers.nanos();
       if (clock == null) {
         clock = new NodeClock(next.nanos(), heardNanos);
-        toldNanos = next.nanos();
       }
       clock.read(next.nanos(), heardNanos);
       windows.forEach(window -> window.steer(next.behind(), heardNanos));
@@ -329,6 +310,15 @@ final class Link {
     public void reply(long tag, Reply reply) {
       if (stream == this) {
         events.replied(Link.this, tag, reply);
+      }
+    }
+
+    @Override
+    public void question(Question question) {
+      if (stream == this) {
+        boolean waiting = events.awaits(Link.this, question.getTag());
+        connection.confirm(
+            Confirmation.newBuilder().setQuestion(question).setWaiting(waiting).build());
       }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.Confirmation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -138,16 +139,18 @@ class DispatcherTest {
     assertThat(site.admitted.get(0).deadlineNanos() - site.nanos()).isLessThan(500 * MS);
   }
 
-  /** So a node whose clock has stood still does not take the caller to be waiting. */
   @Test
-  void theNodeIsSentADateThatShowsATimeoutToBeOver() {
+  void anAttemptIsConfirmedOnlyUntilItIsGivenUp() {
     site.runMillis(100);
     site.node(0).pause();
     attempt(0, 300);
-    site.runMillis(310);
+    site.runMillis(290);
+    site.node(0).askAboutLastCall();
+    site.runMillis(20);
+    site.node(0).askAboutLastCall();
 
     assertThat(outcomes).containsExactly("TIMED_OUT at 0");
-    assertThat(site.node(0).latestDate - site.node(0).trustedUntil).isNotNegative();
+    assertThat(site.confirmations).map(Confirmation::getWaiting).containsExactly(true, false);
   }
 
   @Test

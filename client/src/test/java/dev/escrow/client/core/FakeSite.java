@@ -5,6 +5,8 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.NodeHint;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.Confirmation;
+import dev.escrow.api.v1.Question;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +29,7 @@ final class FakeSite implements Connector, Timers {
 
   final List<FakeNode> nodes;
   final List<Admitted> admitted = new ArrayList<>();
+  final List<Confirmation> confirmations = new ArrayList<>();
   final List<Integer> batchSizes = new ArrayList<>();
   Function<Call, Reply> decide = call -> YES;
   long decisionMillis;
@@ -90,12 +93,16 @@ final class FakeSite implements Connector, Timers {
     node.receive(() -> node.accept(listener));
     return new Connection() {
       @Override
+      public void confirm(Confirmation confirmation) {
+        confirmations.add(confirmation);
+      }
+
+      @Override
       public void send(long sentNodeNanos, List<TimedCall> calls) {
         if (!calls.isEmpty()) {
           batchSizes.add(calls.size());
-          node.trustedUntil = sentNodeNanos + calls.get(calls.size() - 1).timeoutNanos() * 4 / 5;
+          node.lastTag = calls.get(calls.size() - 1).tag();
         }
-        node.latestDate = sentNodeNanos;
         node.receive(() -> node.serve(listener, sentNodeNanos, calls));
       }
 
@@ -120,11 +127,7 @@ final class FakeSite implements Connector, Timers {
     boolean reachesLeader = true;
     Reply.@Nullable Problem turnsAway;
 
-    /** Of the last batch that was sent to it, on its own clock. */
-    long latestDate;
-
-    /** Until when a real door would take the last call's caller to be waiting. */
-    long trustedUntil;
+    long lastTag;
 
     private final int index;
     private long clockOffsetNanos;
@@ -151,6 +154,10 @@ final class FakeSite implements Connector, Timers {
 
     void restart() {
       turnsAway = null;
+    }
+
+    void askAboutLastCall() {
+      streams.forEach(stream -> stream.question(Question.newBuilder().setTag(lastTag).build()));
     }
 
     void loseTime(long nanos) {

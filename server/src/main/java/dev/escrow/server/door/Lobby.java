@@ -20,12 +20,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -46,6 +44,15 @@ public final class Lobby {
   private static final int MAX_OPEN_CALLS = 400_000;
 
   private static final long TOKEN_REVIEW_MILLIS = 250;
+
+  /**
+   * How long an answer that invites a retry is held for a caller who cannot confirm an attempt.
+   * Doors date calls a little too early, so a retry that came any sooner would seem to have been
+   * overtaken by that answer, and be told "unavailable": see journal/only-the-caller-revives.md.
+   */
+  private static final long REFUSAL_HOLD_MILLIS = Arrivals.SWEEP_MILLIS + 10;
+
+  private static final long SLOW_REFUSAL_NANOS = MILLISECONDS.toNanos(100);
 
   private static final Reply.Problem FULL =
       new Reply.Problem(Code.OVERLOADED, "this node has too many calls open");
@@ -80,14 +87,19 @@ public final class Lobby {
     /** Follows each run of replies. */
     void flush();
 
-    /** Whether it may be keeping a later {@linkplain Session#noteCallersClock date} unread. */
-    default boolean mayKeepDates() {
+    /** Whether the caller itself can be asked. A proxy would answer a probe of the connection. */
+    default boolean answersQuestions() {
       return false;
+    }
+
+    /** See {@link Caller#confirmWaiting}. No answer may ever come. */
+    default void askIfWaiting(long tag, Consumer<Boolean> answer) {
+      answer.accept(false);
     }
   }
 
-  public Session open(Channel socket, Probes probes, Listener listener) {
-    return new Session(socket, probes, listener);
+  public Session open(Channel socket, Listener listener) {
+    return new Session(socket, listener);
   }
 
   /** Runs an operator's errand on the loop. Its right to has been checked. */
@@ -127,7 +139,6 @@ public final class Lobby {
   /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
   public final class Session {
     private final Channel socket;
-    private final Probes probes;
     private final ScheduledExecutorService thread;
     private final Laps laps;
     private final Backlog backlog = new Backlog();
@@ -143,9 +154,7 @@ public final class Lobby {
 
     private long waitedNanos;
     private long earliestNanos;
-    private boolean timesOutSilently;
-    private long timeoutLeadNanos;
-    private OptionalLong callersNanos = OptionalLong.empty();
+    private boolean datedByCaller;
 
     // Written on the loop.
     private volatile long crossingNanos;
@@ -159,20 +168,17 @@ public final class Lobby {
     /** The tags of those whose tokens have lapsed. The loop reads it. */
     private final Set<Long> lapsed = ConcurrentHashMap.newKeySet();
 
-    private Session(Channel socket, Probes probes, Listener listener) {
+    private Session(Channel socket, Listener listener) {
       this.socket = socket;
-      this.probes = probes;
       this.thread = socket.eventLoop();
       this.listener = listener;
       laps = lapsByThread.computeIfAbsent(thread, _ -> new Laps(loop, thread));
     }
 
-    /**
-     * The calls that are offered next reached this machine no sooner than that, and their caller
-     * hangs up to give up.
-     */
+    /** The calls that are offered next reached this machine no sooner than that. */
     public void noteArrival(long earliestNanos) {
       this.earliestNanos = earliestNanos;
+      datedByCaller = false;
     }
 
     /** The same for calls in the bytes that are being read. */
@@ -181,25 +187,10 @@ public final class Lobby {
       noteArrival(Arrivals.earliestNanos().orElse(longAgoNanos));
     }
 
-    /**
-     * The same for a stream, whose caller says nothing when a call's timeout ends.
-     *
-     * @param timeoutLeadNanos by how much the caller's own timeouts may precede the deadlines
-     */
-    public void noteTimedArrival(long earliestNanos, long timeoutLeadNanos) {
+    /** The same by the caller's own estimate: see {@link Intake#addDated}. */
+    public void noteCallersDate(long earliestNanos) {
       this.earliestNanos = earliestNanos;
-      this.timeoutLeadNanos = timeoutLeadNanos;
-      timesOutSilently = true;
-    }
-
-    /**
-     * What the caller takes this node's clock to show. If that is ahead of it, this machine has
-     * been suspended, and the caller's timeouts have run on meanwhile.
-     */
-    public void noteCallersClock(long nanos) {
-      if (callersNanos.isEmpty() || nanos - callersNanos.getAsLong() > 0) {
-        callersNanos = OptionalLong.of(nanos);
-      }
+      datedByCaller = true;
     }
 
     /** For a caller who dates its calls: those offered next have waited this long to be read. */
@@ -221,8 +212,8 @@ public final class Lobby {
         return;
       }
       hotAccounts.notice(call, arrivedNanos);
-      int ticket = tickets.issue(tag, call.kind(), arrivedNanos, giveUpNanos(deadlineNanos));
-      if (callersNanos.isPresent()) {
+      int ticket = tickets.issue(tag, call.kind(), arrivedNanos);
+      if (datedByCaller) {
         intake.addDated(call, earliestNanos, deadlineNanos, ticket);
       } else {
         intake.add(call, earliestNanos, deadlineNanos, ticket);
@@ -258,15 +249,6 @@ public final class Lobby {
         review.cancel(false);
         lapsed.remove(tag);
       }
-    }
-
-    /**
-     * A timeout runs on the caller's clock. A time service may be slewing that and this node's by a
-     * twelfth each, so the last fifth of it is not relied on.
-     */
-    private long giveUpNanos(long deadlineNanos) {
-      long endNanos = deadlineNanos - timeoutLeadNanos;
-      return timesOutSilently ? endNanos - (endNanos - earliestNanos) / 5 : endNanos;
     }
 
     private void countAgainst(String latest) {
@@ -341,6 +323,39 @@ public final class Lobby {
       return tickets.heldBytes();
     }
 
+    /** See {@link #REFUSAL_HOLD_MILLIS}. */
+    private void deliverOrHold(IntArrayList answered, List<Reply> replies) {
+      if (!listener.answersQuestions()) {
+        int prompt = 0;
+        for (int i = 0; i < replies.size(); i++) {
+          int ticket = answered.getInt(i);
+          Reply reply = replies.get(i);
+          if (wouldOvertakeARetry(ticket, reply)) {
+            Runnable later = () -> deliver(IntArrayList.of(ticket), List.of(reply));
+            var _ = thread.schedule(later, REFUSAL_HOLD_MILLIS, MILLISECONDS);
+          } else {
+            answered.set(prompt, ticket);
+            replies.set(prompt++, reply);
+          }
+        }
+        replies.subList(prompt, replies.size()).clear();
+      }
+      deliver(answered, replies);
+    }
+
+    /**
+     * The ledger dates a refusal by when its call entered the log, so a slow one is old already.
+     */
+    private boolean wouldOvertakeARetry(int ticket, Reply reply) {
+      return reply instanceof Reply.Problem problem
+          && switch (problem.code()) {
+            case NOT_FOUND -> true;
+            case INSUFFICIENT, CUT_OFF, UNAVAILABLE ->
+                loop.nanos() - tickets.arrivedNanos(ticket) < SLOW_REFUSAL_NANOS;
+            default -> false;
+          };
+    }
+
     private void deliver(IntArrayList answered, List<Reply> replies) {
       try {
         count(answered, replies);
@@ -389,37 +404,10 @@ public final class Lobby {
         return !hungUp && !closed && lapsed.isEmpty();
       }
 
-      /** The news that the caller has hung up may have been lost, or lie unread in its socket. */
       @Override
       public void confirmWaiting(long ticket, Consumer<Boolean> reply) {
-        BooleanSupplier mayWait =
-            () ->
-                isWaiting()
-                    && !tickets.mayBeGivenUp((int) ticket, loop.nanos())
-                    && !tickets.mayBeGivenUp((int) ticket, callersNanos.orElse(loop.nanos()));
         Consumer<Boolean> tell = waits -> loop.execute(() -> reply.accept(waits && isWaiting()));
-        Consumer<Boolean> afterProbe =
-            echoed -> {
-              if (echoed) {
-                awaitRead(mayWait, tell);
-              } else {
-                tell.accept(false);
-              }
-            };
-        thread.execute(() -> probes.await(mayWait, afterProbe));
-      }
-
-      private void awaitRead(BooleanSupplier mayWait, Consumer<Boolean> tell) {
-        Arrivals.awaitRead(
-            socket,
-            mayWait,
-            read -> {
-              if (read && listener.mayKeepDates()) {
-                var _ = thread.schedule(() -> awaitRead(mayWait, tell), 1, MILLISECONDS);
-              } else {
-                tell.accept(read);
-              }
-            });
+        thread.execute(() -> listener.askIfWaiting(tickets.tag((int) ticket), tell));
       }
 
       @Override
@@ -431,7 +419,7 @@ public final class Lobby {
           answered = new IntArrayList(room);
           replies = new ArrayList<>(room);
           nodeBehind = backend.behind();
-          thread.execute(() -> deliver(theirTickets, batch));
+          thread.execute(() -> deliverOrHold(theirTickets, batch));
         }
       }
     }

@@ -26,17 +26,16 @@ final class Tickets {
   private final IntArrayList free = new IntArrayList();
   private long[] tags = {};
   private long[] arrivedNanos = {};
-  private long[] givenUpNanos = {};
+
   private byte[] kinds = {};
 
-  int issue(long tag, Call.Kind kind, long nowNanos, long giveUpNanos) {
+  int issue(long tag, Call.Kind kind, long nowNanos) {
     if (free.isEmpty()) {
       grow();
     }
     int ticket = free.popInt();
     tags[ticket] = tag;
     arrivedNanos[ticket] = nowNanos;
-    givenUpNanos[ticket] = giveUpNanos;
     kinds[ticket] = (byte) kind.ordinal();
     return ticket;
   }
@@ -49,9 +48,8 @@ final class Tickets {
     return arrivedNanos[ticket];
   }
 
-  /** Whether its caller may have stopped waiting without saying so, or has had its reply. */
-  boolean mayBeGivenUp(int ticket, long nowNanos) {
-    return ticket >= givenUpNanos.length || nowNanos - givenUpNanos[ticket] >= 0;
+  long tag(int ticket) {
+    return tags[ticket];
   }
 
   /** Returns the caller's tag. */
@@ -63,7 +61,6 @@ final class Tickets {
       free.trim();
       tags = new long[0];
       arrivedNanos = new long[0];
-      givenUpNanos = new long[0];
       kinds = new byte[0];
     }
     return tag;
@@ -93,7 +90,6 @@ final class Tickets {
     }
     tags = Arrays.copyOf(tags, size);
     arrivedNanos = Arrays.copyOf(arrivedNanos, size);
-    givenUpNanos = Arrays.copyOf(givenUpNanos, size);
     kinds = Arrays.copyOf(kinds, size);
   }
 }

@@ -114,7 +114,6 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
     Lobby.Session session =
         lobby.open(
             socket,
-            Pings.of(socket),
             new Lobby.Listener() {
               @Override
               public void reply(long tag, Reply reply) {

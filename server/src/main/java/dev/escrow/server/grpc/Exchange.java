@@ -7,6 +7,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.Messages;
+import dev.escrow.api.OpenQuestions;
 import dev.escrow.api.Reply;
 import dev.escrow.api.ReplyBatches;
 import dev.escrow.api.Window;
@@ -22,6 +23,7 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
 import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -53,6 +55,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private final ReplyBatches.Writer replies;
   private final Distance distance;
   private final KeptBatches kept;
+  private final OpenQuestions questions = new OpenQuestions();
   private final BufferAge fewBytes = new BufferAge(FEW_BYTES);
 
   /** About {@link #FEW_BYTES} have been taken since then, or fewer. */
@@ -69,7 +72,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private OptionalLong requestedAmid = OptionalLong.empty();
 
   private boolean requested;
-  private boolean dated;
+  private boolean answersQuestions;
   private boolean pinged;
   private boolean lastBatchRead;
   private boolean ended;
@@ -87,7 +90,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     this.charge = charge;
     this.kept = kept;
     this.out = out;
-    this.session = lobby.open(socket, Pings.of(socket), this);
+    this.session = lobby.open(socket, this);
     this.replies = new ReplyBatches.Writer(lobby.view().site(), lobby.view().number());
     this.distance = new Distance(lobby.nanos());
     this.heldBackUntilNanos = lobby.nanos();
@@ -159,7 +162,9 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
     if (ended) {
       return;
     }
-    if (batch.getCallsCount() == 0 && !pinged) {
+    answersQuestions |= batch.getAnswersQuestions();
+    batch.getConfirmationsList().forEach(questions::receive);
+    if (batch.getCallsCount() == 0 && batch.getConfirmationsCount() == 0 && !pinged) {
       pinged = true;
       session.afterLoop(this::answerPing);
     }
@@ -191,14 +196,12 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
       earliestNanos = reading.orElse(earliestNanos);
     }
     earliestNanos = kept.earliestOfTaken(earliestNanos, nowNanos);
-    if (batch.hasSentNodeNanos()) {
-      dated = true;
-      session.noteCallersClock(batch.getSentNodeNanos());
-    }
     if (batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0) {
-      session.noteTimedArrival(batch.getSentNodeNanos(), 0);
+      session.noteCallersDate(batch.getSentNodeNanos());
+    } else if (batch.hasSentNodeNanos()) {
+      session.noteCallersDate(earliestNanos);
     } else {
-      session.noteTimedArrival(earliestNanos, nowNanos - earliestNanos);
+      session.noteArrival(earliestNanos);
     }
   }
 
@@ -244,6 +247,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
 
   @Override
   public void reply(long tag, Reply reply) {
+    questions.forget(tag);
     replies.add(tag, reply);
     if (replies.size() == MAX_BATCH_REPLIES) {
       send();
@@ -279,8 +283,18 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   }
 
   @Override
-  public boolean mayKeepDates() {
-    return dated && !requested && !ended;
+  public boolean answersQuestions() {
+    return answersQuestions;
+  }
+
+  @Override
+  public void askIfWaiting(long tag, Consumer<Boolean> answer) {
+    if (answersQuestions && !ended && !lastBatchRead && out.isReady()) {
+      replies.add(questions.ask(tag, answer));
+      send();
+    } else {
+      answer.accept(false);
+    }
   }
 
   private void send() {

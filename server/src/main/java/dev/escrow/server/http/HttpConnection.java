@@ -9,10 +9,8 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.server.door.BufferAge;
 import dev.escrow.server.door.Lobby;
-import dev.escrow.server.door.Probes;
 import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.machine.ConnectionLimit;
-import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
 import io.netty.buffer.ByteBuf;
@@ -95,7 +93,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private final ArrayDeque<Turn> line = new ArrayDeque<>();
   private final Turn[] turnByTag = new Turn[MAX_PIPELINED];
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
-  private final EarlyBytes earlyBytes = new EarlyBytes();
   private final BufferAge age = new BufferAge(MOST_WAITING_BYTES);
 
   /** The request that is being decoded reached this machine no sooner. */
@@ -116,17 +113,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.lobby = lobby;
     this.router = new Router(lobby);
     this.place = limit.placeOf(socket.remoteAddress());
-    this.session = lobby.open(socket, new Probes(socket.eventLoop(), new Echo()), this);
+    this.session = lobby.open(socket, this);
     this.checker = lobby.guard().newChecker();
     earliestNanos = lobby.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
   }
 
   static void serve(Channel socket, Lobby lobby, ConnectionLimit limit) {
     var connection = new HttpConnection(socket, lobby, limit);
-    socket
-        .pipeline()
-        .addLast(
-            connection.new Decoder(), connection.earlyBytes, new HttpResponseEncoder(), connection);
+    socket.pipeline().addLast(connection.new Decoder(), new HttpResponseEncoder(), connection);
     var check =
         socket
             .eventLoop()
@@ -333,18 +327,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     HttpDoor.report(cause);
     socket.close();
-  }
-
-  private final class Echo implements Probes.Echo {
-    @Override
-    public boolean request() {
-      return Sockets.seesAcknowledgements() && !line.isEmpty() && earlyBytes.sendOne();
-    }
-
-    @Override
-    public boolean hasCome() {
-      return Sockets.isAllAcknowledged(socket);
-    }
   }
 
   /**

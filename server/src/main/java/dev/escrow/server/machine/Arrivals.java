@@ -13,8 +13,6 @@ import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * Bounds how long what is read from a socket may have waited there: it came after the socket was
@@ -24,20 +22,10 @@ import java.util.function.Consumer;
  * <p>A thread reads every socket that has anything before it runs a new timer. That leaves each
  * empty, unless its reading is switched off or it has had its fill. A port may take just one
  * connection on each trip, so only a trip without any shows that its queue is empty.
- *
- * <p>An empty socket does not show that all has been read which its caller has sent. If the socket
- * was full, the rest has been waiting in the caller's machine, and takes a round trip to follow.
  */
 public final class Arrivals extends ChannelDuplexHandler {
-  private static final long SWEEP_MILLIS = 20;
-
-  /** So much may have closed a socket's window, if it was not read promptly. */
-  private static final int BACKLOG_BYTES = 32 << 10;
-
-  private static final long PROMPT_NANOS = MILLISECONDS.toNanos(2 * SWEEP_MILLIS);
-
-  /** The time for what a closed window has held back to follow. */
-  private static final long FOLLOW_NANOS = MILLISECONDS.toNanos(100);
+  /** A thread that keeps up dates what it reads no more than about this much too early. */
+  public static final long SWEEP_MILLIS = 20;
 
   private static final ThreadLocal<Sweeps> SWEEPS = ThreadLocal.withInitial(Sweeps::new);
 
@@ -65,11 +53,7 @@ public final class Arrivals extends ChannelDuplexHandler {
 
   private long leftNanos;
   private int readsThisTrip;
-  private long bytesThisTrip;
   private long trips;
-
-  /** When the socket was last found with a backlog. */
-  private long backlogNanos = System.nanoTime() - FOLLOW_NANOS;
 
   /** Netty asks for more after each trip. Any other request ends a time without reading. */
   private boolean expectsRequest;
@@ -103,28 +87,6 @@ public final class Arrivals extends ChannelDuplexHandler {
   private static void afterTrips(int trips, ScheduledExecutorService thread, Runnable task) {
     Runnable next = trips == 1 ? task : () -> afterTrips(trips - 1, thread, task);
     var _ = thread.schedule(next, 0, NANOSECONDS);
-  }
-
-  /**
-   * Tells, on the connection's thread, whether all has been read that its caller has sent by now,
-   * unless the network is holding it. It waits for a backlog to be read for as long as that is
-   * worthwhile, but not for a connection whose reading is switched off.
-   */
-  public static void awaitRead(Channel socket, BooleanSupplier worthwhile, Consumer<Boolean> read) {
-    Runnable look =
-        () -> {
-          Arrivals arrivals = socket.pipeline().get(Arrivals.class);
-          if (arrivals == null || !socket.config().isAutoRead() || !worthwhile.getAsBoolean()) {
-            read.accept(false);
-          } else if (arrivals.wasEmptied()
-              && System.nanoTime() - arrivals.backlogNanos >= FOLLOW_NANOS) {
-            read.accept(true);
-          } else {
-            Runnable again = () -> awaitRead(socket, worthwhile, read);
-            var _ = socket.eventLoop().schedule(again, SWEEP_MILLIS, MILLISECONDS);
-          }
-        };
-    afterSweep(socket.eventLoop(), look);
   }
 
   private boolean wasEmptied() {
@@ -166,9 +128,6 @@ public final class Arrivals extends ChannelDuplexHandler {
         && wasEmptied()) {
       earliestNanos = sweeps.sweptNanos;
     }
-    if (message instanceof ByteBuf bytes) {
-      bytesThisTrip += bytes.readableBytes();
-    }
     if (message instanceof Channel connection) {
       connection.pipeline().addFirst(new Arrivals(earliestNanos));
     }
@@ -186,10 +145,6 @@ public final class Arrivals extends ChannelDuplexHandler {
     var config = context.channel().config();
     if (readsThisTrip > 0) {
       leftNanos = System.nanoTime();
-      if (bytesThisTrip >= BACKLOG_BYTES
-          && (leftSome || leftNanos - earliestNanos > PROMPT_NANOS)) {
-        backlogNanos = leftNanos;
-      }
       if (context.channel() instanceof ServerChannel) {
         leftSome = true;
         long trip = ++trips;
@@ -199,7 +154,6 @@ public final class Arrivals extends ChannelDuplexHandler {
         leftSome = readsThisTrip >= buffers.maxMessagesPerRead();
       }
       readsThisTrip = 0;
-      bytesThisTrip = 0;
     }
     context.fireChannelReadComplete();
     expectsRequest = config.isAutoRead();

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -33,8 +32,6 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ServerSocket;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.function.Consumer;
 
 /** Netty on epoll where there is one, and on the JDK's selectors elsewhere. */
@@ -49,14 +46,6 @@ public final class Sockets {
 
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
-
-  // Linux's struct tcp_info, as far as it is needed, and the offsets of three of its fields.
-  private static final RawUnixChannelOption TCP_INFO =
-      new RawUnixChannelOption("tcp_info", IPPROTO_TCP, 11, 148);
-  private static final int STATE = 0;
-  private static final int UNACKNOWLEDGED_SEGMENTS = 24;
-  private static final int UNSENT_BYTES = 144;
-  private static final byte ESTABLISHED = 1;
 
   private Sockets() {}
 
@@ -137,23 +126,6 @@ public final class Sockets {
     } catch (ChannelException refused) {
       return false;
     }
-  }
-
-  /** Whether {@link #isAllAcknowledged} may be called. Only Linux's kernel can be asked. */
-  public static boolean seesAcknowledgements() {
-    return EPOLL;
-  }
-
-  /** Whether the connection is open, and the other machine has acknowledged all that was sent. */
-  public static boolean isAllAcknowledged(Channel connection) {
-    ChannelOutboundBuffer unwritten = connection.unsafe().outboundBuffer();
-    if (!connection.isActive() || unwritten == null || !unwritten.isEmpty()) {
-      return false;
-    }
-    ByteBuffer info = connection.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
-    return info.get(STATE) == ESTABLISHED
-        && info.getInt(UNACKNOWLEDGED_SEGMENTS) == 0
-        && info.getInt(UNSENT_BYTES) == 0;
   }
 
   /** Has the kernel end a connection whose bytes go unacknowledged for so long, where it can. */

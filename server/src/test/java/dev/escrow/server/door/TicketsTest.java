@@ -15,11 +15,9 @@ class TicketsTest {
   void nothingIsKeptOfABurstThatHasBeenAnswered(int calls) {
     var tickets = new Tickets();
     int[] issued =
-        IntStream.range(0, calls).map(tag -> tickets.issue(tag, Call.Kind.REDEEM, 0, 10)).toArray();
-    assertThat(tickets.mayBeGivenUp(issued[0], 5)).isFalse();
+        IntStream.range(0, calls).map(tag -> tickets.issue(tag, Call.Kind.REDEEM, 0)).toArray();
     Arrays.stream(issued).forEach(tickets::handIn);
 
     assertThat(tickets.heldBytes()).isZero();
-    assertThat(tickets.mayBeGivenUp(issued[0], 5)).isTrue();
   }
 }
