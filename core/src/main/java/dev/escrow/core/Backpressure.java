@@ -1,7 +1,8 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.proto.BackpressureState;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
  * on it may hold only what its receiver has lately confirmed in the time allowed (Little's law),
  * until nobody has been turned away for a while. Receipts tell the queue from the distance.
  */
-final class Backpressure {
+final class Backpressure implements Component {
   /** A message that is unconfirmed for this long has made its caller late. */
   private static final long LATE_MILLIS = 450;
 
@@ -42,7 +43,19 @@ final class Backpressure {
   private static final long BATCH_MILLIS = 10;
 
   /** Messages that end with that record, and when they were sent or confirmed. */
-  private record Batch(long messages, long end, long millis) {}
+  private record Batch(long messages, long end, long millis) {
+    static Batch of(BackpressureState.Batch saved) {
+      return new Batch(saved.getMessages(), saved.getEnd(), saved.getMillis());
+    }
+
+    BackpressureState.Batch toProto() {
+      return BackpressureState.Batch.newBuilder()
+          .setMessages(messages)
+          .setEnd(end)
+          .setMillis(millis)
+          .build();
+    }
+  }
 
   private static final class Batches {
     final ArrayDeque<Batch> queue = new ArrayDeque<>();
@@ -70,14 +83,6 @@ final class Backpressure {
 
     boolean beginsBefore(long millis) {
       return !queue.isEmpty() && queue.getFirst().millis < millis;
-    }
-
-    void save(Encoder out) {
-      out.all(queue, batch -> out.count(batch.messages).count(batch.end).count(batch.millis));
-    }
-
-    void load(Decoder in) {
-      in.repeat(() -> add(new Batch(in.count(), in.count(), in.count())));
     }
   }
 
@@ -186,27 +191,33 @@ final class Backpressure {
     }
   }
 
-  void save(Encoder out) {
-    out.all(
-        flows.entrySet(),
-        lane -> {
-          Flow flow = lane.getValue();
-          out.count(lane.getKey()).count(flow.arrived).count(flow.allowedMillis);
-          flow.sent.save(out.count(flow.limitedUntilMillis));
-          flow.confirmed.save(out);
-        });
+  @Override
+  public BackpressureState save() {
+    var state = BackpressureState.newBuilder();
+    flows.forEach(
+        (to, flow) ->
+            state
+                .addFlowsBuilder()
+                .setSite(to)
+                .setArrived(flow.arrived)
+                .setAllowedMillis(flow.allowedMillis)
+                .setLimitedUntilMillis(flow.limitedUntilMillis)
+                .addAllSent(flow.sent.queue.stream().map(Batch::toProto).toList())
+                .addAllConfirmed(flow.confirmed.queue.stream().map(Batch::toProto).toList()));
+    return state.build();
   }
 
-  void load(Decoder in) {
-    in.repeat(
-        () -> {
-          Flow flow = new Flow();
-          flows.put(in.below(Topology.MAX_SITES), flow);
-          flow.arrived = in.count();
-          flow.allowedMillis = in.count();
-          flow.limitedUntilMillis = in.count();
-          flow.sent.load(in);
-          flow.confirmed.load(in);
-        });
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = BackpressureState.parseFrom(saved);
+    for (BackpressureState.Flow each : state.getFlowsList()) {
+      Flow flow = new Flow();
+      flows.put(each.getSite(), flow);
+      flow.arrived = each.getArrived();
+      flow.allowedMillis = each.getAllowedMillis();
+      flow.limitedUntilMillis = each.getLimitedUntilMillis();
+      each.getSentList().forEach(batch -> flow.sent.add(Batch.of(batch)));
+      each.getConfirmedList().forEach(batch -> flow.confirmed.add(Batch.of(batch)));
+    }
   }
 }

@@ -1,7 +1,8 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.proto.CongestionState;
 import java.util.Arrays;
 
 /**
@@ -9,7 +10,7 @@ import java.util.Arrays;
  * and ends when every site that is not cut off has confirmed that. A loan cannot be overtaken once
  * it is sent, so background moves must hold back before that.
  */
-final class Congestion {
+final class Congestion implements Component {
   /**
    * A frame and its receipt each wait for a heartbeat and an entry, so laps vary by most of this.
    */
@@ -78,20 +79,28 @@ final class Congestion {
     }
   }
 
-  void save(Encoder out) {
-    out.count(lapStartMillis).flag(lapIsLate).flag(lastLapWasLate);
+  @Override
+  public CongestionState save() {
+    var state = CongestionState.newBuilder();
+    state
+        .setLapStartMillis(lapStartMillis)
+        .setLapIsLate(lapIsLate)
+        .setLastLapWasLate(lastLapWasLate);
     for (int to = 0; to < site.topology.size(); to++) {
-      out.count(awaitedEnds[to]).count(fastestMillis[to]);
+      state.addAwaitedEnds(awaitedEnds[to]).addFastestMillis(fastestMillis[to]);
     }
+    return state.build();
   }
 
-  void load(Decoder in) {
-    lapStartMillis = in.count();
-    lapIsLate = in.flag();
-    lastLapWasLate = in.flag();
-    for (int to = 0; to < site.topology.size(); to++) {
-      awaitedEnds[to] = in.count();
-      fastestMillis[to] = in.count();
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = CongestionState.parseFrom(saved);
+    lapStartMillis = state.getLapStartMillis();
+    lapIsLate = state.getLapIsLate();
+    lastLapWasLate = state.getLastLapWasLate();
+    for (int to = 0; to < state.getAwaitedEndsCount(); to++) {
+      awaitedEnds[to] = state.getAwaitedEnds(to);
+      fastestMillis[to] = state.getFastestMillis(to);
     }
   }
 }

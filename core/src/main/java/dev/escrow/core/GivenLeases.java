@@ -2,6 +2,8 @@ package dev.escrow.core;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.LateRefusals.Refusal;
 import dev.escrow.core.Message.Lease;
@@ -10,8 +12,7 @@ import dev.escrow.core.Message.Renewed;
 import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Watch;
 import dev.escrow.core.Request.Redeem;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.GivenLeasesState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +34,7 @@ import java.util.TreeSet;
  * short (Yin et al., "Volume leases", 1999). A later term is granted behind any earlier revocation
  * in the stream, so it revives none.
  */
-final class GivenLeases {
+final class GivenLeases implements Component {
   /** Longer than a holder takes it to be, in case the clocks' rates differ. */
   private static final long TERM_MILLIS = HeldLeases.TERM_MILLIS + 100;
 
@@ -51,7 +52,37 @@ final class GivenLeases {
   private static final int MAX_WAITING_PER_ID = 100;
 
   /** The latest watch of each site for one ID. */
-  private record Watches(long millis, Map<Integer, Watch> bySite) {}
+  private record Watches(long millis, Map<Integer, Watch> bySite) {
+    static Watches of(GivenLeasesState.Watches saved) {
+      var all = new Watches(saved.getId().getMillis(), new TreeMap<>());
+      Key id = Key.of(saved.getId().getKey());
+      for (GivenLeasesState.Watch each : saved.getWatchesList()) {
+        all.bySite.put(
+            each.getSite(),
+            new Watch(
+                Key.of(each.getAccount()),
+                id,
+                each.getUnits(),
+                each.getMillis(),
+                each.getToppedUp()));
+      }
+      return all;
+    }
+
+    GivenLeasesState.Watches toProto(Key id) {
+      var saved = GivenLeasesState.Watches.newBuilder().setId(TimedKeys.of(id, millis));
+      bySite.forEach(
+          (site, watch) ->
+              saved
+                  .addWatchesBuilder()
+                  .setSite(site)
+                  .setAccount(watch.account().toProto())
+                  .setUnits(watch.units())
+                  .setMillis(watch.millis())
+                  .setToppedUp(watch.toppedUp()));
+      return saved.build();
+    }
+  }
 
   private static final class Leased {
     final Key account;
@@ -271,63 +302,59 @@ final class GivenLeases {
     return true;
   }
 
-  boolean wantsTicks() {
+  @Override
+  public boolean wantsTicks() {
     return !live.isEmpty() || !revoked.isEmpty();
   }
 
-  void save(Encoder out) {
-    out.count(revocations);
+  @Override
+  public GivenLeasesState save() {
+    var state = GivenLeasesState.newBuilder();
+    state.setRevocations(revocations);
     for (int holder = 0; holder < site.topology.size(); holder++) {
-      out.count(termEndMillis[holder]).count(heeded[holder]);
+      state.addTermEndMillis(termEndMillis[holder]).addHeeded(heeded[holder]);
     }
-    out.all(
-        watches.entrySet(),
-        entry -> {
-          entry.getKey().encode(out.count(entry.getValue().millis));
-          out.all(
-              entry.getValue().bySite.entrySet(),
-              watch -> {
-                watch.getValue().account().encode(out.count(watch.getKey()));
-                watch.getValue().encode(out);
-              });
-        });
-    List<Leased> all = new ArrayList<>(live.values());
-    all.addAll(revoked.values());
-    out.all(
-        all,
-        lease -> {
-          lease.account.encode(out);
-          lease.id.encode(out);
-          lease.refusal.encode(out);
-          out.count(lease.leastUnits).count(lease.sinceMillis).count(lease.holders);
-          out.count(lease.revocation).all(lease.waiting, out::count);
-        });
+    watches.forEach((id, watched) -> state.addWatched(watched.toProto(id)));
+    live.values().forEach(lease -> state.addLeases(toProto(lease)));
+    revoked.values().forEach(lease -> state.addLeases(toProto(lease)));
+    return state.build();
   }
 
-  void load(Decoder in) {
-    revocations = in.count();
-    for (int holder = 0; holder < site.topology.size(); holder++) {
-      termEndMillis[holder] = in.count();
-      heeded[holder] = in.count();
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = GivenLeasesState.parseFrom(saved);
+    revocations = state.getRevocations();
+    for (int holder = 0; holder < state.getHeededCount(); holder++) {
+      termEndMillis[holder] = state.getTermEndMillis(holder);
+      heeded[holder] = state.getHeeded(holder);
     }
-    in.repeat(
-        () -> {
-          var watched = new Watches(in.count(), new TreeMap<>());
-          watches.put(Key.decode(in), watched);
-          in.repeat(
-              () ->
-                  watched.bySite.put(
-                      in.below(Topology.MAX_SITES), Watch.decode(Key.decode(in), in)));
-        });
-    in.repeat(
-        () -> {
-          var lease = new Leased(Key.decode(in), Key.decode(in), Refusal.decode(in));
-          lease.leastUnits = in.count();
-          lease.sinceMillis = in.count();
-          lease.holders = (int) in.count();
-          lease.revocation = in.count();
-          lease.waiting.addAll(in.all(in::count));
-          file(lease);
-        });
+    state
+        .getWatchedList()
+        .forEach(each -> watches.put(Key.of(each.getId().getKey()), Watches.of(each)));
+    for (GivenLeasesState.Lease each : state.getLeasesList()) {
+      var lease =
+          new Leased(
+              Key.of(each.getAccount()),
+              Key.of(each.getRefusal().getId()),
+              Refusal.of(each.getRefusal()));
+      lease.leastUnits = each.getLeastUnits();
+      lease.sinceMillis = each.getSinceMillis();
+      lease.holders = each.getHolders();
+      lease.revocation = each.getRevocation();
+      lease.waiting.addAll(each.getWaitingList());
+      file(lease);
+    }
+  }
+
+  private static GivenLeasesState.Lease toProto(Leased lease) {
+    return GivenLeasesState.Lease.newBuilder()
+        .setAccount(lease.account.toProto())
+        .setRefusal(lease.refusal.toProto(lease.id))
+        .setLeastUnits(lease.leastUnits)
+        .setSinceMillis(lease.sinceMillis)
+        .setHolders(lease.holders)
+        .setRevocation(lease.revocation)
+        .addAllWaiting(lease.waiting)
+        .build();
   }
 }

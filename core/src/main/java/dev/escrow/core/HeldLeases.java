@@ -1,5 +1,7 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.LateRefusals.Refusal;
 import dev.escrow.core.Message.Lease;
@@ -8,8 +10,7 @@ import dev.escrow.core.Message.Renewed;
 import dev.escrow.core.Message.Revoke;
 import dev.escrow.core.Message.Watch;
 import dev.escrow.core.Request.Redeem;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.HeldLeasesState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
  * GivenLeases}. A term runs from when this site asked for it, and ends if the ledger's clock may
  * have lost time. A retry is refused through the log, so a deposed leader can miss no revocation.
  */
-final class HeldLeases {
+final class HeldLeases implements Component {
   /** Time for a renewal to be due, and for a slow round trip. */
   static final long TERM_MILLIS = 1_000;
 
@@ -47,26 +48,6 @@ final class HeldLeases {
 
     Lessor(long wallLeadMillis) {
       this.wallLeadMillis = wallLeadMillis;
-    }
-
-    void save(Encoder out) {
-      out.count(termEndMillis).count(nextRenewalMillis).count(revocation);
-      out.signed(wallLeadMillis).count(awakeMillis);
-      out.all(
-          refusals.entrySet(),
-          entry -> {
-            entry.getKey().encode(out);
-            entry.getValue().encode(out);
-          });
-    }
-
-    void load(Decoder in) {
-      termEndMillis = in.count();
-      nextRenewalMillis = in.count();
-      revocation = in.count();
-      wallLeadMillis = in.signed();
-      awakeMillis = in.count();
-      in.repeat(() -> refusals.put(Key.decode(in), Refusal.decode(in)));
     }
   }
 
@@ -164,16 +145,43 @@ final class HeldLeases {
     }
   }
 
-  boolean wantsTicks() {
+  @Override
+  public boolean wantsTicks() {
     return site.partitioned()
         && lessors.values().stream().anyMatch(each -> !each.refusals.isEmpty());
   }
 
-  void save(Encoder out) {
-    out.all(lessors.entrySet(), entry -> entry.getValue().save(out.count(entry.getKey())));
+  @Override
+  public HeldLeasesState save() {
+    var state = HeldLeasesState.newBuilder();
+    lessors.forEach(
+        (decider, lessor) -> {
+          var each =
+              state
+                  .addLessorsBuilder()
+                  .setSite(decider)
+                  .setTermEndMillis(lessor.termEndMillis)
+                  .setNextRenewalMillis(lessor.nextRenewalMillis)
+                  .setRevocation(lessor.revocation)
+                  .setWallLeadMillis(lessor.wallLeadMillis)
+                  .setAwakeMillis(lessor.awakeMillis);
+          lessor.refusals.forEach((id, refusal) -> each.addRefusals(refusal.toProto(id)));
+        });
+    return state.build();
   }
 
-  void load(Decoder in) {
-    in.repeat(() -> lessor(in.below(Topology.MAX_SITES)).load(in));
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = HeldLeasesState.parseFrom(saved);
+    for (HeldLeasesState.Lessor each : state.getLessorsList()) {
+      Lessor lessor = lessor(each.getSite());
+      lessor.termEndMillis = each.getTermEndMillis();
+      lessor.nextRenewalMillis = each.getNextRenewalMillis();
+      lessor.revocation = each.getRevocation();
+      lessor.wallLeadMillis = each.getWallLeadMillis();
+      lessor.awakeMillis = each.getAwakeMillis();
+      each.getRefusalsList()
+          .forEach(refusal -> lessor.refusals.put(Key.of(refusal.getId()), Refusal.of(refusal)));
+    }
   }
 }

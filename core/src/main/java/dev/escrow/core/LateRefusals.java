@@ -1,9 +1,11 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Request.Redeem;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.KeptRefusal;
+import dev.escrow.core.proto.LateRefusalsState;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.ToLongFunction;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@code cut_off} is not repeated once this site has heard of top-ups that could make up for
  * what was lacking. Forgetting an account's top-ups ends every refusal from before the last.
  */
-final class LateRefusals {
+final class LateRefusals implements Component {
   /** Several retries in a row may go to a site that is down, and each ends in a long pause. */
   static final long KEEP_MILLIS = 60_000;
 
@@ -29,12 +31,24 @@ final class LateRefusals {
    * @param toppedUp the account's {@link #toppedUp} at that time
    */
   record Refusal(No reason, long units, long reachable, long sinceMillis, long toppedUp) {
-    void encode(Encoder out) {
-      out.count(reason.ordinal()).count(units).count(reachable).count(sinceMillis).word(toppedUp);
+    static Refusal of(KeptRefusal saved) {
+      return new Refusal(
+          saved.getIdReused() ? No.ID_REUSED : No.CUT_OFF,
+          saved.getUnits(),
+          saved.getReachable(),
+          saved.getSinceMillis(),
+          saved.getToppedUp());
     }
 
-    static Refusal decode(Decoder in) {
-      return new Refusal(in.oneOf(No.ALL), in.count(), in.count(), in.count(), in.word());
+    KeptRefusal toProto(Key id) {
+      return KeptRefusal.newBuilder()
+          .setId(id.toProto())
+          .setIdReused(reason == No.ID_REUSED)
+          .setUnits(units)
+          .setReachable(reachable)
+          .setSinceMillis(sinceMillis)
+          .setToppedUp(toppedUp)
+          .build();
     }
   }
 
@@ -166,32 +180,34 @@ final class LateRefusals {
     }
   }
 
-  void save(Encoder out) {
-    out.count(topUpsKnownSinceMillis);
-    out.all(missedMillis.entrySet(), entry -> entry.getKey().encode(out.signed(entry.getValue())));
-    out.all(
-        byAccount.entrySet(),
-        entry -> {
-          entry.getKey().encode(out);
-          TopUps topUps = entry.getValue();
-          out.word(topUps.units).count(topUps.firstMillis).count(topUps.lastMillis);
-        });
-    out.all(
-        byId.entrySet(),
-        entry -> {
-          entry.getKey().encode(out);
-          entry.getValue().encode(out);
-        });
+  @Override
+  public LateRefusalsState save() {
+    var state = LateRefusalsState.newBuilder();
+    state
+        .setTopUpsKnownSinceMillis(topUpsKnownSinceMillis)
+        .addAllMissed(TimedKeys.save(missedMillis));
+    byAccount.forEach(
+        (account, topUps) ->
+            state
+                .addTopUpsBuilder()
+                .setAccount(account.toProto())
+                .setUnits(topUps.units)
+                .setFirstMillis(topUps.firstMillis)
+                .setLastMillis(topUps.lastMillis));
+    byId.forEach((id, refusal) -> state.addRefusals(refusal.toProto(id)));
+    return state.build();
   }
 
-  void load(Decoder in) {
-    topUpsKnownSinceMillis = in.count();
-    in.repeat(
-        () -> {
-          long millis = in.signed();
-          missedMillis.put(Key.decode(in), millis);
-        });
-    in.repeat(() -> byAccount.put(Key.decode(in), new TopUps(in.word(), in.count(), in.count())));
-    in.repeat(() -> byId.put(Key.decode(in), Refusal.decode(in)));
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = LateRefusalsState.parseFrom(saved);
+    topUpsKnownSinceMillis = state.getTopUpsKnownSinceMillis();
+    TimedKeys.load(state.getMissedList(), missedMillis);
+    for (LateRefusalsState.TopUps each : state.getTopUpsList()) {
+      byAccount.put(
+          Key.of(each.getAccount()),
+          new TopUps(each.getUnits(), each.getFirstMillis(), each.getLastMillis()));
+    }
+    state.getRefusalsList().forEach(each -> byId.put(Key.of(each.getId()), Refusal.of(each)));
   }
 }

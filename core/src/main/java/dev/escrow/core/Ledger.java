@@ -3,7 +3,6 @@ package dev.escrow.core;
 import static dev.escrow.core.Invariants.check;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Ask;
 import dev.escrow.core.Message.Attest;
@@ -194,7 +193,14 @@ public final class Ledger {
     headroom =
         components.add(
             "headroom", new Headroom(site, purchaseIds, holdings, books, losses, purchases));
-    components.add("packed", new PackedParts());
+    components.add("congestion", site.congestion);
+    components.add("backpressure", site.backpressure);
+    components.add("late refusals", lateRefusals);
+    components.add("recent refusals", recentRefusals);
+    components.add("given leases", givenLeases);
+    components.add("held leases", heldLeases);
+    components.add("subscriptions", subscriptions);
+    components.add("digest", site.digest);
     components.add("comparisons", site.comparisons);
     indexPort = new IndexPort(site, claims, steward, reads, voids);
   }
@@ -703,7 +709,12 @@ public final class Ledger {
     return redemptions.isParkedAsStale(ticket);
   }
 
-  /** Whether only that confirmation keeps the redemption from being charged. */
+  /** Whether a refusal or a lookup has been noted since the last call. No snapshot keeps this. */
+  public boolean takeNewRefusals() {
+    return recentRefusals.takeNews();
+  }
+
+  /** Whether only a {@link Confirmation} keeps the redemption from being charged. */
   public boolean holdsGrantFor(long ticket) {
     return redemptions.holdsGrantFor(ticket);
   }
@@ -727,8 +738,7 @@ public final class Ledger {
   }
 
   boolean wantsTicks() {
-    return (components.wantTicks() || givenLeases.wantsTicks() || heldLeases.wantsTicks())
-        && !stopped();
+    return components.wantTicks() && !stopped();
   }
 
   /** Whether it has stopped, since the rights that it seems to hold may not be its own. */
@@ -865,36 +875,6 @@ public final class Ledger {
       site.topology = site.topology.with(timing).with(Configuration.of(saved.getConfiguration()));
       objections = new Objections(saved.getFencedBy(), saved.getContradictedBy());
       Arrays.setAll(departedBySite, saved::getDepartedNodes);
-    }
-  }
-
-  /** The parts that are not yet components of their own. */
-  private final class PackedParts implements Component {
-    @Override
-    public BytesValue save() {
-      Encoder out = new Encoder();
-      site.congestion.save(out);
-      site.backpressure.save(out);
-      lateRefusals.save(out);
-      recentRefusals.save(out);
-      givenLeases.save(out);
-      heldLeases.save(out);
-      subscriptions.save(out);
-      site.digest.save(out);
-      return BytesValue.of(ByteString.copyFrom(out.take()));
-    }
-
-    @Override
-    public void load(ByteString saved) throws InvalidProtocolBufferException {
-      Decoder in = new Decoder(BytesValue.parseFrom(saved).getValue().toByteArray());
-      site.congestion.load(in);
-      site.backpressure.load(in);
-      lateRefusals.load(in);
-      recentRefusals.load(in);
-      givenLeases.load(in);
-      heldLeases.load(in);
-      subscriptions.load(in);
-      site.digest.load(in);
     }
   }
 }

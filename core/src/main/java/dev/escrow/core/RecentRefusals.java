@@ -1,8 +1,9 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Request.Redeem;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.RecentRefusalsState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -19,7 +20,7 @@ import java.util.SequencedMap;
  * <p>An attempt that was turned back comes again if its caller still waits. Until then its ID is
  * <em>expected</em>, and a lookup is undecided, or frequent lookups could turn it back for ever.
  */
-final class RecentRefusals {
+final class RecentRefusals implements Component {
   /**
    * The longest wait for a decision, and a fifth more for slewed clocks. An older attempt is stale.
    */
@@ -52,6 +53,8 @@ final class RecentRefusals {
   /** The same for those that were forgotten for lack of room, by group of accounts. */
   private final Map<Integer, Long> evictedBeforeMillis = new LinkedHashMap<>();
 
+  private boolean news;
+
   /** Notes the refusal of a redemption that entered the log at that time. */
   void addRefusal(Redeem request, long enteredMillis) {
     Key id = request.id().key();
@@ -77,7 +80,14 @@ final class RecentRefusals {
     return nowMillis < expected.getOrDefault(id, 0L);
   }
 
+  boolean takeNews() {
+    boolean any = news;
+    news = false;
+    return any;
+  }
+
   private void add(Key id, Refusal refusal) {
+    news = true;
     Refusal earlier = byId.get(id);
     byId.putLast(id, earlier == null ? refusal : covering(earlier, refusal));
   }
@@ -119,30 +129,36 @@ final class RecentRefusals {
     return Math.floorMod(account.low(), ACCOUNT_GROUPS);
   }
 
-  void save(Encoder out) {
-    out.count(expiredBeforeMillis);
-    out.all(evictedBeforeMillis.entrySet(), e -> out.count(e.getKey()).count(e.getValue()));
-    out.count(byId.size());
-    for (Map.Entry<Key, Refusal> entry : byId.entrySet()) {
-      Refusal refusal = entry.getValue();
-      entry.getKey().encode(out);
-      out.count(refusal.group).count(refusal.units).count(refusal.millis).signed(refusal.copy);
-    }
-    out.all(expected.entrySet(), entry -> entry.getKey().encode(out.count(entry.getValue())));
+  @Override
+  public RecentRefusalsState save() {
+    var state = RecentRefusalsState.newBuilder();
+    state.setExpiredBeforeMillis(expiredBeforeMillis).addAllExpected(TimedKeys.save(expected));
+    evictedBeforeMillis.forEach(
+        (group, millis) -> state.addEvictionsBuilder().setGroup(group).setBeforeMillis(millis));
+    byId.forEach(
+        (id, refusal) ->
+            state
+                .addRefusalsBuilder()
+                .setId(id.toProto())
+                .setGroup(refusal.group)
+                .setUnits(refusal.units)
+                .setMillis(refusal.millis)
+                .setCopy(refusal.copy));
+    return state.build();
   }
 
-  void load(Decoder in) {
-    expiredBeforeMillis = in.count();
-    in.repeat(() -> evictedBeforeMillis.put(in.below(ACCOUNT_GROUPS), in.count()));
-    in.repeat(
-        () ->
-            byId.put(
-                Key.decode(in),
-                new Refusal(in.below(ACCOUNT_GROUPS), in.count(), in.count(), in.signed())));
-    in.repeat(
-        () -> {
-          long untilMillis = in.count();
-          expected.put(Key.decode(in), untilMillis);
-        });
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = RecentRefusalsState.parseFrom(saved);
+    expiredBeforeMillis = state.getExpiredBeforeMillis();
+    TimedKeys.load(state.getExpectedList(), expected);
+    for (RecentRefusalsState.Eviction each : state.getEvictionsList()) {
+      evictedBeforeMillis.put(each.getGroup(), each.getBeforeMillis());
+    }
+    for (RecentRefusalsState.Refusal each : state.getRefusalsList()) {
+      byId.put(
+          Key.of(each.getId()),
+          new Refusal(each.getGroup(), each.getUnits(), each.getMillis(), each.getCopy()));
+    }
   }
 }

@@ -1,7 +1,9 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.Decoder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.DigestState;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -15,7 +17,7 @@ import java.util.zip.CRC32C;
  * round, until an entry states what a majority of the replicas has for that round. A replica that
  * has another digest cannot apply that entry. For the others, the entry finishes the next round.
  */
-final class RunningDigest {
+final class RunningDigest implements Component {
   private static final int ROWS_PER_ROUND = 256;
 
   private final Encoder scratch = new Encoder();
@@ -71,12 +73,17 @@ final class RunningDigest {
     return add(scratch.take());
   }
 
-  void save(Encoder out) {
-    lastRound.encode(out.word(hash));
+  @Override
+  public DigestState save() {
+    var state = DigestState.newBuilder();
+    state.setHash(hash).setLastRound(lastRound.round()).setLastRoundsHash(lastRound.hash());
+    return state.build();
   }
 
-  void load(Decoder in) {
-    hash = in.word();
-    lastRound = Digest.decode(in);
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = DigestState.parseFrom(saved);
+    hash = state.getHash();
+    lastRound = new Digest(state.getLastRound(), state.getLastRoundsHash());
   }
 }

@@ -1,12 +1,13 @@
 package dev.escrow.core;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Subscribe;
 import dev.escrow.core.Message.Subscribed;
 import dev.escrow.core.Message.ToppedUp;
 import dev.escrow.core.Message.ToppedUpEarlier;
 import dev.escrow.core.Message.Unsubscribe;
-import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.proto.SubscriptionsState;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -18,7 +19,7 @@ import java.util.SequencedMap;
  * the accounts that it has lately topped up, and says how far back that list goes. No older refusal
  * is repeated.
  */
-final class Subscriptions {
+final class Subscriptions implements Component {
   /** An attempt that waits as a cut begins is refused about a second later. */
   private static final long RECENT_MILLIS = 3_000;
 
@@ -122,20 +123,21 @@ final class Subscriptions {
         || (site.partitioned() && recent.isEmpty() && knownMillis() == LateRefusals.KEEP_MILLIS);
   }
 
-  void save(Encoder out) {
-    out.count(sellers).count(subscribers).count(informed).count(completeSinceMillis);
-    out.all(recent.entrySet(), each -> each.getKey().encode(out.count(each.getValue())));
+  @Override
+  public SubscriptionsState save() {
+    var state = SubscriptionsState.newBuilder();
+    state.setSellers(sellers).setSubscribers(subscribers).setInformed(informed);
+    state.setCompleteSinceMillis(completeSinceMillis).addAllRecent(TimedKeys.save(recent));
+    return state.build();
   }
 
-  void load(Decoder in) {
-    sellers = (int) in.count();
-    subscribers = (int) in.count();
-    informed = (int) in.count();
-    completeSinceMillis = in.count();
-    in.repeat(
-        () -> {
-          long millis = in.count();
-          recent.put(Key.decode(in), millis);
-        });
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = SubscriptionsState.parseFrom(saved);
+    sellers = state.getSellers();
+    subscribers = state.getSubscribers();
+    informed = state.getInformed();
+    completeSinceMillis = state.getCompleteSinceMillis();
+    TimedKeys.load(state.getRecentList(), recent);
   }
 }

@@ -80,6 +80,9 @@ final class Attempt {
   /** Whether that date is the caller's own estimate: see {@link Intake#addDated}. */
   boolean datedByCaller;
 
+  /** See {@link Caller#answersQuestions}. */
+  boolean revivable;
+
   /**
    * Nor had it given up before this site's ledger had applied so many entries. Clocks that are
    * slewed or suspended can make a date too late, but not this: see {@link SeenEntries}.
@@ -143,6 +146,7 @@ final class Attempt {
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
     attempt.awaitedNanos = copy.awaitedNanos();
     attempt.datedByCaller = copy.datedByCaller();
+    attempt.revivable = copy.revivable();
     attempt.seenEntries = copy.seenEntries();
     attempt.seenNanos = copy.seenNanos();
     attempt.ticket = copy.ticket();
@@ -165,6 +169,7 @@ final class Attempt {
     next.askedNanos = askedNanos;
     next.awaitedNanos = awaitedNanos - (nowNanos - arrivedNanos) / 5;
     next.datedByCaller = datedByCaller;
+    next.revivable = revivable;
     next.awaitsDecision = awaitsDecision;
     next.firstSentNanos = OptionalLong.of(askedNanos);
     return next;
@@ -220,6 +225,7 @@ final class Attempt {
         deadlineNanos + theirClockAheadNanos,
         theirAwaitedNanos,
         datedByCaller,
+        revivable,
         theirEntries,
         theirSeenNanos,
         isResent()

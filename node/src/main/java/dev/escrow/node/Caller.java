@@ -16,6 +16,11 @@ public interface Caller {
     return true;
   }
 
+  /** Whether {@link #confirmWaiting} can ever say yes. */
+  default boolean answersQuestions() {
+    return false;
+  }
+
   /**
    * Replies on the loop whether the caller still waits for this call. A yes lets a refused ID be
    * charged, so it must be the word of the caller itself, given after it was asked. A caller that

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
  * @param deadlineNanos on that leader's clock, so that it holds through a pause at either end
  * @param awaitedNanos on that clock, and never too late, see {@link Attempt#awaitedNanos}
  * @param datedByCaller see {@link Attempt#datedByCaller}
+ * @param revivable see {@link Attempt#revivable}
  * @param seenEntries of that leader's ledger, see {@link Attempt#seenEntries}
  * @param seenNanos on that clock, and only from a follower, see {@link Attempt#seenNanos}
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
@@ -26,6 +27,7 @@ record Forwarded(
     long deadlineNanos,
     long awaitedNanos,
     boolean datedByCaller,
+    boolean revivable,
     long seenEntries,
     OptionalLong seenNanos,
     OptionalLong firstSentNanos,
@@ -82,6 +84,7 @@ record Forwarded(
         deadlineNanos - nanos,
         awaitedNanos - nanos,
         datedByCaller,
+        revivable,
         seenEntries,
         less(seenNanos, nanos),
         less(firstSentNanos, nanos),
@@ -98,7 +101,7 @@ record Forwarded(
   void encode(Encoder out) {
     out.count(number).word(deadlineNanos);
     out.signed(Math.ceilDiv(deadlineNanos - awaitedNanos, Millis.toNanos(1)));
-    out.flag(datedByCaller).count(seenEntries).flag(seenNanos.isPresent());
+    out.flag(datedByCaller).flag(revivable).count(seenEntries).flag(seenNanos.isPresent());
     seenNanos.ifPresent(out::word);
     out.flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);
@@ -112,6 +115,7 @@ record Forwarded(
         number,
         deadlineNanos,
         deadlineNanos - Millis.toNanos(in.signed()),
+        in.flag(),
         in.flag(),
         in.count(),
         in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),

@@ -570,7 +570,8 @@ final class Leader {
     attempts.flush();
     router.applied(proposal.entry.indexReports());
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
-    if (pressing()) {
+    // Followers learn of a commit from the next entry. Until then they date a retry before it.
+    if (ledger.takeNewRefusals() || pressing()) {
       proposeSoon();
     }
   }

@@ -68,7 +68,7 @@ final class StaleAttempts {
   private void askIfDue(Attempt attempt, Doubt doubt, long nowNanos) {
     if (doubt.questions > 0
         ? nowNanos - doubt.askAgainNanos >= 0
-        : attempt.datedByCaller || ledger.holdsGrantFor(doubt.ticket)) {
+        : attempt.revivable || ledger.holdsGrantFor(doubt.ticket)) {
       ask(attempt, doubt);
     }
   }

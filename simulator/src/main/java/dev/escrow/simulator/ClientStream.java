@@ -117,6 +117,11 @@ final class ClientStream implements Connector.Connection {
     }
 
     @Override
+    public boolean answersQuestions() {
+      return true;
+    }
+
+    @Override
     public void confirmWaiting(long tag, Consumer<Boolean> reply) {
       Question question = questions.ask(tag, reply);
       world.schedule(oneWayNanos, () -> listener.question(question));

@@ -72,6 +72,11 @@ final class Story {
     }
 
     @Override
+    public boolean answersQuestions() {
+      return answersQuestions;
+    }
+
+    @Override
     public void confirmWaiting(long tag, Consumer<Boolean> reply) {
       reply.accept(answersQuestions && !hungUp && !vanished);
     }

@@ -87,7 +87,10 @@ public final class Lobby {
     /** Follows each run of replies. */
     void flush();
 
-    /** Whether the caller itself can be asked. A proxy would answer a probe of the connection. */
+    /**
+     * From any thread: whether the caller itself can be asked. A proxy would answer a probe of the
+     * connection.
+     */
     default boolean answersQuestions() {
       return false;
     }
@@ -402,6 +405,11 @@ public final class Lobby {
       @Override
       public boolean isWaiting() {
         return !hungUp && !closed && lapsed.isEmpty();
+      }
+
+      @Override
+      public boolean answersQuestions() {
+        return listener.answersQuestions();
       }
 
       @Override

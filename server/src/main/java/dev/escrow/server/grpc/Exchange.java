@@ -72,7 +72,7 @@ final class Exchange implements StreamObserver<CallBatch>, Lobby.Listener {
   private OptionalLong requestedAmid = OptionalLong.empty();
 
   private boolean requested;
-  private boolean answersQuestions;
+  private volatile boolean answersQuestions;
   private boolean pinged;
   private boolean lastBatchRead;
   private boolean ended;
