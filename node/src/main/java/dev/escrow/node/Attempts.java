@@ -61,6 +61,7 @@ final class Attempts {
   private int waiting;
   private int awaitingDecision;
   private long nextNumber;
+  private boolean refusedElsewhere;
   private Behind behind = Behind.NONE;
   private long backlogEndNanos;
 
@@ -108,6 +109,11 @@ final class Attempts {
       return;
     }
     drop(attempt);
+    refusedElsewhere |=
+        attempt.goesElsewhere
+            && (answer == Answer.No.NOT_CHARGED
+                || answer == Answer.No.INSUFFICIENT
+                || answer == Answer.No.CUT_OFF);
     // An earlier copy may have been charged, so it is not known to be turned away.
     boolean turnedAway = answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL;
     Answer outcome = turnedAway && attempt.isResent() ? Answer.No.UNDECIDED : answer;
@@ -117,6 +123,13 @@ final class Attempts {
     } else {
       tell(attempt, outcome);
     }
+  }
+
+  /** Whether another site's refusal or 404 has been passed on since the last call. */
+  boolean takeFarRefusals() {
+    boolean any = refusedElsewhere;
+    refusedElsewhere = false;
+    return any;
   }
 
   private void beginAwaiting(Attempt attempt) {

@@ -351,7 +351,8 @@ final class Leader {
     }
     ticketing.settleRepeatedRefusals();
     drafts.lookAhead();
-    if (inbox.pressing() || challenges.needAnEntry()) {
+    // An entry shows the followers that their next calls came after those refusals.
+    if (attempts.takeFarRefusals() || inbox.pressing() || challenges.needAnEntry()) {
       proposeSoon();
     }
   }

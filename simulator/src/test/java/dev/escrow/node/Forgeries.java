@@ -78,6 +78,7 @@ public final class Forgeries {
             deadlineNanos,
             deadlineNanos,
             false,
+            false,
             SeenEntries.NONE,
             OptionalLong.empty(),
             OptionalLong.empty(),

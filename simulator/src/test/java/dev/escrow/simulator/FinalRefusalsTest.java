@@ -368,8 +368,7 @@ class FinalRefusalsTest {
 
     assertThat(held.answer()).isEqualTo("unavailable");
     assertThat(lookUp(story, home, id).answer()).isEqualTo("not_found");
-    story.pass(HELD_MILLIS);
-    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).gets("yes", 100);
+    story.ask(sleeper, Call.redeem(ACCOUNT, id, 10)).onAStream().gets("yes", 100);
   }
 
   @Test

@@ -159,7 +159,7 @@ class WaitingInAPartitionTest {
         story.buy("gru", order, 10).gets("yes", 50);
       }
 
-      assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
+      assertThat(story.redeem("sin", id, 10).onAStream().answer()).isNotEqualTo("cut_off");
       story.pass(1500);
       story.redeem("sin", id, 10).gets("yes", 200);
     }
