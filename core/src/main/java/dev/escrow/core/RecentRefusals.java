@@ -94,7 +94,11 @@ final class RecentRefusals implements Component {
 
   private static Refusal covering(Refusal one, Refusal other) {
     long units = one.units == other.units ? one.units : ANY_UNITS;
-    return new Refusal(one.group, units, Math.max(one.millis, other.millis), 0);
+    return new Refusal(
+        one.group,
+        units,
+        Math.max(one.millis, other.millis),
+        one.copy == other.copy ? one.copy : 0);
   }
 
   /** Whether a call that covers this redemption may have been sent since then, and refused. */

@@ -83,6 +83,11 @@ final class Attempt {
   /** See {@link Caller#answersQuestions}. */
   boolean revivable;
 
+  /** Whether it was stale and not confirmed, and whether the try before it was. */
+  boolean unconfirmed;
+
+  boolean followsUnconfirmed;
+
   /**
    * Nor had it given up before this site's ledger had applied so many entries. Clocks that are
    * slewed or suspended can make a date too late, but not this: see {@link SeenEntries}.
@@ -170,6 +175,7 @@ final class Attempt {
     next.awaitedNanos = awaitedNanos - (nowNanos - arrivedNanos) / 5;
     next.datedByCaller = datedByCaller;
     next.revivable = revivable;
+    next.followsUnconfirmed = unconfirmed;
     next.awaitsDecision = awaitsDecision;
     next.firstSentNanos = OptionalLong.of(askedNanos);
     return next;

@@ -146,9 +146,14 @@ final class Attempts {
     }
   }
 
+  /**
+   * A try may be stale only because one of its own copies was refused, which the next try replaces.
+   * If that is stale too, another call has overtaken this one.
+   */
   private boolean mayRetry(Attempt attempt, long afterNanos) {
     return attempt.awaitsDecision
         && attempt.source == Attempt.Source.CALLER
+        && !(attempt.unconfirmed && attempt.followsUnconfirmed)
         && attempt.deadlineNanos - loop.nanos() > afterNanos
         && attempt.origin.isWaiting();
   }
@@ -177,8 +182,8 @@ final class Attempts {
         attempt,
         waiting -> {
           if (!waiting && !attempt.done) {
-            drop(attempt); // Another try would be as stale as this one.
-            tell(attempt, Answer.No.UNDECIDED);
+            attempt.unconfirmed = true;
+            answer(attempt, Answer.No.UNDECIDED);
           } else if (waiting && attempt.awaitsDecision) {
             attempt.confirmedAt(askedNanos);
           }
