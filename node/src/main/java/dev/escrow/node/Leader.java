@@ -351,8 +351,11 @@ final class Leader {
     }
     ticketing.settleRepeatedRefusals();
     drafts.lookAhead();
-    // An entry shows the followers that their next calls came after those refusals.
-    if (attempts.takeFarRefusals() || inbox.pressing() || challenges.needAnEntry()) {
+    if (attempts.takeFarRefusals()) {
+      // An entry with a later date shows the followers that their next calls came after those.
+      loop.schedule(1, this::proposeSoon);
+    }
+    if (inbox.pressing() || challenges.needAnEntry()) {
       proposeSoon();
     }
   }
