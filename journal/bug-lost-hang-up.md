@@ -1,5 +1,7 @@
 # A caller whose close was lost was taken to be waiting
 
+**Superseded** by [only-the-caller-revives.md](only-the-caller-revives.md): the probes are gone.
+
 **How it showed.** An independent tester unplugged one node for 1.2 s under plain HTTP load. Its callers timed out, closed their sockets, were told `insufficient` by another node, and topped up.
 When the cable was back, the calls that the node had held were charged, in 10 of 16 rounds.
 
