@@ -36,9 +36,6 @@ class LateSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it is not traced: see journal/bug-wrong-refusal-amid-faults.md",
-      withExceptions = AssertionError.class)
   void noRefusalIsWrongAmidOverlappingFaults() {
     Scenario scenario = new Seeds(Story.NETWORK, Policies.SHIPPED, false).scenario(9_104_111);
     var run = (Outcome.Finished) new Simulation(scenario).run();
