@@ -174,13 +174,15 @@ final class FenceCommand implements Callable<Integer> {
     return Exit.YES;
   }
 
-  /** A census ends at one site only once every member has closed its books. */
+  /** Waits until the witness has the fence, and every member's write-offs are final. */
   private JsonNode awaitSettled(String witness) throws InterruptedException {
     long limitNanos = System.nanoTime() + Duration.ofSeconds(waitSeconds).toNanos();
     JsonNode status;
     do {
       status = operator.call(witness, "GET", "/v1/status", "");
-      if (Operator.fenced(status).contains(site) && !status.path("counting").asBoolean()) {
+      if (Operator.fenced(status).contains(site)
+          && !status.path("counting").asBoolean()
+          && !anotherIsCounting(witness, status)) {
         return status;
       }
       Thread.sleep(POLL_GAP);
@@ -200,5 +202,15 @@ final class FenceCommand implements Callable<Integer> {
                 : ". That waits for "
                     + String.join(", ", missing)
                     + ", which must come back, or else be stopped for good and fenced too"));
+  }
+
+  private boolean anotherIsCounting(String witness, JsonNode status) throws InterruptedException {
+    for (String member : Operator.members(status)) {
+      if (!member.equals(witness)
+          && operator.call(member, "GET", "/v1/status", "").path("counting").asBoolean()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -159,7 +159,7 @@ final class Operator {
   }
 
   /** The members of the cluster, as one node sees them. */
-  private static List<String> members(JsonNode status) {
+  static List<String> members(JsonNode status) {
     return status.path("reach").propertyStream().map(Map.Entry::getKey).toList();
   }
 
@@ -221,8 +221,9 @@ final class Operator {
   }
 
   /**
-   * A node with an old cluster file has no name for a new site, so after a census fences are only
-   * counted. Of two members that have each ended a census, one has all of the other's fences.
+   * A node with an old cluster file has no name for a new site, so after a reconfiguration fences
+   * are only counted. Of two members that have each ended a reconfiguration, one has all of the
+   * other's fences.
    */
   private static boolean hasSameFences(JsonNode page, JsonNode status) {
     boolean counting = page.path("counting").asBoolean() || status.path("counting").asBoolean();
@@ -231,7 +232,7 @@ final class Operator {
         : fenced(page).size() == fenced(status).size();
   }
 
-  /** News of a fence, and the end of its census, reach the sites at different moments. */
+  /** News of a fence, and the end of its reconfiguration, reach the sites at different moments. */
   private JsonNode currentPage(String site, String path, Predicate<JsonNode> isCurrent)
       throws InterruptedException {
     for (int round = 0; round < ROUNDS; round++) {

@@ -33,7 +33,4 @@ interface Component {
   default List<Restatement> restatements() {
     return List.of();
   }
-
-  /** Every member has now restated for the slot. Every site hears of it, not only the steward. */
-  default void onRestated(int slot) {}
 }

@@ -1,50 +1,8 @@
 package dev.escrow.core;
 
-import static dev.escrow.core.Invariants.check;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.Message.Ask;
-import dev.escrow.core.Message.Attest;
-import dev.escrow.core.Message.Borrow;
-import dev.escrow.core.Message.Bought;
-import dev.escrow.core.Message.Bound;
-import dev.escrow.core.Message.Clock;
-import dev.escrow.core.Message.Confirm;
-import dev.escrow.core.Message.Copy;
-import dev.escrow.core.Message.Gift;
-import dev.escrow.core.Message.Grant;
-import dev.escrow.core.Message.GrantCopy;
-import dev.escrow.core.Message.Heard;
-import dev.escrow.core.Message.Help;
-import dev.escrow.core.Message.Intent;
-import dev.escrow.core.Message.Intents;
-import dev.escrow.core.Message.Lease;
-import dev.escrow.core.Message.Lend;
-import dev.escrow.core.Message.Listed;
-import dev.escrow.core.Message.Offer;
-import dev.escrow.core.Message.Ping;
-import dev.escrow.core.Message.Poll;
-import dev.escrow.core.Message.Polled;
-import dev.escrow.core.Message.Pong;
-import dev.escrow.core.Message.Race;
-import dev.escrow.core.Message.Recall;
-import dev.escrow.core.Message.Refuse;
-import dev.escrow.core.Message.Release;
-import dev.escrow.core.Message.Renew;
-import dev.escrow.core.Message.Renewed;
-import dev.escrow.core.Message.Report;
-import dev.escrow.core.Message.Return;
-import dev.escrow.core.Message.Revoke;
-import dev.escrow.core.Message.Room;
-import dev.escrow.core.Message.Sale;
-import dev.escrow.core.Message.Stale;
-import dev.escrow.core.Message.ToppedUp;
-import dev.escrow.core.Message.Trace;
-import dev.escrow.core.Message.Voided;
-import dev.escrow.core.Message.Watch;
-import dev.escrow.core.Message.Withdraw;
-import dev.escrow.core.Message.Yield;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.dedup.IndexInput;
@@ -97,6 +55,7 @@ public final class Ledger {
   private final Losses losses;
   private final Suspensions suspensions;
   private final Quorum quorum;
+  private final Membership membership;
   private final Restating restating;
   private final Headroom headroom;
   private final IndexPort indexPort;
@@ -119,6 +78,7 @@ public final class Ledger {
     components.add("reconfiguration", site.reconfiguration);
     components.add("listings", site.listings);
     quorum = components.add("quorum", new Quorum(site));
+    membership = new Membership(site, components, quorum, this::changeView);
     restating = components.add("restating", new Restating(site, components::restatements));
     components.add("wall clock", site.wallClock);
     components.add("generations", site.generations);
@@ -310,23 +270,11 @@ public final class Ledger {
   }
 
   private void takeTiming(Topology.Timing timing) {
-    if (entries > 1) {
-      site.topology = site.topology.with(timing.after(site.topology.timing()));
-      return;
-    }
-    // The cluster file may name sites that have yet to join.
-    var roster = new Roster(Math.max(timing.founders(), site.self + 1), 0);
-    site.topology = site.topology.with(timing).with(roster);
-    if (site.reconfiguration.isActive()) {
-      quorum.announce();
+    if (entries == 1) {
+      membership.start(timing);
     } else {
-      beginJoining();
+      site.topology = site.topology.with(timing.after(site.topology.timing()));
     }
-  }
-
-  /** Starts the reconfiguration that the members will start when they hear from this new site. */
-  private void beginJoining() {
-    components.forEach(part -> part.onReconfigured(site.topology));
   }
 
   /** A copy of a fenced steward's grant is a transfer from it, so all copies must come first. */
@@ -340,10 +288,10 @@ public final class Ledger {
   }
 
   /** Units that are withheld now may be acknowledged before the borrower's retry. */
-  private void lend(int borrower, Borrow request) {
+  private void lend(int borrower, Message.Borrow request) {
     long withheld = purchases.unheardUnits(request.account());
     if (withheld > 0) {
-      site.send(borrower, new ToppedUp(request.account(), withheld));
+      site.send(borrower, new Message.ToppedUp(request.account(), withheld));
     }
     holdings.onBorrow(
         borrower, request, withheld, redemptions.borrower.keptFrom(borrower, request));
@@ -360,17 +308,16 @@ public final class Ledger {
 
   private void expect(Message message, int prefix) {
     switch (message) {
-      case Message.BookCopy _, Sale _ -> books.table.expect(prefix);
-      case Ask _, Report _, Return _, Offer _, Bought _ -> books.expect(prefix);
+      case Message.BookCopy _, Message.Sale _ -> books.table.expect(prefix);
+      case Message.Ask _, Message.Report _, Message.Return _, Message.Offer _, Message.Bought _ ->
+          books.expect(prefix);
       default -> holdings.table.expect(prefix);
     }
   }
 
   /** What the ledger makes of a leader's view, which knows of links and not of members. */
   public View viewOf(View links) {
-    Topology topology = site.topology;
-    return links.among(
-        topology.roster().members(), site.reconfiguration.absentSites() | topology.unlistedSites());
+    return membership.viewOf(links);
   }
 
   private void changeView(View view, int absent) {
@@ -413,42 +360,8 @@ public final class Ledger {
         && (site.self < site.topology.founders() || site.reconfiguration.hasCompletedAny());
   }
 
-  private void adopt(Roster news) {
-    adopt(site.topology.configuration().with(news));
-  }
-
-  /** Takes in news of a fence, a join or a move: see {@link Reconfiguration}. */
-  private void adopt(Configuration news) {
-    Topology before = site.topology;
-    Configuration next = before.configuration().merge(news);
-    if (next.equals(before.configuration())) {
-      return;
-    }
-    check(next.roster().has(site.self), "nothing is sent to a fenced site");
-    // Whatever waits for a fenced site first gives up on it, as in a cut.
-    changeView(site.view.among(~0, next.roster().fenced() & ~before.roster().fenced()), 0);
-    site.topology = before.with(next);
-    components.forEach(part -> part.onReconfigured(before));
-    changeView(viewOf(site.view), ~before.roster().members());
-  }
-
-  private void onRestated(int from, Message.Restated restated) {
-    int completed = site.reconfiguration.onRestated(from, restated);
-    if (completed != 0) {
-      changeView(viewOf(site.view), 0);
-    }
-    for (int rest = completed; rest != 0; rest &= rest - 1) {
-      int slot = Integer.numberOfTrailingZeros(rest);
-      components.forEach(part -> part.onRestated(slot));
-    }
-  }
-
   private LaneHeader headerFor(int receiver) {
-    return new LaneHeader(
-        site.generations.current(),
-        site.generations.tick(),
-        site.topology.founders(),
-        quorum.hasAdopted(receiver) ? null : site.topology.configuration());
+    return membership.headerFor(receiver);
   }
 
   /** A read that another site should decide gets the best that this site can do without it. */
@@ -470,7 +383,7 @@ public final class Ledger {
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence ->
-          site.answer(ticket, quorum.fence(fence, entry.view(), this::adopt));
+          site.answer(ticket, quorum.fence(fence, entry.view(), membership::adopt));
       case Request.Reconcile order when ours ->
           site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
@@ -503,134 +416,93 @@ public final class Ledger {
     return any;
   }
 
-  /** Whether the site is a member, or is new and may join. Frames from any other are dropped. */
-  private boolean takesFramesFrom(int other) {
-    Roster roster = site.topology.roster();
-    return other < roster.size() ? roster.has(other) : site.listings.allExpect(other);
-  }
-
   /** Whether a leader should take this frame in now. If not, its sender will send it again. */
   public boolean isReadyFor(Frame frame) {
-    return takesFramesFrom(frame.from())
-        && site.reconfiguration.isActive()
-        && !showsThisSiteToBeNew(frame.header());
+    return membership.isReadyFor(frame);
   }
 
   /** The frame without its records, if the ledger is not ready for those but needs its header. */
   public @Nullable Frame headerNews(Frame frame) {
-    if (isReadyFor(frame) || !takesFramesFrom(frame.from())) {
-      return null;
-    }
-    Configuration ours = site.topology.configuration();
-    Configuration theirs = frame.header().configuration();
-    boolean isNews =
-        !site.reconfiguration.hasHeardFrom(frame.from())
-            || showsThisSiteToBeNew(frame.header())
-            || (theirs != null && !ours.merge(theirs).equals(ours));
-    return isNews ? frame.headerOnly() : null;
-  }
-
-  /** Whether this site's cluster file was wrong to call it a founder. */
-  private boolean showsThisSiteToBeNew(LaneHeader header) {
-    return header.founders() <= site.self && site.self < site.topology.founders();
+    return membership.headerNews(frame);
   }
 
   private void receive(Frame frame) {
-    if (!takesFramesFrom(frame.from())) {
-      return;
-    }
-    takeHeader(frame.from(), frame.header());
-    if (site.reconfiguration.isActive()) {
+    if (membership.admit(frame)) {
       site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));
     }
-  }
-
-  private void takeHeader(int from, LaneHeader header) {
-    if (showsThisSiteToBeNew(header)) {
-      site.topology = site.topology.foundedBy(header.founders());
-      beginJoining();
-    }
-    if (header.configuration() != null) {
-      adopt(header.configuration());
-    }
-    if (from >= site.topology.size()) {
-      adopt(new Roster(from + 1, 0));
-    }
-    site.generations.observe(header.generation(), header.tick());
-    site.reconfiguration.onHeader(from);
   }
 
   private void receive(int from, Message message) {
     switch (message) {
       case Message.VoidCharge m -> holdings.onVoid(from, m);
-      case Voided m -> {
+      case Message.Voided m -> {
         books.onVoided(from, m);
         reads.onVoided(from, m);
       }
-      case Report m -> books.onReport(from, m);
-      case Ask m -> steward.onAsk(from, m);
-      case Confirm m -> steward.onConfirm(from, m);
-      case Bound m -> steward.onBound(from, m);
-      case Stale m -> steward.onStale(from, m);
-      case Withdraw m -> steward.onWithdraw(from, m);
-      case Return m -> {
+      case Message.Report m -> books.onReport(from, m);
+      case Message.Ask m -> steward.onAsk(from, m);
+      case Message.Confirm m -> steward.onConfirm(from, m);
+      case Message.Bound m -> steward.onBound(from, m);
+      case Message.Stale m -> steward.onStale(from, m);
+      case Message.Withdraw m -> steward.onWithdraw(from, m);
+      case Message.Return m -> {
         books.onReturn(from, m);
         steward.onReturn(from, m);
       }
-      case Offer m -> unneededOffers.onOffer(from, m, books.onOffer(from, m));
-      case Bought m -> sales.onBought(from, m);
-      case Pong _ -> steward.onPong(from);
+      case Message.Offer m -> unneededOffers.onOffer(from, m, books.onOffer(from, m));
+      case Message.Bought m -> sales.onBought(from, m);
+      case Message.Pong _ -> steward.onPong(from);
       case Message.Barrier m -> pass(from, m);
       case Message.Passed m -> steward.onPassed(from, m);
-      case Lend m -> holdings.onLend(m);
-      case Recall m -> holdings.onRecall(from, m);
-      case Race m -> race(m.account());
-      case Help m -> help(from, m);
-      case ToppedUp m -> redemptions.onTopUp(m);
+      case Message.Lend m -> holdings.onLend(m);
+      case Message.Recall m -> holdings.onRecall(from, m);
+      case Message.Race m -> race(m.account());
+      case Message.Help m -> help(from, m);
+      case Message.ToppedUp m -> redemptions.onTopUp(m);
       case Message.Subscribe _ -> subscriptions.onSubscribe(from);
       case Message.ToppedUpEarlier m ->
           lateRefusals.endThoseBy(m.account(), site.nowMillis - m.ageMillis());
       case Message.Subscribed m -> subscriptions.onSubscribed(m);
       case Message.Unsubscribe _ -> subscriptions.onUnsubscribe(from);
-      case Watch m -> givenLeases.onWatch(from, m);
-      case Lease m -> heldLeases.onLease(from, m);
-      case Revoke m -> heldLeases.onRevoke(from, m);
-      case Renew m -> givenLeases.onRenew(from, m);
-      case Renewed m -> heldLeases.onRenewed(from, m);
-      case Release m -> holdings.onRelease(m);
-      case Borrow m -> lend(from, m);
-      case Gift m -> redemptions.onGift(from, m);
-      case Grant m -> redemptions.verdicts.onGrant(from, m);
-      case GrantCopy m -> redemptions.verdicts.onGrantCopy(m);
-      case Yield m -> redemptions.verdicts.onYield(m.ticket());
+      case Message.Watch m -> givenLeases.onWatch(from, m);
+      case Message.Lease m -> heldLeases.onLease(from, m);
+      case Message.Revoke m -> heldLeases.onRevoke(from, m);
+      case Message.Renew m -> givenLeases.onRenew(from, m);
+      case Message.Renewed m -> heldLeases.onRenewed(from, m);
+      case Message.Release m -> holdings.onRelease(m);
+      case Message.Borrow m -> lend(from, m);
+      case Message.Gift m -> redemptions.onGift(from, m);
+      case Message.Grant m -> redemptions.verdicts.onGrant(from, m);
+      case Message.GrantCopy m -> redemptions.verdicts.onGrantCopy(m);
+      case Message.Yield m -> redemptions.verdicts.onYield(m.ticket());
       case Message.Counted m -> redemptions.verdicts.onCounted(from, m);
-      case Refuse m -> redemptions.verdicts.onRefuse(from, m);
+      case Message.Refuse m -> redemptions.verdicts.onRefuse(from, m);
       case Message.Replay m -> redemptions.verdicts.onReplay(m);
-      case Heard m -> {
+      case Message.Heard m -> {
         site.streams.releaseYes(m.id());
         purchases.onHeard(from, m.id());
       }
-      case Attest m -> sales.onAttest(m);
-      case Sale m -> sales.learn(m);
-      case Copy m -> sales.onCopy(from, m);
+      case Message.Attest m -> sales.onAttest(m);
+      case Message.Sale m -> sales.learn(m);
+      case Message.Copy m -> sales.onCopy(from, m);
       case Message.BookCopy m -> sales.onBookCopy(m);
       case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
       case Message.Token m -> suspensions.takeToken(m.slot());
       case Message.PassedOn m -> handover.onPassedOn(from, m);
-      case Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
-      case Polled m -> reads.onPolled(from, m);
-      case Ping _ -> deferrals.onPing(from);
-      case Trace _ -> {}
-      case Intent m -> headroom.onIntent(from, m);
+      case Message.Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
+      case Message.Polled m -> reads.onPolled(from, m);
+      case Message.Ping _ -> deferrals.onPing(from);
+      case Message.Trace _ -> {}
+      case Message.Intent m -> headroom.onIntent(from, m);
       case Message.Large m -> headroom.onLarge(from, m);
-      case Intents m -> headroom.onIntents(from, m);
-      case Room m -> headroom.onRoom(m);
-      case Clock m -> site.wallClock.onClock(from, m);
+      case Message.Intents m -> headroom.onIntents(from, m);
+      case Message.Room m -> headroom.onRoom(m);
+      case Message.Clock m -> site.wallClock.onClock(from, m);
       case Message.Ready m -> site.generations.onReady(from, m);
-      case Listed m -> site.listings.record(from, m.sites());
+      case Message.Listed m -> site.listings.record(from, m.sites());
       case Message.Expected m -> site.listings.onExpected(m.sites());
       case Message.Adopted m -> quorum.onAdopted(from, m);
-      case Message.Restated m -> onRestated(from, m);
+      case Message.Restated m -> membership.onRestated(from, m);
     }
   }
 
@@ -650,7 +522,7 @@ public final class Ledger {
     barriers.onBarrier(origin, barrier);
   }
 
-  private void help(int asker, Help help) {
+  private void help(int asker, Message.Help help) {
     asks.onHelp(asker, help.account());
     holdings.onHelp(asker, help);
   }

@@ -351,7 +351,8 @@ final class Purchases implements Component {
    * @param askAnother for a retry, since a witness may be up and yet take nothing, with full disks
    */
   private void advance(Unheard purchase, boolean askAnother) {
-    holdings.open(purchase.sale.account()); // An heir hears of it now, however long its census.
+    holdings.open(
+        purchase.sale.account()); // An heir hears of it now, however long restating takes.
     if (purchase.forwarders != 0
         && areEnough(purchase, purchase.copiedAt | Integer.lowestOneBit(purchase.forwarders))) {
       releaseForwarders(purchase);

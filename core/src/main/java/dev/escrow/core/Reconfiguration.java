@@ -107,10 +107,10 @@ final class Reconfiguration implements Component {
     activateIfDue();
   }
 
-  /** Returns the slots that this makes complete. */
-  int onRestated(int from, Restated restated) {
+  /** Tells whether this makes any slot complete. */
+  boolean onRestated(int from, Restated restated) {
     if (!restated.configuration().equals(site.topology.configuration())) {
-      return 0;
+      return false;
     }
     int completed = 0;
     for (int slot = 0; slot < awaited.length; slot++) {
@@ -124,7 +124,7 @@ final class Reconfiguration implements Component {
       newlyFenced = 0;
       hasCompletedAny = true;
     }
-    return completed;
+    return completed != 0;
   }
 
   @Override

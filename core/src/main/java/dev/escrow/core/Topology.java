@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -181,54 +180,23 @@ public record Topology(
     return configuration.readersOf(slot, payer);
   }
 
-  /** Whether the account's first steward is fenced. */
-  boolean isInherited(Key account) {
-    return roster().isFenced(firstStewardOf(account));
-  }
-
   /** The account's steward at the founding, by whose name operators know its slot. */
   public int firstStewardOf(Key account) {
     return stewards.get(slotOf(account));
   }
 
-  private int successorOf(int steward) {
-    return roster().isFenced(steward) ? heirOf(steward) : steward;
-  }
-
   /**
-   * The site that takes over from this one, or {@link #NOBODY}: the next steward that is left, and
-   * after the last of those, the oldest site. It depends on the roster alone, so all agree on it.
+   * The site that takes over from this one, or {@link #NOBODY}. The founding preference lists give
+   * all of a steward's slots the same heir.
    */
   public int heirOf(int steward) {
-    int candidates = roster().members() & ~(1 << steward);
-    int position = stewards.indexOf(steward);
-    for (int step = 1; step <= stewards.size(); step++) {
-      int next = stewards.get((position + step) % stewards.size());
-      if ((candidates >> next & 1) != 0) {
-        return next;
-      }
-    }
-    return candidates == 0 ? NOBODY : Integer.numberOfTrailingZeros(candidates);
+    int slot = Math.max(0, stewards.indexOf(steward));
+    return configuration.ranking(slot).filter(site -> site != steward).findFirst().orElse(NOBODY);
   }
 
   /** Whether the site is the steward of any accounts. */
   public boolean isSteward(int site) {
     return slotsOf(site) != 0;
-  }
-
-  /** The first stewards whose accounts the site has, which may include itself. */
-  int succeededBy(int site) {
-    return firstStewards(first -> successorOf(first) == site);
-  }
-
-  /** The first stewards that have had the site as their heir from the start. */
-  int foundedWithHeir(int site) {
-    Topology founding = with(new Roster(founders, 0));
-    return firstStewards(first -> founding.heirOf(first) == site);
-  }
-
-  private int firstStewards(Predicate<Integer> which) {
-    return stewards.stream().filter(which).mapToInt(first -> 1 << first).sum();
   }
 
   public int rttMillis(int from, int to) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
  * switched off, and lanes stall for days. The steward is lost at some point, and fenced at once or
  * days later. Every duplicate must be returned or listed, and none twice.
  */
+@Tag("long")
 class LateFencesInAnyOrderTest {
   private static final int STEWARD = 0;
   private static final int HEIR = 1;

@@ -41,6 +41,7 @@ final class OracleGame {
   // The game's style.
   private final int ids;
   private final int amounts;
+  private final int mostPurchased;
   private final int mostFences;
   private final boolean onlyChargesStall;
 
@@ -60,6 +61,7 @@ final class OracleGame {
     oracle = new Oracle(sites, account, indexes::copiesWithout, counts);
     ids = 1 + pick(5);
     amounts = 1 + 3 * pick(2);
+    mostPurchased = 6 + 20 * pick(2);
     mostFences = pick(4);
     onlyChargesStall = pick(3) == 0;
   }
@@ -102,12 +104,12 @@ final class OracleGame {
 
   private void act(int site, int dice) {
     List<Fact> facts = oracle.books.facts;
-    if (dice < 34) {
+    if (dice < 35) {
       operate(site);
     } else if (dice < 36) {
       sites.reload(site);
     } else if (dice < 42) {
-      buy(site, mint(site), 1 + pick(6));
+      buy(site, mint(site), 1 + pick(mostPurchased));
     } else if (dice < 45) {
       buy(stewardAt(site), Sites.own("order " + pick(4)), 5);
     } else if (dice < 49) {
@@ -164,8 +166,7 @@ final class OracleGame {
       sites.join();
       indexes.addNewSites();
       oracle.count("joins");
-    } else if (pick(3) != 0
-        && (fenced >> site & 1) == 0
+    } else if ((fenced >> site & 1) == 0
         && isActive(site)
         && sites.ledger(site).topology().roster().has(other)
         && Integer.bitCount(fenced) <= mostFences) {

@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Plays {@link OracleGame}s. The properties {@code seeds} and {@code firstSeed} choose which, and
  * {@code trace} prints every entry.
  */
+@Tag("long")
 class OracleTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 2_000);

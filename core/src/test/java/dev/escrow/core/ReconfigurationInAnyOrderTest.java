@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * were made, and the write-off is what the lost sites held. Only a duplicate that a lost site had
  * taken back may be written off again, by each new steward.
  */
+@Tag("long")
 class ReconfigurationInAnyOrderTest {
   private static final String NAME = "acme";
   private static final Key ACME = Sites.key(NAME);

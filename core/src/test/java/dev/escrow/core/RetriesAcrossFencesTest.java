@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A few own IDs are charged and looked up at many sites, across two fences and the ends of their
  * retention periods. However often an heir returns a duplicate, each ID has cost its units.
  */
+@Tag("long")
 class RetriesAcrossFencesTest {
   private static final String NAME = "acme";
   private static final Key ACME = Sites.key(NAME);

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whatever a {@link RosterGame} does, no unit is made and none is stuck. */
+@Tag("long")
 class RosterInAnyOrderTest {
   private static final List<String> ACCOUNTS = List.of("acme", "globex", "initech", "umbrella");
   private static final int SEEDS = 600;
