@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -108,6 +109,7 @@ class DiskIndexStorageTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @Tag("long")
   void throughCrashesAndMergesItAnswersAsPlainCollectionsDo(int seed) {
     random = new SplittableRandom(seed);
     rig = new Rig(seed, new Store.Settings(256, seed % 3 == 0 ? 2_000 : 1 << 20, 4096, 0));
