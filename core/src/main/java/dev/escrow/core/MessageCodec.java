@@ -311,10 +311,6 @@ final class MessageCodec {
     };
   }
 
-  private static int decodeSites(Decoder in) {
-    return in.below(1 << Topology.MAX_SITES);
-  }
-
   private static Message decodeRare(@Nullable Key account, Decoder in) {
     return switch (in.tag()) {
       case 14 -> Watch.decode(named(account), in);
