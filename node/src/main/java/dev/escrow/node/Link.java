@@ -336,9 +336,12 @@ final class Link {
             < Math.clamp(piped.spareBytes(), BURST_BYTES, PIPE_BACKLOG_BYTES);
   }
 
-  /** The message leaves with the next packet that takes IDs. */
+  /** The message leaves with the next packet that takes IDs. A full pipe gathers no longer. */
   void writeToPipe(byte[] message) {
     pipe.write(message);
+    if (!pipeHasRoom()) {
+      idsDueNanos = home.host.loop().nanos();
+    }
   }
 
   /** A heal must show soon, and lost packets must leave no silence, so then they go more often. */
