@@ -26,7 +26,7 @@ final class StaleAttempts {
   /** A question or its reply may be lost. Each wait is twice the last. */
   private static final long FIRST_WAIT_NANOS = Millis.toNanos(100);
 
-  private final class Doubt {
+  private static final class Doubt {
     long ticket = Attempt.NO_TICKET;
     int questions;
     long askAgainNanos;
