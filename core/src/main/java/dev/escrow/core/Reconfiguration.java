@@ -84,18 +84,15 @@ final class Reconfiguration implements Component {
     return newlyFenced;
   }
 
-  /**
-   * The sites that count as cut off whatever the links show: those that are newly fenced, and new
-   * ones that have taken no message yet. No rights go to the latter, and no caller waits for them.
-   */
-  int absentSites() {
-    int absent = newlyFenced;
+  /** The other new members that have taken none of this site's messages yet. */
+  int joiningSites() {
+    int joining = 0;
     for (int other = site.topology.founders(); other < site.topology.size(); other++) {
       if (site.streams.outbox(other, Lane.URGENT).start() == 0) {
-        absent |= site.others() & 1 << other;
+        joining |= 1 << other;
       }
     }
-    return absent;
+    return joining & site.others();
   }
 
   @Override

@@ -38,6 +38,11 @@ public record View(int notUp, int cut, int watched, int blocked, long addedMilli
         (notUp & sites) | cutOff, (cut & sites) | cutOff, watched, blocked, addedMillis);
   }
 
+  /** The same with none of those sites up. */
+  View withSilent(int sites) {
+    return new View(notUp | sites, cut, watched, blocked, slow);
+  }
+
   /** Whether the two differ in nothing but their added delays, which end no waiting. */
   boolean steersLike(View other) {
     return equals(new View(other.notUp, other.cut, other.watched, other.blocked, addedMillis));
