@@ -40,7 +40,7 @@ public record View(int notUp, int cut, int watched, int blocked, long addedMilli
 
   /** The same with none of those sites up. */
   View withSilent(int sites) {
-    return new View(notUp | sites, cut, watched, blocked, slow);
+    return new View(notUp | sites, cut, watched, blocked, addedMillis);
   }
 
   /** Whether the two differ in nothing but their added delays, which end no waiting. */
