@@ -100,14 +100,14 @@ final class Line {
   }
 
   /**
-   * Covers the smallest claims that these rights could pay for. It stops once the covered ones want
-   * all of the rights, so that a small top-up does not move a long line.
+   * Covers the smallest claims that these rights could pay for. It stops once those want all of the
+   * rights, so that a small top-up does not move a long line.
    */
   void coverUpTo(long rights) {
-    while (!uncovered.isEmpty()
-        && uncovered.last().units <= rights
-        && units(billions, remainder) < rights) {
+    for (long left = rights;
+        left > 0 && !uncovered.isEmpty() && uncovered.last().units <= rights; ) {
       Claim oldest = oldestAsSmallAs(uncovered.last());
+      left -= oldest.units;
       newAskers |= 1 << oldest.site();
       setCovered(oldest, true);
     }

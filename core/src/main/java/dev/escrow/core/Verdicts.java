@@ -178,13 +178,20 @@ final class Verdicts implements Component {
       return;
     }
     Key account = attempt.account();
-    if (parked.held.of(account).stream().allMatch(HeldVerdicts.Verdict::grant)) {
-      HeldVerdicts.Verdict grant = parked.held.remove(account, ticket);
-      if (grant != null) {
-        outcomes.abandon(attempt, No.STALE);
-        asks.noteWanted(account);
-        outcomes.keepGrant(grant.steward(), account, attempt.units());
-      }
+    boolean holdsRefusals = !parked.held.of(account).stream().allMatch(HeldVerdicts.Verdict::grant);
+    HeldVerdicts.Verdict grant = holdsRefusals ? null : parked.held.remove(account, ticket);
+    if (grant == null) {
+      return;
+    }
+    asks.withdraw(attempt);
+    asks.noteWanted(account);
+    outcomes.keepGrant(grant.steward(), account, attempt.units());
+    // Asking again now lets its barrier overlap the wait for its caller. A grant from this very
+    // entry could go to and fro for ever.
+    if (grant.sinceMillis() < site.nowMillis) {
+      await(attempt);
+    } else {
+      outcomes.finish(attempt, No.STALE);
     }
   }
 
