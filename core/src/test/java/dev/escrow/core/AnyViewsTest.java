@@ -45,7 +45,6 @@ class AnyViewsTest {
     final int sent;
     final Pending pending;
     int answered = -1;
-    boolean withoutSteward;
 
     Call(String id, Request request, long units, int site, int sent, Pending pending) {
       this.id = id;
@@ -146,7 +145,7 @@ class AnyViewsTest {
         sites.reload(site);
       } else {
         int to = (site + 1 + random.nextInt(sites.count() - 1)) % sites.count();
-        sites.deliverOneRecord(site, to, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
+        sites.deliverOneRecordAndCharge(site, to, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
       }
     }
 
@@ -161,7 +160,6 @@ class AnyViewsTest {
           calls.stream().filter(call -> call.answered < 0 && call.pending.answer != null).toList();
       for (Call call : fresh) {
         call.answered = step;
-        call.withoutSteward = sites.ledger(call.site).view().of(STEWARD) == Reach.CUT;
       }
       return fresh;
     }
@@ -210,9 +208,8 @@ class AnyViewsTest {
       }
     }
 
-    /** A purchase that was acknowledged without the steward is owed only if that sees the cut. */
     private void checkInsufficient(Call call, List<Call> same) {
-      long bought = cost(Request.Purchase.class, o -> o.answered < call.sent && !o.withoutSteward);
+      long bought = cost(Request.Purchase.class, o -> o.answered < call.sent);
       Map<String, Long> spent = new HashMap<>();
       for (Call other : calls) {
         if (other.sent <= call.answered && !other.id.equals(call.id)) {
@@ -222,9 +219,7 @@ class AnyViewsTest {
       }
       long left = bought - spent.values().stream().mapToLong(units -> units).sum();
       assertThat(left).as("%s", call).isLessThan(call.units);
-      if (yeses(Request.Purchase.class).noneMatch(o -> o.withoutSteward)) {
-        assertThat(same).as("%s", call).noneMatch(o -> o.answered < call.sent);
-      }
+      assertThat(same).as("%s", call).noneMatch(o -> o.answered < call.sent);
     }
   }
 }

@@ -7,6 +7,8 @@ import dev.escrow.core.Sites.Pending;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site queues no more for another than that one can take while the callers wait. */
 class BackpressureTest {
@@ -23,7 +25,8 @@ class BackpressureTest {
     List<Pending> first = redeem(HOT, 20_000);
     sites.elapse(400);
     List<Pending> second = redeem(HOT, 20_000);
-    sites.runUntilQuiet();
+    decideAll();
+
     assertThat(first).allMatch(call -> call.answer == No.INSUFFICIENT);
     assertThat(second).allMatch(call -> call.answer == No.INSUFFICIENT);
   }
@@ -53,7 +56,7 @@ class BackpressureTest {
   void theLaneThenHoldsWhatTheStewardHasLatelyTaken() {
     redeem(HOT, 5_000);
     waitInTheQueueAt(STEWARD);
-    sites.runUntilQuiet();
+    decideAll();
     sites.confirm(EAST, STEWARD, Lane.URGENT);
     assertThat(redeem(HOT, 20_000).stream().filter(call -> call.answer == null).count())
         .isBetween(5_000L, 5_100L);
@@ -64,7 +67,7 @@ class BackpressureTest {
   void burstsAreTakenAgainOnceTheOverloadHasPassed() {
     redeem(HOT, 5_000);
     waitInTheQueueAt(STEWARD);
-    sites.runUntilQuiet();
+    decideAll();
     sites.confirm(EAST, STEWARD, Lane.URGENT);
     sites.elapse(2_000);
     assertThat(redeem(HOT, 20_000)).allMatch(call -> call.answer == null);
@@ -94,6 +97,7 @@ class BackpressureTest {
   @Test
   void anAccountWhoseVerdictsAreOverdueAsksNoMoreUntilTheyCome() {
     sites.see(STEWARD, 1 << WEST, 0);
+    sites.see(WEST, 1 << STEWARD, 0);
     for (int step = 0; step < 7; step++) {
       assertThat(redeem(HOT, 1_000)).allMatch(call -> call.answer == null);
       sites.runUntilQuiet();
@@ -104,14 +108,25 @@ class BackpressureTest {
     assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.OVERLOADED);
     assertThat(redeem(Sites.key("other"), 1_000)).allMatch(call -> call.answer == null);
 
-    sites.see(STEWARD, 0, 0);
+    sites.heal();
     for (int entry = 0; entry < 4; entry++) {
       sites.runUntilQuiet();
       sites.elapse(10);
     }
     List<Pending> later = redeem(HOT, 5_000);
-    sites.runUntilQuiet();
+    decideAll();
     assertThat(later).allMatch(call -> call.answer == No.INSUFFICIENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overdueVerdictsAreNotCalledOverloadWhileAThirdSiteIsOutOfReach(boolean isCut) {
+    sites.see(STEWARD, 1 << WEST, 0);
+    redeem(HOT, 1_000);
+    sites.elapse(700);
+    sites.see(EAST, 1 << WEST, isCut ? 1 << WEST : 0);
+
+    assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.UNDECIDED);
   }
 
   @Test
@@ -150,6 +165,15 @@ class BackpressureTest {
     sites.runUntilQuiet();
     sites.confirm(EAST, WEST, Lane.URGENT);
     assertThat(sites.settle(EAST, redemption(HOT))).isEqualTo(No.CUT_OFF);
+  }
+
+  /** A steward with a long line asks its leader for further entries at once. */
+  private void decideAll() {
+    sites.runUntilQuiet();
+    while (sites.ledger(STEWARD).maxIdleMillis() <= Deferrals.BATCH_MILLIS) {
+      sites.elapse(0);
+      sites.runUntilQuiet();
+    }
   }
 
   private void waitInTheQueueAt(int receiver) {

@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An own ID whose grant a cut has hidden is sent elsewhere with other units. See
@@ -66,12 +65,12 @@ class HiddenGrantsTest {
   }
 
   @Test
-  void theGrantIsStillSharedAfterARivalsRefusal() {
+  void aHiddenGrantPaysForNoOtherSitesAttempt() {
     hideAGrantOf30(true);
     assertThat(sites.settle(EAST, job(51))).isEqualTo(No.CUT_OFF);
     sites.settle(EAST, new Request.Redeem(ACME, own("rest"), 50));
 
-    assertThat(sites.settle(EAST, job(30))).isInstanceOf(Answer.Yes.class);
+    assertThat(sites.settle(EAST, job(30))).isEqualTo(No.CUT_OFF);
     assertThat(costAfterTheHeal()).isEqualTo(80);
   }
 
@@ -81,7 +80,7 @@ class HiddenGrantsTest {
     Pending rival = sites.send(EAST, job(50));
     sites.deliver(EAST, STEWARD, Lane.URGENT);
     sites.heal();
-    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    Lane.ALL.forEach(lane -> sites.deliver(WEST, STEWARD, lane));
 
     assertThat(costAfterTheHeal()).isEqualTo(30);
     assertThat(rival.answer).isEqualTo(No.ID_REUSED);
@@ -111,9 +110,6 @@ class HiddenGrantsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No other payment for its ID covers a grant that has been set aside",
-      withExceptions = AssertionError.class)
   void norOnAGrantThatWasSetAsideAndAnotherSitesCharge() {
     hideAGrantOf30(false);
     Invariants.check(sites.settle(EAST, job(51)) == No.CUT_OFF, "the rival is refused");

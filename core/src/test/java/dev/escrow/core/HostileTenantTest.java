@@ -75,11 +75,11 @@ class HostileTenantTest {
   /** In one entry it would keep the steward silent, so that another such line would gather. */
   @Test
   void aLongLineIsRefusedOverSeveralPromptEntries() {
-    sites.see(STEWARD, 1 << LAGGARD, 0);
+    sites.see(LAGGARD, 1 << STEWARD, 0);
     Supplier<Request> one = () -> new Request.Redeem(HOSTILE, ownId(random), 1);
     List<Pending> calls = sites.sendAll(EAST, Stream.generate(one).limit(40_000).toList());
     sites.runUntilQuiet();
-    sites.see(STEWARD, 0, 0);
+    sites.see(LAGGARD, 0, 0);
     for (long refused = 0, before = 0; refused < calls.size(); before = refused) {
       sites.runUntilQuiet();
       refused = calls.stream().filter(call -> call.answer == No.INSUFFICIENT).count();

@@ -102,7 +102,7 @@ class LeasesTest {
     assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
   }
 
-  /** A withdrawn grant's units return to the steward's pool, and nobody is told of a top-up. */
+  /** A withdrawn grant's units come in reach again, though nothing is bought. */
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 61"})
   void retriesDoNotKeepALeaseThatHasBecomeUntrue(int decider, int seconds) {
@@ -122,13 +122,14 @@ class LeasesTest {
     sites.send(winner, new Redeem(ACME, sites.minted("withdrawn", winner), 10));
     sites.deliver(winner, STEWARD, Lane.URGENT);
     sites.see(winner, 0, 1 << STEWARD | 1 << AWAY);
+    sites.see(STEWARD, 1 << winner, 1 << AWAY);
     var retry = new Redeem(ACME, sites.minted("job", decider), 10);
     sites.send(FORWARDER, retry);
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.send(decider, new Redeem(ACME, retry.id(), 10, true));
     sites.runUntilQuiet(List.of(Lane.URGENT));
     assertThat(sites.send(FORWARDER, retry).answer).isEqualTo(No.CUT_OFF);
-    sites.see(winner, 0, 1 << AWAY);
+    sites.isolate(AWAY);
     sites.runUntilQuiet();
 
     for (int tick = 0; tick < seconds * 1000L / Ledger.TICK_MILLIS; tick++) {

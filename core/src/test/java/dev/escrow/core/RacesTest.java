@@ -65,6 +65,7 @@ class RacesTest {
     Call winner = send(WEST, own("first"), 7);
     Call loser = send(EAST, own("last"), 7);
     deliver(EAST, WEST, STEWARD);
+    deliver(EAST, HEIR, STEWARD);
     deliver(EAST, STEWARD, EAST);
     assertThat(loser.pending.answer).isEqualTo(No.INSUFFICIENT);
     assertThat(winner.pending.answer).isNull();
@@ -106,9 +107,11 @@ class RacesTest {
     send(EAST, own("binds it"), 7);
     deliver(EAST, WEST, STEWARD);
     Call loser = send(STEWARD, own("last"), 7);
+    deliver(STEWARD, HEIR, STEWARD, EAST, STEWARD);
     assertThat(loser.pending.answer).isNull();
 
     deliver(STEWARD, WEST, STEWARD);
+    sites.deliver(WEST, STEWARD, Lane.BULK);
     assertThat(loser.pending.answer).isEqualTo(No.INSUFFICIENT);
   }
 
@@ -150,6 +153,7 @@ class RacesTest {
         stir(random, site, random.nextInt(4));
       }
     }
+    sites.deliverCharges(STEWARD, HEIR, Integer.MAX_VALUE); // Only copied IDs outlive their payer.
     sites.isolate(STEWARD);
     List<Call> refused = calls.stream().filter(call -> call.pending.answer instanceof No).toList();
     sites.send(1 + random.nextInt(3), new Request.Fence(STEWARD, false));
@@ -203,7 +207,9 @@ class RacesTest {
         stir(random, from, to);
       }
     }
-    List<Call> waiting = calls.stream().filter(call -> call.pending.answer == null).toList();
+    // Any yes at those others has come from a copy.
+    List<Call> waiting =
+        calls.stream().filter(call -> call.pending.answer == null || call.site < EAST).toList();
     int fences = random.nextInt(3);
     int lost = fences == 2 ? 1 << STEWARD | 1 << HEIR : 1 << STEWARD;
     for (int steps = random.nextInt(60); steps > 0; steps--) {
@@ -252,7 +258,7 @@ class RacesTest {
 
   private void stir(SplittableRandom random, int from, int to) {
     if (from != to) {
-      sites.deliverOneRecord(from, to, random.nextInt(8) == 0 ? Lane.BULK : Lane.URGENT);
+      sites.deliverOneRecordAndCharge(from, to, random.nextInt(8) == 0 ? Lane.BULK : Lane.URGENT);
     } else if (random.nextInt(4) == 0) {
       sites.reload(from);
     }

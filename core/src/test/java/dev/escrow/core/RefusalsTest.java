@@ -37,9 +37,12 @@ class RefusalsTest {
     sites.send(EAST, job(2));
     sites.send(WEST, job(3));
     sites.deliver(EAST, STEWARD, Lane.BULK);
-    assertThat(sites.send(STEWARD, job(2)).isYes()).isTrue();
+    assertThat(sites.send(STEWARD, job(1)).answer).isEqualTo(new Yes(1, STEWARD, true));
+
     sites.runUntilQuiet();
-    assertThat(sites.send(STEWARD, job(2)).isYes()).isTrue();
+
+    assertThat(sites.send(STEWARD, job(1)).answer).isEqualTo(new Yes(1, STEWARD, true));
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(97);
   }
 
   @Test
@@ -109,7 +112,7 @@ class RefusalsTest {
     Pending borrower = sites.send(WEST, job(5));
     sites.deliver(WEST, EAST, Lane.URGENT);
     sites.deliver(EAST, WEST, Lane.URGENT);
-    assertThat(sites.send(STEWARD, job(5)).answer).isEqualTo(No.INSUFFICIENT);
+    assertThat(sites.send(STEWARD, job(5)).answer).as("before the seller has passed").isNull();
     assertThat(borrower.answer).isEqualTo(No.CUT_OFF);
   }
 

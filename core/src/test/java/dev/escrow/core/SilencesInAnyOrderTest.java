@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Sites fall silent in turn, and sell, lend and spend without the steward meanwhile. A request is
  * told {@code insufficient} only if the balance was too small at some step while it was open.
- * Unlike in {@link AnyViewsTest}, the steward notices each absence, so every purchase counts.
  */
 class SilencesInAnyOrderTest {
   private static final int SEEDS = Integer.getInteger("seeds", 1_500);
@@ -145,8 +144,8 @@ class SilencesInAnyOrderTest {
       } else {
         int other = site == steward || random.nextInt(4) == 0 ? anyMember() : steward;
         Lane lane = random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT;
-        sites.deliverOneRecord(site, other, lane);
-        sites.deliverOneRecord(other, site, lane);
+        sites.deliverOneRecordAndCharge(site, other, lane);
+        sites.deliverOneRecordAndCharge(other, site, lane);
       }
     }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Busy sites fall briefly silent, each before the last has answered the steward's ping. A request
+ * Busy sites fall briefly silent, each before the last has passed the steward's barrier. A request
  * that is too large is refused all the same, but only once each site has spoken since it came.
  */
 class SilencesInTurnTest {
@@ -31,14 +31,14 @@ class SilencesInTurnTest {
     fallsSilent(WEST);
     Pending call = ask("job");
     fallsSilent(EAST);
-    answersItsPing(EAST);
-    answersItsPing(WEST);
+    passesItsBarriers(EAST);
+    passesItsBarriers(WEST);
     hearVerdicts();
     assertThat(call.answer).isNull();
 
     fallsSilent(WEST);
     sites.reload(steward);
-    answersItsPing(EAST);
+    passesItsBarriers(EAST);
     hearVerdicts();
     assertThat(call.answer).isEqualTo(No.INSUFFICIENT);
   }
@@ -51,14 +51,13 @@ class SilencesInTurnTest {
   }
 
   @Test
-  void soIsOneInTheCensusOfAJoin() {
+  void soIsOneJustAfterAJoin() {
     int newcomer = sites.join();
     sites.runUntilQuiet();
     sites.elapse(0);
     assertThat(sites.ledger(steward).topology().roster().has(newcomer)).isTrue();
 
     assertThat(answerAmidSilences(Sites.own("job"), 1, () -> {})).isEqualTo(No.INSUFFICIENT);
-    assertThat(sites.ledger(steward).isCounting()).isTrue();
   }
 
   @Test
@@ -105,7 +104,7 @@ class SilencesInTurnTest {
     assertThat(answerAmidSilences(id, 2_000, topUp)).isEqualTo(No.INSUFFICIENT);
   }
 
-  /** It takes several entries, and the book has moved on from the snapshot that they all need. */
+  /** It takes several entries, and the book has moved on since the barrier. */
   @Test
   void aLongLineNeedsEachSiteToBeHeardOnlyOnce() {
     buy(5);
@@ -120,7 +119,7 @@ class SilencesInTurnTest {
     sites.runUntilQuiet();
     fallsSilent(EAST);
     sites.send(steward, new Request.Purchase(ACME, "acme", Sites.own("top-up"), 1, steward));
-    answersItsPing(WEST);
+    passesItsBarriers(WEST);
     hearVerdicts();
     for (int entry = 0; entry < 3; entry++) {
       sites.elapse(Deferrals.BATCH_MILLIS);
@@ -152,11 +151,11 @@ class SilencesInTurnTest {
   void aSiteThatHasBeenHeardOnlyBeforeTheRequestIsAwaited() {
     fallsSilent(EAST);
     fallsSilent(WEST);
-    answersItsPing(EAST);
+    passesItsBarriers(EAST);
     fallsSilent(EAST);
     buyWithoutTheSteward(EAST);
     Pending call = ask("job");
-    answersItsPing(WEST);
+    passesItsBarriers(WEST);
     hearVerdicts();
     assertThat(call.answer).isNull();
 
@@ -170,11 +169,11 @@ class SilencesInTurnTest {
     fallsSilent(EAST);
     ask("job");
     fallsSilent(WEST);
-    answersItsPing(EAST);
+    passesItsBarriers(EAST);
     fallsSilent(EAST);
     buyWithoutTheSteward(EAST);
     Pending retry = ask("job");
-    answersItsPing(WEST);
+    passesItsBarriers(WEST);
     hearVerdicts();
     assertThat(retry.answer).isNull();
 
@@ -191,9 +190,9 @@ class SilencesInTurnTest {
     Pending call = ask("job");
     sites.see(EAST, 0, 0);
     fallsSilent(WEST);
-    answersItsPing(EAST);
+    passesItsBarriers(EAST);
     fallsSilent(EAST);
-    answersItsPing(WEST);
+    passesItsBarriers(WEST);
     hearVerdicts();
     assertThat(call.answer).isNull();
 
@@ -214,9 +213,9 @@ class SilencesInTurnTest {
     fallsSilent(EAST);
     Pending retry = ask("job" + WEST);
     fallsSilent(WEST);
-    answersItsPing(EAST);
+    passesItsBarriers(EAST);
     fallsSilent(EAST);
-    answersItsPing(WEST);
+    passesItsBarriers(WEST);
 
     buyWithoutTheSteward(EAST);
     assertThat(sites.send(EAST, new Request.Redeem(ACME, Sites.own("other"), 1)).isYes()).isTrue();
@@ -255,7 +254,7 @@ class SilencesInTurnTest {
     sites.elapse(10);
   }
 
-  private void answersItsPing(int site) {
+  private void passesItsBarriers(int site) {
     sites.deliver(steward, site, Lane.URGENT);
     sites.elapse(Deferrals.BATCH_MILLIS);
     sites.deliver(site, steward, Lane.URGENT);

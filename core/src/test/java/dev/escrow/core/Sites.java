@@ -404,6 +404,14 @@ final class Sites {
     }
   }
 
+  /** Beside a record of the bulk lane, this delivers one of the sender's charges. */
+  void deliverOneRecordAndCharge(int from, int to, Lane lane) {
+    deliverOneRecord(from, to, lane);
+    if (lane == Lane.BULK) {
+      deliverCharges(from, to, 1);
+    }
+  }
+
   /** Tells the sender how much of one lane has been applied. */
   void confirm(int from, int to, Lane lane) {
     Streams theirs = ledger(to).streams();

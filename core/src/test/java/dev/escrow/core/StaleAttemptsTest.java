@@ -124,6 +124,7 @@ class StaleAttemptsTest {
     buy(ACME, "order");
     sites.settle(EAST, new Request.Purchase(ACME, "acme", sites.minted("more", EAST), 5, EAST));
     var forwarded = new Redeem(ACME, ALL.id(), ALL.units(), true);
+    long ticket = sites.ledger(STEWARD).nextTicket();
     Pending stale = sites.send(STEWARD, forwarded.withAge(500, 0));
     sites.runUntilQuiet();
     assertThat(stale.answer).isNull();
@@ -131,8 +132,13 @@ class StaleAttemptsTest {
     assertThat(sites.settle(EAST, new Redeem(ACME, ALL.id(), 1)))
         .isEqualTo(new Yes(1, EAST, false));
 
-    assertThat(stale.answer).isEqualTo(No.ID_REUSED);
-    assertThat(sites.heldEverywhere(ACME)).isEqualTo(1004);
+    assertThat(stale.answer).isNull();
+
+    sites.elapse(10);
+    sites.confirm(STEWARD, new Confirmation(ticket, true, 1));
+    sites.runUntilQuiet();
+    assertThat(stale.answer).isEqualTo(new Yes(1000, STEWARD, false));
+    assertThat(sites.heldEverywhere(ACME)).as("the ID costs its larger charge").isEqualTo(5);
   }
 
   @Test
@@ -193,6 +199,7 @@ class StaleAttemptsTest {
           IntStream.range(1000 * entry, 1000 * entry + 1000)
               .<Request>mapToObj(n -> new Redeem(ACME, RequestId.own(new Key(n, n + 1)), 1))
               .toList());
+      sites.runUntilQuiet();
     }
     buy(ACME, "order");
 
@@ -345,7 +352,7 @@ class StaleAttemptsTest {
         sites.reload(site);
       } else {
         int to = (site + 1 + random.nextInt(2)) % 3;
-        sites.deliverOneRecord(site, to, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
+        sites.deliverOneRecordAndCharge(site, to, random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT);
       }
     }
 

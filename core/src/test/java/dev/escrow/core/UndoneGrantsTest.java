@@ -67,7 +67,7 @@ class UndoneGrantsTest {
     sites.deliver(WEST, STEWARD, Lane.URGENT);
     sites.deliver(STEWARD, WEST, Lane.URGENT);
     assertThat(retry.isYes()).isTrue();
-    assertThat(first.answer).isNull();
+    assertThat(first.answer).isEqualTo(new Answer.Yes(55, WEST, true));
     sites.heal();
     for (int site : new int[] {STEWARD, EAST, NORTH, SOUTH}) {
       sites.deliver(STEWARD, site, Lane.URGENT);

@@ -68,9 +68,6 @@ class LateAfterFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each own ID that is paid for may be a duplicate, which would raise the balance",
-      withExceptions = AssertionError.class)
   void andThoughTheSameAccountIsBusy() {
     assertFarRefusalsAreInTimeBeside(Story.ACCOUNT);
   }

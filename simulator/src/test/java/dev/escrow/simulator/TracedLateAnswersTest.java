@@ -25,9 +25,6 @@ class TracedLateAnswersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a duplicate's units go to its payer, and must then be recalled",
-      withExceptions = AssertionError.class)
   void soItDoesJustAfterItHasChargedADuplicate() {
     assertThat(millisToDrainAfter("job", 998)).isLessThanOrEqualTo(500);
   }

@@ -15,11 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * A site that is cut off from the steward acknowledges minted purchases without it. By then the
- * steward must have stopped saying "insufficient", however late it notices the cut.
+ * A site that is cut off from the steward acknowledges minted purchases without it. The steward
+ * must not say "insufficient" for want of them, however late it notices the cut.
  */
 class UnawareStewardTest {
   private final Story story = new Story(3, "iad", "fra", "sin");
@@ -74,9 +73,6 @@ class UnawareStewardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing tells the steward that it was away, until it hears from another site",
-      withExceptions = AssertionError.class)
   void evenIfItsWallClocksStoodStillToo() {
     assertThat(answersAfterSuspensions(3500, /* inACut= */ true, /* wallClockStops= */ true))
         .doesNotContain("insufficient");
@@ -175,10 +171,11 @@ class UnawareStewardTest {
   }
 
   @Test
-  void aSlowRouteWithNoCutLeavesRefusalsPrompt() {
+  void aSlowRouteWithNoCutDelaysARefusalOnlyByItsOwnDelay() {
     slowTheWayToTheSteward();
 
-    story.redeem("iad", story.mintedId("iad"), 500).gets("insufficient", 50);
+    Call call = Call.redeem(Story.ACCOUNT, story.mintedId("iad"), 500);
+    story.ask(story.leader("iad"), call, Duration.ofSeconds(4)).gets("insufficient", 2_000 + 500);
   }
 
   private void slowTheWayToTheSteward() {

@@ -1,0 +1,212 @@
+package dev.escrow.core;
+
+import static dev.escrow.core.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.core.Answer.No;
+import dev.escrow.core.Answer.Yes;
+import dev.escrow.core.Request.Redeem;
+import dev.escrow.core.Sites.Pending;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code insufficient} waits for, and what it leaves alone. */
+class BarriersTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+
+  /** Rights stay where they are bought. */
+  private static final class NoLoans extends EvenSplit {
+    @Override
+    public void place(Book book) {}
+  }
+
+  /** The sites are so far apart that an asker calls on every holder for help. */
+  private final Sites sites = new Sites(3, 250, new NoLoans());
+
+  private int orders;
+
+  private void buy(int site, Key account, long units) {
+    RequestId id = sites.minted("order" + orders++, site);
+    assertThat(sites.settle(site, new Request.Purchase(account, "name", id, units, site)))
+        .isInstanceOf(Yes.class);
+  }
+
+  /** The steward sees no cut, and has not been sent the news. */
+  private void buyAtWestWithoutTheSteward(Key account) {
+    sites.meet();
+    sites.see(WEST, 0, 1 << STEWARD | 1 << EAST);
+    buy(WEST, account, 10);
+  }
+
+  private void deliver(int... route) {
+    for (int hop = 1; hop < route.length; hop++) {
+      sites.deliver(route[hop - 1], route[hop], Lane.URGENT);
+    }
+  }
+
+  private long held(int site) {
+    return sites.ledger(site).held(ACME);
+  }
+
+  @Test
+  void aRefusalTakesThreeHops() {
+    Pending call = sites.send(EAST, new Redeem(ACME, own("job"), 1));
+
+    deliver(EAST, WEST, STEWARD);
+    deliver(EAST, STEWARD, EAST);
+
+    assertThat(call.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void theStewardsOwnBarrierStandsInForOneThatIsHeldUp() {
+    Pending call = sites.send(EAST, new Redeem(ACME, own("job"), 1));
+
+    deliver(EAST, STEWARD, EAST);
+    assertThat(call.answer).isNull();
+    sites.reload(STEWARD);
+    deliver(STEWARD, WEST, STEWARD, EAST);
+
+    assertThat(call.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPurchaseThatTheStewardHasMissedIsWaitedFor(boolean minted) {
+    buyAtWestWithoutTheSteward(ACME);
+    RequestId id = minted ? sites.minted("job", EAST) : own("job");
+
+    Pending call = sites.send(EAST, new Redeem(ACME, id, 10));
+    sites.runUntilQuiet();
+    assertThat(call.answer).isNull();
+    sites.heal();
+    sites.runUntilQuiet();
+
+    assertThat(call.answer).isEqualTo(new Yes(10, EAST, false));
+  }
+
+  @Test
+  void aLaterBarrierForAnotherAccountDoesNotCoverAnAskThatHadNone() {
+    buy(WEST, ACME, 1);
+    buyAtWestWithoutTheSteward(ACME);
+    sites.see(EAST, 0, 1 << WEST);
+    Pending call = sites.send(EAST, new Redeem(ACME, own("job"), 10));
+    sites.see(EAST, 0, 0);
+    sites.send(EAST, new Redeem(Sites.key("other"), own("other job"), 1));
+
+    deliver(EAST, WEST);
+    for (int record = 0; record < 10; record++) {
+      sites.deliverOneRecord(WEST, STEWARD, Lane.URGENT);
+    }
+    deliver(EAST, STEWARD, EAST);
+    assertThat(call.answer).isNull();
+
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(call.isYes()).isTrue();
+  }
+
+  @Test
+  void oneBarrierCoversMoreAccountsThanFitInAMessage() {
+    List<Request> jobs =
+        IntStream.range(0, 200)
+            .<Request>mapToObj(n -> new Redeem(Sites.key("account" + n), own("job" + n), 1))
+            .toList();
+    List<Pending> calls = sites.sendAll(EAST, jobs);
+
+    deliver(EAST, WEST, STEWARD);
+    deliver(EAST, STEWARD, EAST);
+
+    assertThat(calls).allMatch(call -> call.answer == No.INSUFFICIENT);
+  }
+
+  @Test
+  void aStoppedIndexDelaysOnlyTheRefusalsOfOwnIds() {
+    sites.stoppedIndexes = 1 << STEWARD;
+    Pending ownId = sites.send(EAST, new Redeem(ACME, own("job"), 1));
+
+    assertThat(sites.settle(EAST, new Redeem(ACME, sites.minted("minted", EAST), 1)))
+        .isEqualTo(No.INSUFFICIENT);
+    assertThat(ownId.answer).isNull();
+
+    sites.stoppedIndexes = 0;
+    sites.elapse(0);
+    sites.runUntilQuiet();
+    assertThat(ownId.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void anAskThatWaitsAsASiteJoinsIsRefusedWithoutARetry() {
+    sites.stoppedIndexes = 1 << STEWARD;
+    Pending call = sites.send(EAST, new Redeem(ACME, own("job"), 1));
+    sites.runUntilQuiet();
+    sites.join();
+    sites.runUntilSettled();
+
+    sites.stoppedIndexes = 0;
+    sites.elapse(Ledger.TICK_MILLIS);
+    sites.runUntilSettled();
+
+    assertThat(call.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatAnOversizedRequestPullsGoesBack(boolean offerComesFirst) {
+    buy(WEST, ACME, 100);
+    Pending call = sites.send(EAST, new Redeem(ACME, own("huge"), 101));
+    deliver(EAST, WEST);
+    assertThat(held(WEST)).isZero();
+
+    deliver(offerComesFirst ? WEST : EAST, STEWARD);
+    sites.reload(STEWARD);
+    sites.runUntilQuiet();
+
+    assertThat(call.answer).isEqualTo(No.INSUFFICIENT);
+    assertThat(held(WEST)).isEqualTo(100);
+  }
+
+  @Test
+  void theRetryOfAnOversizedRequestMovesNoRightsUntilTopUpsCoverIt() {
+    buy(WEST, ACME, 100);
+    var huge = new Redeem(ACME, own("huge"), 120);
+    assertThat(sites.settle(EAST, huge)).isEqualTo(No.INSUFFICIENT);
+    sites.elapse(1_000);
+    buy(WEST, ACME, 10);
+    sites.reload(EAST);
+    sites.reload(STEWARD);
+
+    sites.send(EAST, huge);
+    deliver(EAST, WEST);
+    deliver(EAST, STEWARD, WEST);
+    assertThat(held(WEST)).isEqualTo(110);
+    sites.runUntilQuiet();
+
+    buy(WEST, ACME, 10);
+    Pending covered = sites.send(EAST, huge);
+    deliver(EAST, WEST, STEWARD);
+    deliver(EAST, STEWARD, EAST);
+    assertThat(covered.answer).as("after three hops").isEqualTo(new Yes(120, EAST, false));
+  }
+
+  @Test
+  void aSiteGetsOneGrantAtATimeForAnId() {
+    buy(STEWARD, ACME, 100);
+    Pending first = sites.send(EAST, new Redeem(ACME, own("job"), 30));
+    Pending retry = sites.send(EAST, new Redeem(ACME, own("job"), 30));
+    Pending rival = sites.send(EAST, new Redeem(ACME, own("job"), 40));
+
+    sites.runUntilQuiet();
+
+    assertThat(first.answer).isEqualTo(new Yes(30, EAST, false));
+    assertThat(retry.answer).isEqualTo(new Yes(30, EAST, true));
+    assertThat(rival.answer).isEqualTo(No.ID_REUSED);
+    assertThat(held(STEWARD)).isEqualTo(70);
+  }
+}
