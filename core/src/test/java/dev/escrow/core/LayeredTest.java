@@ -144,7 +144,7 @@ class LayeredTest {
 
   @Test
   void theNotesOnAnIdleAccountAreDropped() {
-    Notes notes = new Notes(1);
+    Notes notes = new Notes(() -> 1);
     notes.write(ACME, new long[] {7});
     notes.advance(7 * 3_600_000);
     assertThat(notes.read(ACME)).containsExactly(7);
