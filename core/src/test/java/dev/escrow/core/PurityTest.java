@@ -13,6 +13,7 @@ class PurityTest {
   private static final JavaClasses CORE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("/core/proto/")) // It is generated.
           .importPackages("dev.escrow.core");
 
   @Test
@@ -23,6 +24,7 @@ class PurityTest {
         .resideInAnyPackage(
             "dev.escrow.core..",
             "",
+            "com.google.protobuf",
             "java.lang",
             "java.lang.invoke",
             "java.lang.runtime",
