@@ -99,7 +99,7 @@ final class Bugs {
               "parked-id-spends",
               "A retry spends local rights while its first attempt waits for the steward",
               "core/Redemptions",
-              "parked.isEmpty() || !parkedById.containsKey(id)",
+              "!parked.hasId(attempt.id())",
               "true",
               LOST + "|charged_twice"),
           new Bug(
