@@ -141,7 +141,6 @@ public final class Lobby {
 
   /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
   public final class Session {
-    private final Channel socket;
     private final ScheduledExecutorService thread;
     private final Laps laps;
     private final Backlog backlog = new Backlog();
@@ -172,7 +171,6 @@ public final class Lobby {
     private final Set<Long> lapsed = ConcurrentHashMap.newKeySet();
 
     private Session(Channel socket, Listener listener) {
-      this.socket = socket;
       this.thread = socket.eventLoop();
       this.listener = listener;
       laps = lapsByThread.computeIfAbsent(thread, _ -> new Laps(loop, thread));
