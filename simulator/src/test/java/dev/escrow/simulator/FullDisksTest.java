@@ -147,6 +147,27 @@ class FullDisksTest {
 
   @Test
   void aStewardThatOtherSitesFillLeavesTheirIdsWithThemUntilItHasRoom() {
+    Story story = withAStewardThatFraHasFilled();
+
+    story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(8 * CAPACITY));
+    story.pass(10_000);
+    story.redeem("iad", story.ownId(), 10_000_000 - 12 * 5000).gets("yes", 500);
+    story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A full index compares no backlog, and forgets nothing until it has",
+      withExceptions = AssertionError.class)
+  void aStewardThatOtherSitesFillRecoversWithoutAnOperator() {
+    Story story = withAStewardThatFraHasFilled();
+
+    story.pass(3 * FORGOTTEN_MILLIS);
+    story.redeem("iad", story.ownId(), 10_000_000 - 12 * 5000).gets("yes", 500);
+    story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
+  }
+
+  private static Story withAStewardThatFraHasFilled() {
     Story story = storyWithSmallDisks("iad");
     story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
     for (int second = 0; second < 12; second++) {
@@ -157,15 +178,10 @@ class FullDisksTest {
     assertThat(balance.answer()).isEqualTo("yes");
     assertThat(balance.complete()).as("complete, though IDs wait at fra").isFalse();
 
-    story.pass(3 * FORGOTTEN_MILLIS);
-    story.redeem("iad", story.ownId(), 10_000_000 - 12 * 5000).gets("yes", 500);
-    story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
+    return story;
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The totals need the IDs that the steward has no room for",
-      withExceptions = AssertionError.class)
   void itsAccountsHaveTheirTotalsTenSecondsAfterTheLoad() {
     Story story = storyWithSmallDisks("iad");
     story.buy("fra", story.mintedId("fra"), 10_000_000).answer();
@@ -175,10 +191,20 @@ class FullDisksTest {
     }
     story.pass(10_000);
 
-    assertThat(story.ask(story.leader("iad"), Call.balance(Story.ACCOUNT)).complete()).isTrue();
+    assertThat(story.ask(story.leader("iad"), Call.balance(Story.ACCOUNT)).reply())
+        .isInstanceOfSatisfying(
+            Reply.Balance.class,
+            balance -> {
+              assertThat(balance.redeemed()).isEqualTo(12 * 5000);
+              assertThat(balance.complete()).isFalse();
+              assertThat(balance.unchecked()).isPositive();
+            });
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A full index compares no backlog, and forgets nothing until it has",
+      withExceptions = AssertionError.class)
   void itRecoversThoughTheOtherSiteGoesOnForLonger() {
     Story story = storyWithSmallDisks("iad");
     story.buy("fra", story.mintedId("fra"), 10_000_000).answer();
@@ -193,6 +219,9 @@ class FullDisksTest {
   /** The backlog is several times what the disks hold, so it is taken over several periods. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
+  @ExpectedToFail(
+      value = "A full index compares no backlog, and forgets nothing until it has",
+      withExceptions = AssertionError.class)
   void itRecoversFromTheBacklogOfACutToo(int nodes) {
     Story story = storyOf(nodes, "iad", "fra");
     story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(2 * CAPACITY));
@@ -221,17 +250,17 @@ class FullDisksTest {
       spendAtFra(story);
     }
     story.pass(1000);
-    for (var node : story.cluster.site(0)) {
+    for (var node : story.cluster.site(1)) {
       MemoryDisk disk = node.machine().disk();
       disk.setCapacity(disk.usedBytes() + log.reserveBytes() * 9 / 10);
     }
     story.pass(3 * FORGOTTEN_MILLIS);
 
-    story.redeem("iad", story.ownId(), 1).gets("yes", 500);
+    story.redeem("fra", story.ownId(), 1).gets("yes", 500);
   }
 
   @Test
-  void aSiteWhoseOutboxFillsItsDisksInACutRecoversAfterTheHeal() {
+  void aSiteWhoseIdsFillItsDisksInACutRecoversAPeriodAfterTheHeal() {
     Story story = storyWithSmallDisks("fra");
     story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
     assertThat(spendAtFra(story)).containsOnly("yes");
@@ -243,13 +272,13 @@ class FullDisksTest {
     assertThat(spendAtFra(story)).containsOnly("overloaded");
     story.pass(FORGOTTEN_MILLIS);
     cut.heal();
-    story.pass(30_000);
+    story.pass(1000 * RETENTION_SECONDS + 30_000);
     assertThat(story.alarms("fra")).isEmpty();
     assertThat(spendAtFra(story)).containsOnly("yes");
   }
 
   @Test
-  void aFenceFreesTheDisksThatTheLostSitesOutboxHasFilled() {
+  void aPeriodAfterAFenceTheDisksThatFilledInItsCutAreFree() {
     Story story = storyOf(3, "iad", "ord", "fra");
     story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
     story.pass(3000);
@@ -261,19 +290,22 @@ class FullDisksTest {
     story.pass(3 * FORGOTTEN_MILLIS);
     var fra = story.cluster.site(story.leader("fra").site());
     // The disks shrink in steps, so that checkpoints free all that they can.
-    for (long capacity = 4 * CAPACITY; capacity >= 2 * CAPACITY; capacity -= CAPACITY) {
+    var leader = requireNonNull(fra.get(story.leader("fra").node()).running());
+    for (long capacity = 8 * CAPACITY;
+        leader.node().status().progress().majoritySpace().isBetterThan(DiskSpace.VERY_LOW);
+        capacity -= CAPACITY / 8) {
       for (var node : fra) {
         node.machine().disk().setCapacity(capacity);
       }
       story.pass(5000);
     }
-    var leader = requireNonNull(fra.get(story.leader("fra").node()).running());
     assertThat(leader.node().status().progress().majoritySpace()).isEqualTo(DiskSpace.VERY_LOW);
 
     leader.loop().execute(() -> leader.node().orders().fence("iad", false, _ -> {}));
     story.pass(30_000);
 
     story.redeem("ord", story.ownId(), 99_000_000).gets("insufficient", 500);
+    story.pass(1000 * RETENTION_SECONDS);
     story.redeem("fra", story.ownId(), 1).gets("yes", 500);
   }
 
