@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
  * jump. No use of an ID may cost more than once. Each answer and the final cost must be exactly
  * those of the {@link IdHistory}.
  */
+@Tag("long")
 class ExpiringIdsInAnyOrderTest {
   private static final int STEWARD = 0;
   private static final Key ACME = Sites.key("acme");

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * <p>No use may ever cost more than once. Each answer and the final cost must be exactly those of
  * the {@link IdHistory}.
  */
+@Tag("long")
 class ReusedIdsInAnyOrderTest {
   private static final int STEWARD = 0;
   private static final int HEIR = 1;

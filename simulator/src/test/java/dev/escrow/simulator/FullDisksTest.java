@@ -15,12 +15,14 @@ import dev.escrow.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites whose disks fill with request IDs, and that must recover without an operator. */
+@Tag("long")
 class FullDisksTest {
   private static final int RETENTION_SECONDS = 60;
 
@@ -193,11 +195,11 @@ class FullDisksTest {
 
     assertThat(story.ask(story.leader("iad"), Call.balance(Story.ACCOUNT)).reply())
         .isInstanceOfSatisfying(
-            Reply.Balance.class,
+            Reply.PartialBalance.class,
             balance -> {
-              assertThat(balance.redeemed()).isEqualTo(12 * 5000);
-              assertThat(balance.complete()).isFalse();
-              assertThat(balance.unchecked()).isPositive();
+              Reply.UncheckedTotals totals = balance.totals().orElseThrow();
+              assertThat(totals.redeemed()).isEqualTo(12 * 5000);
+              assertThat(totals.unchecked()).isPositive();
             });
   }
 

@@ -7,6 +7,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.node.Node;
 import dev.escrow.world.Machine;
 import dev.escrow.world.Wires;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,26 @@ class LostTimeTest {
 
   private final Story story =
       new Story(_ -> {}, Node.Settings.DEFAULT, RETENTION_SECONDS, 1, "iad", "fra", "sin");
+
+  /** Each generation also lasts one trip between the sites, which shows under so short a period. */
+  @Test
+  void anIdIsNewSoonAfterItsPeriodIfNoSiteStandsStill() {
+    story.buy("fra", story.mintedId("fra"), 1000).gets("yes", 500);
+    story.pass(4_000);
+    story.redeem("fra", "job", 5).gets("yes", 500);
+    long chargedNanos = story.world.nanos();
+
+    for (int retry = 0; retry < 400 && isReplayedAtFra(); retry++) {
+      story.pass(100);
+    }
+
+    double periods = (story.world.nanos() - chargedNanos) / 1e9 / RETENTION_SECONDS;
+    assertThat(periods).isBetween(1.0, 1.3);
+  }
+
+  private boolean isReplayedAtFra() {
+    return story.redeem("fra", "job", 5).reply() instanceof Reply.Yes yes && yes.replayed();
+  }
 
   /** The charge leaves its stream only when the payer is back. */
   @ParameterizedTest
