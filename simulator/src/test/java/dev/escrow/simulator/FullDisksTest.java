@@ -219,12 +219,23 @@ class FullDisksTest {
   }
 
   /** The backlog is several times what the disks hold, so it is taken over several periods. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @Test
   @ExpectedToFail(
       value = "A full index compares no backlog, and forgets nothing until it has",
       withExceptions = AssertionError.class)
-  void itRecoversFromTheBacklogOfACutToo(int nodes) {
+  void aStewardOfOneNodeRecoversFromTheBacklogOfACut() {
+    recoverFromTheBacklogOfACut(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A full index compares no backlog, and forgets nothing until it has",
+      withExceptions = AssertionError.class)
+  void aStewardOfThreeNodesRecoversFromTheBacklogOfACut() {
+    recoverFromTheBacklogOfACut(3);
+  }
+
+  private static void recoverFromTheBacklogOfACut(int nodes) {
     Story story = storyOf(nodes, "iad", "fra");
     story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(2 * CAPACITY));
     story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);

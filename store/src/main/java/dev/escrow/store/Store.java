@@ -133,10 +133,14 @@ public final class Store {
   /**
    * The files of the slot's duplicate index, which the first call opens. They share the disk and
    * the filters' memory with the shelf, but no checkpoint or restore touches them.
+   *
+   * @param marginBytes the free space that the index leaves beyond what a checkpoint needs, so that
+   *     a site whose index is full still has room to answer retries and reads
    */
-  public IndexStorage index(int slot) {
+  public IndexStorage index(int slot, LongSupplier marginBytes) {
+    LongSupplier keptBytes = () -> marginBytes.getAsLong() + bytesKeptFrom(slot);
     return indexes.computeIfAbsent(
-        slot, _ -> new DiskIndexStorage(host, slot, filters, reads, () -> bytesKeptFrom(slot)));
+        slot, _ -> new DiskIndexStorage(host, slot, filters, reads, keptBytes));
   }
 
   /** The free space that the log, the shelf and the other indexes may need. */

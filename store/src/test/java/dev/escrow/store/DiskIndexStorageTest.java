@@ -36,7 +36,7 @@ class DiskIndexStorageTest {
   private Rig rig = new Rig(1, Store.Settings.DEFAULTS);
 
   private DiskIndexStorage index() {
-    return (DiskIndexStorage) rig.store().index(0);
+    return (DiskIndexStorage) rig.store().index(0, () -> 0);
   }
 
   private void charge(int payer, long generation, int count, LongSupplier ids) {
