@@ -172,7 +172,24 @@ final class SlipsInAddingASiteTest {
     assertThat(startsWhileAFourthIsListed(0)).isTrue();
   }
 
-  private static boolean startsWhileAFourthIsListed(int site) {
+  /** The majority for the fence needs the new site, which takes no messages until then. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aFounderThatIsLostBeforeItHearsOfTheFourthCanBeFencedAtAnySite(int at) {
+    Rig four = threeSitesThatListAFourth();
+    four.machine(IAD, 0).kill();
+    four.machine(3, 0).start();
+    four.pass(8000);
+
+    List<Reply> fence = new ArrayList<>();
+    four.machine(at, 0).execute(() -> four.node(at, 0).orders().fence("iad", false, fence::add));
+    four.pass(8000);
+
+    assertThat(fence).singleElement().isInstanceOf(Reply.Yes.class);
+    assertThat(four.ask(3, 0, Call.redeem("acme", "job", 1))).isEqualTo("insufficient");
+  }
+
+  private static Rig threeSitesThatListAFourth() {
     var three = new Rig(1, List.of(1, 1, 1), "iad", "fra", "sjc");
     List<String> names = List.of("iad", "fra", "sjc", "dub");
     var grown =
@@ -187,7 +204,11 @@ final class SlipsInAddingASiteTest {
       three.machine(each, 0).start();
       three.pass(5_000);
     }
+    return three;
+  }
 
+  private static boolean startsWhileAFourthIsListed(int site) {
+    Rig three = threeSitesThatListAFourth();
     three.machine(site, 0).losePower();
     three.pass(5_000);
     three.machine(site, 0).start();
