@@ -17,7 +17,7 @@ class FenceAfterFailoverTest {
   void aFenceOfALongDeadSiteIsUnavailableUntilItSucceeds() {
     var _ = story.isolate("sin");
     story.pass(12_000);
-    var follower = requireNonNull(story.cluster.node(story.follower("iad", 0)).running());
+    var follower = requireNonNull(story.cluster.node(story.follower("iad", 1)).running());
     story.cutPower(story.leader("iad"));
 
     List<Reply> replies = new ArrayList<>();

@@ -177,6 +177,7 @@ final class SlipsInAddingASiteTest {
   @ValueSource(ints = {1, 2, 3})
   void aFounderThatIsLostBeforeItHearsOfTheFourthCanBeFencedAtAnySite(int at) {
     Rig four = threeSitesThatListAFourth();
+    four.world.wires().setDelays((_, _) -> 1_000_000);
     four.machine(IAD, 0).kill();
     four.machine(3, 0).start();
     four.pass(8000);
