@@ -24,7 +24,7 @@ final class Line {
   static final int FRONT = 64;
 
   /**
-   * A review decides about this many claims more than have just joined the line, and leaves the
+   * An entry decides about this many claims more than have just joined the lines, and leaves the
    * rest to the next entries. A whole line may become decidable at once, and a steward that decided
    * it in one entry would be silent for so long that another as long would gather.
    */

@@ -40,6 +40,7 @@ final class Steward implements Component {
   // These last only until the end of an entry.
   private Set<Key> changed = new LinkedHashSet<>();
   private boolean reviewingAll;
+  private int leftOfBatch;
 
   Steward(
       Site site,
@@ -152,6 +153,7 @@ final class Steward implements Component {
 
   void beginEntry() {
     hints.expire();
+    leftOfBatch = Line.BATCH;
     changed.addAll(behind);
     behind.clear();
   }
@@ -187,7 +189,9 @@ final class Steward implements Component {
   }
 
   private void decide(Book book, Line line) {
-    int leastLeft = line.size() - line.newClaims - Line.BATCH;
+    // Each line has a small allowance of its own, so that a long one delays no other account.
+    int afterOwnAllowance = line.size() - line.newClaims - Line.FRONT;
+    int leastLeft = afterOwnAllowance - leftOfBatch;
     // Refusals come first too, so that no rights are recalled for a claim that is beaten already.
     refusals.review(book, line, leastLeft);
     long wanted;
@@ -200,6 +204,7 @@ final class Steward implements Component {
         refusals.review(book, line, leastLeft);
       }
     } while (line.coveredCount() < covered);
+    leftOfBatch -= Math.clamp(afterOwnAllowance - line.size(), 0, leftOfBatch);
     book.reserve(wanted);
     refusals.sendBarriers(line);
     line.newAskers = 0;

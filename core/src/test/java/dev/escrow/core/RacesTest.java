@@ -200,7 +200,7 @@ class RacesTest {
     for (int racers = 3 + random.nextInt(3); racers > 0; racers--) {
       calls.add(send(1 + random.nextInt(4), own("job" + random.nextInt(3)), 2));
     }
-    for (int steps = 40 + random.nextInt(80); steps > 0; steps--) {
+    for (int steps = 40 + random.nextInt(400); steps > 0; steps--) {
       int from = random.nextInt(5);
       int to = random.nextInt(5);
       if (from != STEWARD || to >= EAST) { // Its grants to the others are caught.
