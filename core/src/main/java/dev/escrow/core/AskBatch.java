@@ -50,6 +50,10 @@ final class AskBatch {
     return passed;
   }
 
+  boolean isPassedBy(int members) {
+    return (members & ~passed) == 0;
+  }
+
   /** The position of the member's last own-ID charge to the account, as it passed. */
   long position(int member) {
     return positions[member];

@@ -232,6 +232,18 @@ public final class Book {
     return true;
   }
 
+  /** The same for its sales alone. */
+  void learnSold(int seller, long sold) {
+    if (sold > get(SOLD, seller)) {
+      row.set(SOLD + COLUMNS_PER_SITE * seller, sold);
+    }
+  }
+
+  /** The position of the site's last own-ID charge that is known here. */
+  long position(int holder) {
+    return get(POSITION, holder);
+  }
+
   /** What the members hold or are sending each other, by their latest totals. */
   long remainder() {
     return poolsNetFromFenced()

@@ -92,7 +92,7 @@ final class Books implements Component {
   void addToPool(Key account, long units, long sold, int madeAt) {
     Book book = open(account);
     changed.add(account);
-    book.learn(site.self, Totals.ofSold(sold));
+    book.learnSold(site.self, sold);
     book.row.add(Book.POOL, units);
     reportListener.accept(account, site.self);
     // A new site may forward a purchase before this one has heard that it joined.

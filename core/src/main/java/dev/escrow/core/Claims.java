@@ -125,8 +125,9 @@ final class Claims implements Component {
       int passed = 1 << from | barriers.passedAmong(ask.barrierSites(), barrier);
       for (int rest = passed; rest != 0; rest &= rest - 1) {
         int member = Integer.numberOfTrailingZeros(rest);
-        batch.pass(member, book.totals(member).position());
+        batch.pass(member, book.position(member));
       }
+      line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
     }
     long position =
         ask.minted() ? Position.START : openAsk(site.topology.slotOf(account), ask.id());
@@ -174,9 +175,10 @@ final class Claims implements Component {
     for (AskBatch batch : byBarrier.getOrDefault(barrier, Set.of())) {
       int awaited = site.topology.roster().members() & ~batch.passed();
       if ((awaited >> member & 1) != 0) {
-        batch.pass(member, books.read(batch.account).totals(member).position());
+        batch.pass(member, books.read(batch.account).position(member));
       }
       if (awaited == 1 << member) {
+        requireNonNull(lines.get(batch.account)).mayHavePassedBatch = true;
         completed.accept(batch.account);
       }
     }
@@ -273,6 +275,7 @@ final class Claims implements Component {
   public void onReconfigured(Topology before) {
     List<Claim> all = new ArrayList<>(grants.all());
     for (Line line : lines.values()) {
+      line.mayHavePassedBatch = true;
       for (AskBatch batch : line.batches.values()) {
         stopAwaiting(stewardsBarrierOf(batch), batch);
         batch.stewardsBarrier = 0;

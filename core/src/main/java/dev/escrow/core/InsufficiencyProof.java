@@ -57,7 +57,7 @@ final class InsufficiencyProof {
   }
 
   static boolean booksAreComplete(Site site, AskBatch batch) {
-    return (site.topology.roster().members() & ~batch.passed()) == 0
+    return batch.isPassedBy(site.topology.roster().members())
         && site.reconfiguration.isComplete(site.topology.slotOf(batch.account));
   }
 

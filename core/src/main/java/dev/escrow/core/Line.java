@@ -50,6 +50,9 @@ final class Line {
   /** How many claims have joined since that review. */
   int newClaims;
 
+  /** False only if no batch has been passed by every member. It saves work, and is not saved. */
+  boolean mayHavePassedBatch = true;
+
   private final NavigableSet<Claim> covered = new TreeSet<>(BY_DEADLINE);
   private final NavigableSet<Claim> uncovered = new TreeSet<>(Claim.LARGEST_FIRST);
 

@@ -67,11 +67,17 @@ final class Refusals implements Component {
 
   /** Refuses what it can of a line, oldest batch first, until the line is down to that size. */
   void review(Book book, Line line, int leastLeft) {
+    if (!line.mayHavePassedBatch && !site.partitioned() && !isOldestOverdue(line)) {
+      awaitingIndex.remove(book.account);
+      return;
+    }
+    line.mayHavePassedBatch = false;
     BooleanSupplier hasTime = () -> line.size() > leastLeft;
     InsufficiencyProof proof = null;
     int catchingUp = site.partitioned() ? catchingUp() : 0;
     long inReach = book.within(site.uncutSites());
     for (AskBatch batch : List.copyOf(line.batches.values())) {
+      line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
       if (InsufficiencyProof.booksAreComplete(site, batch)) {
         proof = proof != null ? proof : new InsufficiencyProof(site, book, claims.grants);
         refuseAsInsufficient(book, proof, batch, batch.minted, hasTime);
@@ -80,7 +86,7 @@ final class Refusals implements Component {
       if (site.partitioned() && (catchingUp & ~batch.passed()) == 0) {
         refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach));
       }
-      if (site.nowMillis - batch.dueMillis > MAX_WAIT_MILLIS) {
+      if (isOldestOverdue(line) && isOverdue(batch)) {
         refuseAbove(0, batch, hasTime, claim -> Refuse.undecided(claim.asker.ticket()));
       }
     }
@@ -89,6 +95,14 @@ final class Refusals implements Component {
     } else {
       awaitingIndex.remove(book.account);
     }
+  }
+
+  private boolean isOldestOverdue(Line line) {
+    return !line.batches.isEmpty() && isOverdue(line.batches.firstEntry().getValue());
+  }
+
+  private boolean isOverdue(AskBatch batch) {
+    return site.nowMillis - batch.dueMillis > MAX_WAIT_MILLIS;
   }
 
   /**

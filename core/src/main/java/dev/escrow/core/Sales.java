@@ -104,7 +104,7 @@ final class Sales {
 
   void learn(Sale sale) {
     Book book = books.open(sale.account());
-    book.learn(sale.seller(), Totals.ofSold(sale.sold()));
+    book.learnSold(sale.seller(), sale.sold());
     learnCredits(book, sale.credited());
     names.learn(book, sale.name());
     if (sale.kind() == Sale.Kind.OWN_ID) {

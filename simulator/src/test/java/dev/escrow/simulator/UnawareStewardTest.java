@@ -174,7 +174,7 @@ class UnawareStewardTest {
   void aSlowRouteWithNoCutDelaysARefusalOnlyByItsOwnDelay() {
     slowTheWayToTheSteward();
 
-    Call call = Call.redeem(Story.ACCOUNT, story.mintedId("iad"), 500);
+    Call call = Call.redeem(Story.ACCOUNT, story.mintedId("iad"), 500).awaitingDecision();
     story.ask(story.leader("iad"), call, Duration.ofSeconds(4)).gets("insufficient", 2_000 + 500);
   }
 
