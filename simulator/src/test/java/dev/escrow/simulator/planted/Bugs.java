@@ -128,7 +128,7 @@ final class Bugs {
               "sale-untold",
               "An heir takes no note of its steward's sale",
               "core/Sales",
-              "book.learn(sale.seller(), Totals.ofSold(sale.sold()));",
+              "book.learnSold(sale.seller(), sale.sold());",
               "",
               "after the fence, the purchases"),
           new Bug(
