@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -45,6 +46,10 @@ final class Ticketing {
   private List<Attempt> applying = List.of();
   private final BitSet turnedBack = new BitSet();
   private final BitSet answered = new BitSet();
+
+  /** Replays of resent attempts. The same entry may yet give their first copies the first yes. */
+  private final Map<Attempt, Answer> replays = new LinkedHashMap<>();
+
   private long firstTicket;
   private boolean declaringCut;
 
@@ -79,6 +84,8 @@ final class Ticketing {
     recent.applying(RecentCharges.Run.allOf(batch), firstTicket, nowNanos);
     declaringCut = (entry.view().cut() & ~ledger.view().cut()) != 0;
     ledger.apply(entry);
+    replays.forEach(this::deliver);
+    replays.clear();
     for (int i = 0; i < batch.size(); i++) {
       Attempt attempt = batch.get(i);
       if (turnedBack.get(i)) {
@@ -112,7 +119,11 @@ final class Ticketing {
       if (ticket >= firstTicket) {
         answered.set((int) (ticket - firstTicket));
       }
-      deliver(attempt, answer);
+      if (attempt.isResent() && answer instanceof Answer.Yes yes && yes.replayed()) {
+        replays.put(attempt, answer);
+      } else {
+        deliver(attempt, answer);
+      }
     } else if (ticket < firstOwnTicket) {
       unclaimed.put(ticket, answer);
     }
