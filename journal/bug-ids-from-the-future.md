@@ -5,7 +5,7 @@ With a retention period of 20 minutes, a site's clock that was half an hour out 
 
 **The causes.** To be sure that no forgotten ID is charged again, a site expired all that was no newer than the newest that it had forgotten. The allowance for IDs that come early was capped at the retention period. And age was judged by one clock.
 
-**The fix** (`RequestIds`, `Spans`, `Clocks`).
+**The fix** (`TimedIds`, `Spans`, `WallClock`).
 - A site keeps the *spans* of minted time that it has forgotten, at most 256, and expires only those.
 - An ID may be two hours early under any period, and is kept until it has expired. So an error that the contract allows never leaves a span in the future.
 - Age is judged by the median of the members' wall clocks, where that is up to an hour behind the site's own.

@@ -1,5 +1,7 @@
 # A retry whose report came late was paid for twice
 
+The dates and the timeline below have been replaced by [generations](generations.md).
+
 **How it showed.** A job was charged at one site and retried at another 23 hours later, and a cut of two hours held up the second report. The account paid twice, for good.
 So it did when a steward's disks stayed full for a retention period, and when the steward's `retention_s` was shorter than the other sites'.
 

@@ -1,5 +1,7 @@
 # An own ID outlived its period
 
+The fix below has been replaced by [generations](generations.md), under which no ID ages while a site is off.
+
 **How it showed.** The documents say that an own ID is new again at most 15% after the retention period. Under a period of 30 s it still replayed after 57 s. After a site had been off for 60 days, a purchase's ID still replayed.
 
 **The causes.** Own IDs were replayed for as long as they were stored, which includes a margin for the clocks that mint IDs, and under a short period that margin is the whole period. And a ledger's clock stands still while its site is off.

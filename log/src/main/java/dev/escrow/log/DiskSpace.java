@@ -16,8 +16,8 @@ public enum DiskSpace {
   /** At least one margin is free. The site takes no request IDs from other sites either. */
   VERY_LOW,
   /**
-   * At least half a margin is free. The site's entries only advance its clock, or serve a census,
-   * whose end may free space.
+   * At least half a margin is free. The site's entries only advance its clock, or bring other
+   * sites' messages, which may free space.
    */
   CRITICAL,
   /** Less is free. The site's entries only advance its clock, or slowly bring what frees space. */
