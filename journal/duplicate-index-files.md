@@ -35,6 +35,9 @@ In the first run an entry's asks were covered by a report after 0.36 ms at the m
 The estimate beforehand was about 1 µs for each compared record, which was three times too low. In a profile of the second run, filter probes had 36% of the Java samples, and reading the table's rows in sorted order had 9%.
 Each lookup probes every run, so fewer runs would help most. That has not been tried, and nothing larger than 17 million records has been run.
 
+`./escrow bench workloads/peak.json --nodes 1 --tls --scale 0.02` ran once at `2a9472e6`, on the same four cores. Nothing was overspent, lost, charged twice or wrongly refused, and the load had 97 violations among 1,062,900 requests.
+The run failed in its closing audit, ending with 110,580 late answers and 9,713 unsettled. The audit takes 10,000 accounts a second at any scale, so it probably overloaded the four cores, but no earlier build was run for comparison. With `--nodes 3` the 36 nodes did not become ready in time.
+
 ## What a day takes
 These come from `escrow size`, at 40 bytes a record. A node holds all ranges of its slots, so they do not fall as a site grows until ranges are spread over more nodes.
 
