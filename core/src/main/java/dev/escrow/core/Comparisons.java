@@ -109,6 +109,11 @@ final class Comparisons implements Component {
     return ofRange(slot, ChargeRecord.rangeOf(id));
   }
 
+  /** The payer's charges up to this position have been compared, in every range. */
+  long watermark(int slot, int payer) {
+    return least[slot].of(payer);
+  }
+
   Watermarks ofRange(int slot, int range) {
     return bySlotAndRange[slot][range];
   }

@@ -1,6 +1,5 @@
 package dev.escrow.core;
 
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.bytes.Decoder;
@@ -48,6 +47,7 @@ public final class Ledger {
   private final Reads reads;
   private final SaleCopies saleCopies;
   private final PurchaseList purchaseList;
+  private final UncopiedSpending uncopied;
   private final Sales sales;
   private final TotalsSweep totalsSweep;
   private final Settlement settlement;
@@ -96,7 +96,9 @@ public final class Ledger {
     purchaseList =
         components.add(
             "purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(shelf)));
-    sales = new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals);
+    uncopied = components.add("uncopied spending", new UncopiedSpending(site, shelf));
+    sales =
+        new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals, uncopied);
     suspensions = components.add("suspensions", new Suspensions(site, purchaseIds));
     handover =
         components.add(
@@ -123,7 +125,8 @@ public final class Ledger {
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
     losses =
-        components.add("losses", new Losses(site, holdings, books, names, handover, totalsSweep));
+        components.add(
+            "losses", new Losses(site, holdings, books, names, handover, totalsSweep, uncopied));
     purchases =
         new Purchases(
             site,
@@ -439,7 +442,10 @@ public final class Ledger {
         books.onVoided(from, m);
         reads.onVoided(from, m);
       }
-      case Message.Report m -> books.onReport(from, m);
+      case Message.Report m -> {
+        uncopied.note(books.read(m.account()), from, m.totals());
+        books.onReport(from, m);
+      }
       case Message.Ask m -> steward.onAsk(from, m);
       case Message.Confirm m -> steward.onConfirm(from, m);
       case Message.Bound m -> steward.onBound(from, m);
@@ -485,7 +491,7 @@ public final class Ledger {
       case Message.Attest m -> sales.onAttest(m);
       case Message.Sale m -> sales.learn(m);
       case Message.Copy m -> sales.onCopy(from, m);
-      case Message.BookCopy m -> sales.onBookCopy(m);
+      case Message.BookCopy m -> sales.onBookCopy(from, m);
       case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
       case Message.Token m -> suspensions.takeToken(m.slot());
       case Message.PassedOn m -> handover.onPassedOn(from, m);

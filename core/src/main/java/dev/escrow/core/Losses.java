@@ -28,6 +28,7 @@ final class Losses implements Component {
   private final Names names;
   private final Handover handover;
   private final TotalsSweep sweep;
+  private final UncopiedSpending uncopied;
 
   /** For each duplicate of a fenced payer, how much is written off. A match may come again. */
   private Table duplicates = new Table();
@@ -42,25 +43,27 @@ final class Losses implements Component {
       Books books,
       Names names,
       Handover handover,
-      TotalsSweep sweep) {
+      TotalsSweep sweep,
+      UncopiedSpending uncopied) {
     this.site = site;
     this.holdings = holdings;
     this.books = books;
     this.names = names;
     this.handover = handover;
     this.sweep = sweep;
+    this.uncopied = uncopied;
   }
 
   /**
    * Whether the slot's books have all that any member knows of the fenced sites. Until then a
-   * write-off may be too large or too small. From then on, only a duplicate can add to it.
+   * write-off may be too large or too small. From then on, it can only grow.
    */
   private boolean isCounted(int slot) {
     return site.reconfiguration.isComplete(slot) && handover.isReceived();
   }
 
   private boolean isFinal(int slot) {
-    return isCounted(slot) && site.comparisons.isRecovered(slot);
+    return isCounted(slot) && site.comparisons.isRecovered(slot) && !uncopied.hasOfFenced(slot);
   }
 
   /** Whether the write-offs of all this site's accounts are final. */
@@ -73,8 +76,12 @@ final class Losses implements Component {
     return true;
   }
 
-  /** Writes off the duplicates that fenced payers can no longer take back. */
+  /**
+   * Writes off the duplicates that fenced payers can no longer take back, and their spending whose
+   * IDs are lost.
+   */
   void advance() {
+    uncopied.dropCopied();
     if (site.topology.roster().fenced() == 0) {
       return;
     }
@@ -82,6 +89,9 @@ final class Losses implements Component {
       int slot = Integer.numberOfTrailingZeros(rest);
       if (isCounted(slot)) {
         books.voids.takeDueToFenced(slot, this::writeOff);
+        if (site.comparisons.isRecovered(slot)) {
+          writeOffUncopied(slot);
+        }
       }
     }
     int settled =
@@ -90,6 +100,18 @@ final class Losses implements Component {
       duplicates = new Table();
       duplicatesSlots = 0;
     }
+  }
+
+  private void writeOffUncopied(int slot) {
+    for (int rest = site.topology.roster().fenced(); rest != 0; rest &= rest - 1) {
+      int payer = Integer.numberOfTrailingZeros(rest);
+      uncopied.takeLost(slot, payer, (account, units) -> add(books.read(account), payer, units));
+    }
+  }
+
+  private void add(Book book, int payer, long units) {
+    book.learn(payer, new Totals(0, 0, 0, 0, book.totals(payer).writtenOff() + units));
+    sweep.noteChange(book);
   }
 
   /** A charge beyond its payer's known totals counts as unspent, and so is written off already. */
@@ -107,8 +129,7 @@ final class Losses implements Component {
       row.set(0, upTo);
       duplicatesSlots |= 1 << site.topology.slotOf(charge.account());
       duplicatesGeneration = Math.max(duplicatesGeneration, charge.generation());
-      book.learn(charge.payer(), new Totals(0, 0, 0, 0, known.writtenOff() + more));
-      sweep.noteChange(book);
+      add(book, charge.payer(), more);
     }
   }
 
@@ -192,6 +213,11 @@ final class Losses implements Component {
 
   private static long next(long from, long size) {
     return size - from > PAGE_ACCOUNTS ? from + PAGE_ACCOUNTS : Loss.Page.END;
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return site.topology.roster().fenced() != 0 && !areFinal();
   }
 
   @Override

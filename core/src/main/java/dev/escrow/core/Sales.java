@@ -20,6 +20,7 @@ final class Sales {
   private final PurchaseList list;
   private final SaleCopies copies;
   private final Deferrals deferrals;
+  private final UncopiedSpending uncopied;
 
   Sales(
       Site site,
@@ -28,7 +29,8 @@ final class Sales {
       PurchaseIds ids,
       PurchaseList list,
       SaleCopies copies,
-      Deferrals deferrals) {
+      Deferrals deferrals,
+      UncopiedSpending uncopied) {
     this.site = site;
     this.books = books;
     this.names = names;
@@ -36,6 +38,7 @@ final class Sales {
     this.list = list;
     this.copies = copies;
     this.deferrals = deferrals;
+    this.uncopied = uncopied;
   }
 
   void onOwnSale(Sale sale) {
@@ -90,9 +93,13 @@ final class Sales {
   }
 
   /** A steward takes a member's spending only from that member: see {@link Book#learn}. */
-  void onBookCopy(BookCopy copy) {
+  void onBookCopy(int from, BookCopy copy) {
     Book book = books.open(copy.account());
     boolean isSteward = site.topology.stewardOf(copy.account()) == site.self;
+    int slot = site.topology.slotOf(copy.account());
+    if (site.topology.configuration().heirOf(slot) == site.self && from < copy.totals().size()) {
+      uncopied.note(book, from, copy.totals().get(from));
+    }
     for (int holder = 0; holder < copy.totals().size(); holder++) {
       if (!isSteward || site.topology.roster().isFenced(holder)) {
         book.learn(holder, copy.totals().get(holder));

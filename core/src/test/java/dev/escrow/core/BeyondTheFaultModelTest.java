@@ -107,22 +107,4 @@ class BeyondTheFaultModelTest extends LossStories {
 
     assertThat(retries).extracting(retry -> retry.answer).containsOnly(new Yes(1, WEST, true));
   }
-
-  /** See journal/write-offs-from-totals.md. */
-  @Test
-  @ExpectedToFail(
-      value =
-          "The lost site's totals left it, but no copy of the ID did, so nothing shows the duplicate",
-      withExceptions = AssertionError.class)
-  void aChargeWhoseIdIsLostIsWrittenOffThoughItsSpendingWasReported() {
-    sites.settle(STEWARD, order("order", 100));
-    Invariants.check(sites.send(WEST, redeem("job", 5)).isYes(), "it has the rights");
-    sites.send(STEWARD, new Request.Balance(ACME));
-    reach(STEWARD, WEST);
-    fence(WEST);
-    Invariants.check(sites.settle(EAST, redeem("job", 5)) instanceof Yes, "the retry is served");
-
-    long writtenOff = sites.ledger(STEWARD).writtenOff(0).losses().getFirst().units();
-    assertThat(heldBySurvivors() + writtenOff).isEqualTo(95);
-  }
 }

@@ -1,10 +1,12 @@
 package dev.escrow.core;
 
+import static dev.escrow.core.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Answer.Yes;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +96,50 @@ class WriteOffsTest extends LossStories {
     loseAndFence(STEWARD, WEST);
 
     assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(95);
+  }
+
+  /** The totals arrive, and the charge never does. */
+  @ParameterizedTest
+  @ValueSource(ints = {STEWARD, WEST})
+  void aChargeWhoseIdIsLostIsWrittenOffThoughItsSpendingWasReported(int payer) {
+    assertThat(sites.settle(payer, redeem("copied", 2))).isInstanceOf(Yes.class);
+    sites.settle(STEWARD, new Request.Balance(ACME));
+    assertThat(sites.send(payer, redeem("job", 5)).isYes()).isTrue();
+    sites.send(STEWARD, new Request.Balance(ACME));
+    reach(STEWARD, WEST);
+    sites.deliverMessages(STEWARD, HEIR, Lane.BULK, Integer.MAX_VALUE);
+    int steward = payer == STEWARD ? HEIR : STEWARD;
+    sites.reload(steward);
+    fence(payer);
+    assertThat(sites.settle(EAST, redeem("job", 5))).isEqualTo(new Yes(5, EAST, false));
+
+    assertThat(heldBySurvivors() + writtenOffAt(steward)).isEqualTo(93);
+  }
+
+  @Test
+  void ofABacklogThatIsPartlyLostOnlyTheLostPartIsWrittenOff() {
+    sites = new Sites(4, 50, new NoLoans());
+    List<String> names = IntStream.range(0, 4_500).mapToObj(n -> "account" + n).toList();
+    sites.sendAll(
+        WEST,
+        names.stream()
+            .<Request>map(
+                name ->
+                    new Request.Purchase(Sites.key(name), name, sites.minted(name, WEST), 1, WEST))
+            .toList());
+    sites.runUntilSettled();
+    sites.sendAll(
+        WEST,
+        names.stream()
+            .<Request>map(name -> new Request.Redeem(Sites.key(name), own(name), 1))
+            .toList());
+    sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.deliverCharges(WEST, STEWARD, 100);
+    fence(WEST);
+
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
+        .extracting(Loss::account)
+        .containsExactlyElementsOf(names.subList(100, names.size()));
   }
 
   @Test

@@ -135,7 +135,7 @@ final class Bugs {
               "write-off-omits-due",
               "A duplicate that a lost payer never took back is left out of the write-off",
               "core/Losses",
-              "book.learn(charge.payer(), new Totals(0, 0, 0, 0, known.writtenOff() + more));",
+              "add(book, charge.payer(), more);",
               "",
               "after the fence"),
           new Bug(
