@@ -8,6 +8,7 @@ import dev.escrow.core.TrueBooks.Fact;
 import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.dedup.StreamBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,9 @@ final class Oracle {
   /** The sites that any site has fenced, a bit each. */
   int fenced;
 
+  /** Set whenever a refusal rests on a grant that is on its way. */
+  boolean aGrantWasCopied;
+
   private final Sites sites;
   private final Key account;
   private final IntFunction<Set<ChargeRecord>> copiesWithout;
@@ -68,6 +72,10 @@ final class Oracle {
   private final List<Map<Long, Call>> open = new ArrayList<>();
   private final List<Debt> debts = new ArrayList<>();
   private final Map<Key, Long> soldMillis = new HashMap<>();
+
+  /** By site, the charges that precede its present state by some chain of frames. */
+  private final List<BitSet> pasts = new ArrayList<>();
+
   private long acknowledged;
 
   /**
@@ -84,6 +92,7 @@ final class Oracle {
     this.counts = counts;
     for (int site = 0; site < TrueBooks.SITES; site++) {
       open.add(new LinkedHashMap<>());
+      pasts.add(new BitSet());
       sites.observers.put(site, new Watcher(site));
     }
   }
@@ -164,6 +173,9 @@ final class Oracle {
       if (TRACES) {
         print(requireNonNull(entry));
       }
+      for (Frame frame : requireNonNull(entry).frames()) {
+        pasts.get(site).or(pasts.get(frame.from()));
+      }
       enterCharges();
       answered.forEach(this::enterSpending);
       announced.forEach(this::enterSale);
@@ -200,6 +212,12 @@ final class Oracle {
         for (ChargeRecord charge : batch.records()) {
           expected -= charge.units();
           count(books.isReuse(charge) ? "IDs used again" : "charges");
+          check(
+              pasts.get(site).stream()
+                  .allMatch(
+                      past -> ChargeRecord.ORDER.compare(books.facts.get(past).charge, charge) < 0),
+              "a charge is ordered before one that preceded it");
+          pasts.get(site).set(books.facts.size());
           books.add(new Fact(charge, sites.wallMillis, isFenced(site)));
         }
         position = batch.through();
@@ -269,6 +287,7 @@ final class Oracle {
         call.granter = site;
       } else if (message instanceof Message.GrantCopy) {
         count("copies of grants");
+        aGrantWasCopied = true;
       }
     }
   }
@@ -300,8 +319,7 @@ final class Oracle {
     long balance = balanceWithout(fenced) - (books.soldInAll() - call.acknowledgedBefore);
     if (balance >= units) {
       List<Call> rivals = grants().stream().filter(rival -> !rival.id().equals(call.id())).toList();
-      owe(
-          new Debt("wrong refusal: the balance was enough", balance - units + 1, rivals, true));
+      owe(new Debt("wrong refusal: the balance was enough", balance - units + 1, rivals, true));
     }
   }
 
@@ -326,16 +344,20 @@ final class Oracle {
       return;
     }
     Book book = ledger.books.read(account);
-    long balance = balanceWithout(topology.roster().fenced());
-    for (int member = 0; member < topology.size(); member++) {
-      balance -=
-          topology.roster().has(member) ? books.sold[member] - book.totals(member).sold() : 0;
+    Roster roster = topology.roster();
+    long balance = balanceWithout(roster.fenced());
+    long remainder = books.netFrom(roster.fenced());
+    for (int member = 0; member < roster.size(); member++) {
+      if (roster.has(member)) {
+        balance -= books.sold[member] - book.totals(member).sold();
+        remainder += book.totals(member).unspent();
+      }
     }
+    check(book.remainder() == remainder, "books: a transfer from a fenced site is miscounted");
     long ceiling =
         new InsufficiencyProof(ledger.site, book, ledger.claims.grants).ceilingFor(BYSTANDER);
     if (ceiling < balance) {
-      owe(
-          new Debt("wrong refusal: the ceiling is too low", balance - ceiling, grants(), false));
+      owe(new Debt("wrong refusal: the ceiling is too low", balance - ceiling, grants(), false));
     }
   }
 

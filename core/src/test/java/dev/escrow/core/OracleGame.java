@@ -127,13 +127,24 @@ final class OracleGame {
     }
   }
 
-  /** Several sites ask for the whole balance at once. */
+  /**
+   * Several sites ask for the whole balance at once. The steward may be lost as it refuses the
+   * loser.
+   */
   private void race() {
     long units = nearBalance(0);
     for (int site = 0; site < sites.count(); site++) {
       if (random.nextBoolean()) {
         redeem(site, random.nextBoolean() ? mint(site) : Sites.own("job " + pick(ids)), units);
       }
+    }
+    oracle.aGrantWasCopied = false;
+    for (int steps = pick(80); steps > 0 && !oracle.aGrantWasCopied; steps--) {
+      deliver(1);
+    }
+    if (oracle.aGrantWasCopied) {
+      int steward = stewardAt(anyMember());
+      IntStream.of(members()).filter(_ -> random.nextBoolean()).forEach(at -> fence(at, steward));
     }
   }
 
@@ -160,13 +171,18 @@ final class OracleGame {
   }
 
   private void operate(int site) {
-    int other = pick(3) == 0 ? stewardAt(site) : pick(sites.count());
-    int fenced = oracle.fenced | 1 << other;
     if (pick(5) == 0 && sites.count() < SITES) {
       sites.join();
       indexes.addNewSites();
       oracle.count("joins");
-    } else if ((fenced >> site & 1) == 0
+    } else {
+      fence(site, pick(3) == 0 ? stewardAt(site) : pick(sites.count()));
+    }
+  }
+
+  private void fence(int site, int other) {
+    int fenced = oracle.fenced | 1 << other;
+    if ((fenced >> site & 1) == 0
         && isActive(site)
         && sites.ledger(site).topology().roster().has(other)
         && Integer.bitCount(fenced) <= mostFences) {
@@ -184,8 +200,10 @@ final class OracleGame {
       case 2 -> sites.elapseWithout(site, random.nextLong(3 * GENERATION_MILLIS));
       case 3 -> sites.wallMillis += random.nextLong(30 * GENERATION_MILLIS); // All are suspended.
       case 4, 5, 6 -> {
-        for (int generations = 1 + pick(ChargeRecord.WINDOW); generations > 0; generations--) {
-          sites.elapse(GENERATION_MILLIS);
+        for (int generations = 1 + pick(ChargeRecord.WINDOW + 2); generations > 0; generations--) {
+          // The generations pass as fast as the ledger lets them.
+          sites.elapse(
+              Math.min(GENERATION_MILLIS, sites.ledger(site).site.generations.millisUntilReady()));
           deliver(Integer.MAX_VALUE);
         }
       }

@@ -98,16 +98,22 @@ final class TrueBooks {
     return Math.min(most, fact.charge.units());
   }
 
+  /** What the other sites have had from these, less what they have sent them. */
+  long netFrom(int lost) {
+    long net = 0;
+    for (int site = 0; site < SITES; site++) {
+      for (int from = 0; from < SITES; from++) {
+        net += (~lost >> site & lost >> from & 1) * received[site][from];
+      }
+    }
+    return net;
+  }
+
   /** What the other sites would hold once their transfers had arrived and duplicates come back. */
   long balance(int lost, Set<ChargeRecord> copies) {
-    long sum = 0;
+    long sum = netFrom(lost);
     for (int site = 0; site < SITES; site++) {
-      if ((lost >> site & 1) == 0) {
-        sum += sold[site] - minted[site];
-        for (int from = 0; from < SITES; from++) {
-          sum += (lost >> from & 1) * received[site][from];
-        }
-      }
+      sum += (~lost >> site & 1) * (sold[site] - minted[site]);
     }
     for (Fact fact : facts) {
       if (!fact.isAmong(lost) && fact.paid() > 0) {

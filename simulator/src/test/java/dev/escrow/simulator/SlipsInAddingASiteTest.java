@@ -177,10 +177,17 @@ final class SlipsInAddingASiteTest {
   @ValueSource(ints = {1, 2, 3})
   void aFounderThatIsLostBeforeItHearsOfTheFourthCanBeFencedAtAnySite(int at) {
     Rig four = threeSitesThatListAFourth();
-    four.world.wires().setDelays((_, _) -> 1_000_000);
-    four.machine(IAD, 0).kill();
+    four.world.wires().setDelays((_, _) -> 30_000_000);
     four.machine(3, 0).start();
+    four.pass(100);
+    for (int millis = 0; !four.node(3, 0).ledger().hasEntries(); millis++) {
+      assertThat(millis).as("the wait for the new site's first entry").isLessThan(8000);
+      four.pass(1);
+    }
+    four.machine(IAD, 0).kill();
     four.pass(8000);
+    assertThat(four.ask(3, 0, Call.redeem("acme", "early", 1))).isEqualTo("unavailable");
+    assertThat(four.ask(1, 0, Call.redeem("acme", "other", 1))).isEqualTo("cut_off");
 
     List<Reply> fence = new ArrayList<>();
     four.machine(at, 0).execute(() -> four.node(at, 0).orders().fence("iad", false, fence::add));
