@@ -318,7 +318,12 @@ public final class Ledger {
     }
   }
 
-  /** What the ledger makes of a leader's view, which knows of links and not of members. */
+  /** What an entry should carry of its leader's view. */
+  public View linksOf(View links) {
+    return membership.linksOf(links);
+  }
+
+  /** What the ledger makes of a leader's view: see {@link Membership#viewOf}. */
   public View viewOf(View links) {
     return membership.viewOf(links);
   }
@@ -386,7 +391,7 @@ public final class Ledger {
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence ->
-          site.answer(ticket, quorum.fence(fence, entry.view(), membership::adopt));
+          site.answer(ticket, quorum.fence(fence, linksOf(entry.view()), membership::adopt));
       case Request.Reconcile order when ours ->
           site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));

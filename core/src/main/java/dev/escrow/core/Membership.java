@@ -43,18 +43,22 @@ final class Membership {
     components.forEach(part -> part.onReconfigured(site.topology));
   }
 
+  /** A leader's view knows of links and not of members. This is its part that the log needs. */
+  View linksOf(View links) {
+    Topology topology = site.topology;
+    return links.among(
+        topology.roster().members(), site.reconfiguration.newlyFenced() | topology.unlistedSites());
+  }
+
   /**
-   * What the ledger makes of a leader's view, which knows of links and not of members.
-   *
-   * <p>A site that is still joining counts as silent, so that no rights go to it. In a partition it
-   * counts as cut off, since it may wait for the missing members until the heal.
+   * The view by which the ledger decides. A site that is still joining counts as silent, so that no
+   * rights go to it. In a partition it counts as cut off, since it may wait for the missing members
+   * until the heal.
    */
   View viewOf(View links) {
-    int members = site.topology.roster().members();
-    View view =
-        links.among(members, site.reconfiguration.newlyFenced() | site.topology.unlistedSites());
+    View view = linksOf(links);
     int joining = site.reconfiguration.joiningSites();
-    return (view.cut() & members) == 0 ? view.withSilent(joining) : view.among(~0, joining);
+    return (view.cut() & site.others()) == 0 ? view.withSilent(joining) : view.among(~0, joining);
   }
 
   void adopt(Roster news) {

@@ -28,7 +28,8 @@ final class Quorum implements Component {
   /**
    * Hands the new roster to {@code adopt} if the order is accepted.
    *
-   * @param links the leader's own view, in which a new site counts before it takes messages
+   * @param links as {@link Membership#linksOf} gives them, in which a new site counts before it
+   *     takes messages
    */
   Answer fence(Request.Fence order, View links, Consumer<Roster> adopt) {
     int other = order.site();
@@ -39,11 +40,10 @@ final class Quorum implements Component {
       }
       return new Answer.Yes(0, site.self, true);
     }
-    View view = links.among(roster.members(), site.topology.unlistedSites());
-    int up = roster.members() & ~view.notUp();
+    int up = roster.members() & ~links.notUp();
     // The next site to join is out of reach too, though no view says so. A later one cannot be
     // fenced yet, since that would make members of those before it, expected or not.
-    Reach reach = other == roster.size() ? Reach.CUT : view.of(other);
+    Reach reach = other == roster.size() ? Reach.CUT : links.of(other);
     if (reach != Reach.CUT) {
       // A new leader takes an old cut for silence at first, so a retry may succeed.
       return reach == Reach.SILENT ? Answer.No.UNDECIDED : Answer.No.NOT_CUT_OFF;

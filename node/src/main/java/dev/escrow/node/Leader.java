@@ -529,7 +529,7 @@ final class Leader {
         new Entry(
             elapsedMillis,
             loop.wallMillis(),
-            view(),
+            ledger.linksOf(links.reachability().view()),
             wasAway,
             challenges.propose(),
             replicas.takeTiming(),
@@ -541,7 +541,7 @@ final class Leader {
             links.departuresUnknownTo(ledger),
             ready.reports(),
             stale.takeConfirmations(now));
-    proposedView = entry.view();
+    proposedView = view();
     wasAway = false;
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
