@@ -336,10 +336,10 @@ final class Link {
             < Math.clamp(piped.spareBytes(), BURST_BYTES, PIPE_BACKLOG_BYTES);
   }
 
-  /** The message leaves with the next packet that takes IDs. A full pipe gathers no longer. */
+  /** The message leaves with the next packet that takes IDs. A backlog is not gathered further. */
   void writeToPipe(byte[] message) {
     pipe.write(message);
-    if (!pipeHasRoom()) {
+    if (pipe.bytesFrom(piped.firstUnsent()) > LaneSender.FEW_BYTES) {
       idsDueNanos = home.host.loop().nanos();
     }
   }
@@ -420,6 +420,9 @@ final class Link {
     boolean datagramsArrive = heartbeatsArrive && !longDatagrams.areLost();
     boolean idsAreDue = nowNanos - idsDueNanos >= 0 || !datagramsArrive;
     if (datagramsArrive && isTroubled(nowNanos) && urgent.inFlightBytes() <= REPEATED_BYTES) {
+      if (urgent.inFlightBytes() + piped.inFlightBytes() <= REPEATED_BYTES) {
+        piped.rewind();
+      }
       urgent.rewind();
     }
     int limit = isTroubled(nowNanos) ? BURST_BYTES : DATAGRAM_LOAD_BYTES;
