@@ -198,10 +198,11 @@ final class Link {
     losesDatagrams = new Symptom(UDP_ALARM_NANOS, now);
     losesLongDatagrams = new Symptom(MTU_ALARM_NANOS, now);
     pacer = new Pacer(home.host.loop(), this::send);
-    urgent = LaneSender.of(home.streams.outbox(site, Lane.URGENT), new Window(Lane.URGENT));
-    bulk = LaneSender.of(home.streams.outbox(site, Lane.BULK), new Window(Lane.BULK));
+    urgent =
+        LaneSender.of(home.streams.outbox(site, Lane.URGENT), new Window(Window.Traffic.URGENT));
+    bulk = LaneSender.of(home.streams.outbox(site, Lane.BULK), new Window(Window.Traffic.BULK));
     pipe = new Pipe(home.host.loop().random().nextInt(), now);
-    piped = new LaneSender<>(pipe, new Window(Lane.BULK));
+    piped = new LaneSender<>(pipe, new Window(Window.Traffic.CHARGES));
     lanes = List.of(urgent, piped, bulk);
     calls = new RemoteCalls(home.attempts, pacer, home.streams, site, this::rttNanos, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;

@@ -125,7 +125,8 @@ final class RecentCharges {
 
   /**
    * What to tell an attempt to which the ledger gave this answer. A replay of the attempt's own
-   * earlier copy is a first yes. If that copy would be too old to remember, neither can be claimed.
+   * earlier copy is a first yes. If that copy would be too old to remember, or has yet to be
+   * answered, neither can be claimed.
    */
   Answer correct(Attempt attempt, Answer answer) {
     if (!attempt.isResent() || attempt.isRead() || !(answer instanceof Answer.Yes yes)) {
@@ -140,6 +141,8 @@ final class RecentCharges {
       return new Answer.Yes(yes.units(), yes.site(), false);
     }
     long unknownNanos = isRepeatable(attempt.number) ? callsForgottenNanos : forgottenNanos;
-    return unknownNanos - sentNanos >= 0 ? Answer.No.UNDECIDED : answer;
+    return unknownNanos - sentNanos >= 0 || openCalls.containsValue(Attempt.callOf(attempt.number))
+        ? Answer.No.UNDECIDED
+        : answer;
   }
 }

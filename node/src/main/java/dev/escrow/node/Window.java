@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-import dev.escrow.core.Lane;
 
 /**
  * How much a {@link LaneSender} may have on its way, and in what pieces.
@@ -31,20 +30,33 @@ final class Window {
   /** A round trip in the cluster file may be this much too long, and go unnoticed. */
   private static final long MARGIN_NANOS = Millis.toNanos(10);
 
-  private static final long QUEUE_NANOS = Millis.toNanos(100);
+  /** What a window paces, with the queue that it keeps on the link. */
+  enum Traffic {
+    URGENT(100),
+    /** Refusals may be waiting for the charge streams. */
+    CHARGES(100),
+    /** Its queue is too short for placement to notice, so copies of sales give way to loans. */
+    BULK(40);
 
-  private final Lane lane;
+    private final long queueNanos;
+
+    Traffic(long queueMillis) {
+      queueNanos = Millis.toNanos(queueMillis);
+    }
+  }
+
+  private final Traffic traffic;
   private int bytes = FIRST_BYTES;
   private int largestFlightBytes;
   private long fastestNanos = Millis.toNanos(1_000);
 
-  Window(Lane lane) {
-    this.lane = lane;
+  Window(Traffic traffic) {
+    this.traffic = traffic;
   }
 
-  /** Both lanes share a connection, and it is the IDs that give way. */
+  /** All traffic shares one connection, and the urgent lane never gives way. */
   int bytes() {
-    return lane == Lane.URGENT ? Integer.MAX_VALUE : bytes;
+    return traffic == Traffic.URGENT ? Integer.MAX_VALUE : bytes;
   }
 
   /** After a cut, it may be another link. */
@@ -55,7 +67,9 @@ final class Window {
   /** Small flights can open the window wide, but gain nothing by large frames. */
   int frameBytes() {
     long share =
-        Math.min(bytes, 2L * largestFlightBytes) * FRAME_NANOS / (fastestNanos + QUEUE_NANOS);
+        Math.min(bytes, 2L * largestFlightBytes)
+            * FRAME_NANOS
+            / (fastestNanos + traffic.queueNanos);
     return Math.clamp(share, MIN_FRAME_BYTES, MAX_FRAME_BYTES);
   }
 
@@ -75,13 +89,13 @@ final class Window {
       long shownBytes = fill(flight.bytes, carriedNanos);
       long nextBytes = Math.max(shownBytes, 2L * flight.bytes);
       bytes = Math.clamp(nextBytes, bytes, LaneSender.MAX_UNAPPLIED_BYTES);
-    } else if (queueNanos > QUEUE_NANOS) {
+    } else if (queueNanos > traffic.queueNanos) {
       bytes = Math.clamp(fill(flight.bytes, tookNanos), MIN_FRAME_BYTES, bytes);
     }
   }
 
   /** What fills the route and its short queue, if the link carries so much in that time. */
   private long fill(int carriedBytes, long nanos) {
-    return carriedBytes * (fastestNanos + QUEUE_NANOS) / nanos;
+    return carriedBytes * (fastestNanos + traffic.queueNanos) / nanos;
   }
 }

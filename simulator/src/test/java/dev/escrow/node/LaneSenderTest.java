@@ -2,14 +2,13 @@ package dev.escrow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.core.Lane;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class LaneSenderTest {
   @Test
   void sendsWhatTheFarSiteTookByAnotherWayAndThenLetGo() {
-    var sender = new LaneSender<>(pipeWithOneRecord(), new Window(Lane.URGENT));
+    var sender = new LaneSender<>(pipeWithOneRecord(), new Window(Window.Traffic.URGENT));
     sender.heard(new Packet.Position(0, 0, 1, 0), OptionalLong.empty(), 1, 1);
     assertThat(sender.hasMore()).isFalse();
     sender.heard(new Packet.Position(0, 0, 0, 0), OptionalLong.empty(), 1, 2);

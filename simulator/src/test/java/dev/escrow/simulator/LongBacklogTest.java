@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class LongBacklogTest {
   private static final int FILES = 1000;
   private static final int FEW = 100;
-  private static final int OWN_IDS_SPOOL = 123;
+  private static final int CHARGES_SPOOL = 3000;
 
   private final Story story =
       new Story(
@@ -71,7 +71,7 @@ class LongBacklogTest {
     }
     story.redeem("iad", story.ownId(), 1_000_000 - jobs).gets("yes", 500);
     story.pass(5000);
-    assertThat(backlogFiles()).isLessThan(FEW);
+    assertThat(story.ledger("iad").indexInput().logged(0, 0).of(node.site())).isEqualTo(jobs);
   }
 
   @Test
@@ -89,10 +89,10 @@ class LongBacklogTest {
     assertThat(disk.namesUsedOnLoop() - before).isLessThan(FEW);
   }
 
-  /** Those of all spools but the list of this site's own IDs, which stays for their period. */
+  /** Those of this site's charge stream. */
   private long backlogFiles() {
     return disk.pathsUnder("store/").stream()
-        .filter(path -> path.contains("spool") && !path.contains("spool" + OWN_IDS_SPOOL + "-"))
+        .filter(path -> path.contains("spool" + CHARGES_SPOOL + "-"))
         .count();
   }
 
