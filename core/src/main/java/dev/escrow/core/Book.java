@@ -164,8 +164,8 @@ public final class Book {
   /** The most that the pool and these sites could raise between them. */
   long within(int holders) {
     long units = row.get(POOL);
-    for (int holder = 0; holder < sites(); holder++) {
-      units += (holders >> holder & 1) * out(holder);
+    for (int rest = holders & members(); rest != 0; rest &= rest - 1) {
+      units += get(OUT, Integer.numberOfTrailingZeros(rest));
     }
     return units;
   }

@@ -111,7 +111,7 @@ public final class Ledger {
     claims = components.add("claims", new Claims(site, books, barriers));
     var hints = components.add("remainder hints", new RemainderHints(site));
     refusals = components.add("refusals", new Refusals(site, claims, hints));
-    unneededOffers = components.add("unneeded offers", new UnneededOffers(site, books));
+    unneededOffers = components.add("unneeded offers", new UnneededOffers(site, books, hints));
     steward =
         components.add(
             "steward",
@@ -488,6 +488,7 @@ public final class Ledger {
       case Message.Yield m -> redemptions.verdicts.onYield(m.ticket());
       case Message.Counted m -> redemptions.verdicts.onCounted(from, m);
       case Message.Refuse m -> redemptions.verdicts.onRefuse(from, m);
+      case Message.Remainder m -> asks.hints.onRemainder(m);
       case Message.Replay m -> redemptions.verdicts.onReplay(m);
       case Message.Heard m -> {
         site.streams.releaseYes(m.id());

@@ -15,6 +15,7 @@ import dev.escrow.core.proto.LargeProto;
 import dev.escrow.core.proto.ListedProto;
 import dev.escrow.core.proto.PassedOnProto;
 import dev.escrow.core.proto.ReadyProto;
+import dev.escrow.core.proto.RemainderProto;
 import dev.escrow.core.proto.ReplayProto;
 import dev.escrow.core.proto.RestatedProto;
 import dev.escrow.core.proto.RoomProto;
@@ -447,6 +448,22 @@ sealed interface Message {
    */
   record Grant(Key account, long ticket, long units) implements About {}
 
+  /**
+   * The account has only these units left: see {@link RemainderHints}.
+   *
+   * @param ageMillis of a correction, the age of the hint that it replaces
+   */
+  record Remainder(Key account, long units, long ageMillis) implements About, Rare {
+    @Override
+    public RemainderProto toProto() {
+      return RemainderProto.newBuilder().setUnits(units).setAgeMillis(ageMillis).build();
+    }
+
+    static Remainder of(Key account, RemainderProto proto) {
+      return new Remainder(account, proto.getUnits(), proto.getAgeMillis());
+    }
+  }
+
   /** The attempt's ID has been charged already, by that charge. */
   record Replay(long ticket, ChargeRecord charge) implements Rare {
     @Override
@@ -493,27 +510,23 @@ sealed interface Message {
   /**
    * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken
    * @param missed of a {@code CUT_OFF}, the sites whose rights were not counted, a bit each
-   * @param remainder of an {@code INSUFFICIENT}, what the account has left
    */
-  record Refuse(long ticket, Answer.No reason, long lacking, int missed, long remainder)
-      implements Message {
-    static Refuse insufficient(long ticket, long remainder) {
-      return new Refuse(ticket, Answer.No.INSUFFICIENT, 0, 0, remainder);
+  record Refuse(long ticket, Answer.No reason, long lacking, int missed) implements Message {
+    static Refuse insufficient(long ticket) {
+      return new Refuse(ticket, Answer.No.INSUFFICIENT, 0, 0);
     }
 
     static Refuse cutOff(long ticket, long lacking, int missed) {
-      return new Refuse(ticket, Answer.No.CUT_OFF, lacking, missed, 0);
+      return new Refuse(ticket, Answer.No.CUT_OFF, lacking, missed);
     }
 
     static Refuse undecided(long ticket) {
-      return new Refuse(ticket, Answer.No.UNDECIDED, 0, 0, 0);
+      return new Refuse(ticket, Answer.No.UNDECIDED, 0, 0);
     }
 
     void encode(Encoder out) {
       out.count(ticket).count(reason.ordinal());
-      if (reason == Answer.No.INSUFFICIENT) {
-        out.count(remainder);
-      } else if (reason == Answer.No.CUT_OFF) {
+      if (reason == Answer.No.CUT_OFF) {
         out.count(lacking).count(missed);
       }
     }
@@ -521,7 +534,7 @@ sealed interface Message {
     static Refuse decode(Decoder in) {
       long ticket = in.count();
       return switch (in.oneOf(Answer.No.ALL)) {
-        case INSUFFICIENT -> insufficient(ticket, in.count());
+        case INSUFFICIENT -> insufficient(ticket);
         case CUT_OFF -> cutOff(ticket, in.count(), in.below(1 << Topology.MAX_SITES));
         case UNDECIDED -> undecided(ticket);
         default -> throw new MalformedException("a steward gives no such refusal");
@@ -716,10 +729,7 @@ sealed interface Message {
 
   record Unsubscribe() implements Message {}
 
-  /**
-   * The account has gained these units, so an earlier refusal may not hold. It goes to subscribers,
-   * and from a steward to the sites that have its {@link RemainderHints}.
-   */
+  /** To a subscriber: the sender has gained these units, so an earlier refusal may not hold. */
   record ToppedUp(Key account, long units) implements About {}
 
   /**

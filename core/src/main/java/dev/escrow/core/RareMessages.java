@@ -19,6 +19,7 @@ import dev.escrow.core.proto.LargeProto;
 import dev.escrow.core.proto.ListedProto;
 import dev.escrow.core.proto.PassedOnProto;
 import dev.escrow.core.proto.ReadyProto;
+import dev.escrow.core.proto.RemainderProto;
 import dev.escrow.core.proto.ReplayProto;
 import dev.escrow.core.proto.RestatedProto;
 import dev.escrow.core.proto.RoomProto;
@@ -46,6 +47,7 @@ final class RareMessages {
           kind(32, Message.Yield.class, YieldProto.parser(), Message.Yield::of),
           kind(33, Message.GrantCopy.class, GrantCopyProto.parser(), Message.GrantCopy::of),
           kind(34, Message.Counted.class, CountedProto.parser(), Message.Counted::of),
+          about(35, Message.Remainder.class, RemainderProto.parser(), Message.Remainder::of),
           // Purchases, and the copies of books.
           about(40, Message.Intent.class, IntentProto.parser(), Message.Intent::of),
           about(41, Message.Intents.class, IntentsProto.parser(), Message.Intents::of),

@@ -263,7 +263,6 @@ final class Redemptions {
   }
 
   void onTopUp(ToppedUp news) {
-    asks.hints.onToppedUp(news);
     lateRefusals.noteTopUp(news.account(), news.units(), site.nowMillis);
     leases.review(news.account());
   }

@@ -132,7 +132,6 @@ final class Refusals implements Component {
     if (largestFirst.isEmpty() || largestFirst.first().units <= ceiling) {
       return;
     }
-    long remainder = Math.max(0, book.remainder());
     int waited = largestFirst.size();
     boolean copied = false;
     for (Claim claim = largestFirst.first();
@@ -148,10 +147,10 @@ final class Refusals implements Component {
         copied = true;
         proof.boundGrants().forEach(won -> sendCopy(won, asker));
       }
-      claims.decide(claim, Refuse.insufficient(claim.asker.ticket(), remainder));
+      claims.decide(claim, Refuse.insufficient(claim.asker.ticket()));
     }
     if (largestFirst.size() < waited) {
-      hints.onStated(book.account, asker, remainder);
+      hints.renew(book);
     }
   }
 

@@ -2,73 +2,78 @@ package dev.escrow.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.escrow.core.Message.ToppedUp;
+import dev.escrow.core.Message.Remainder;
 import dev.escrow.core.proto.RemainderHintsProto;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * The remainders that recent refusals have stated. An asker sends no {@link Message.Help} for more
- * than that, so the retries of an oversized request move no rights. The steward tells it when the
- * remainder rises. A wrong hint costs only time.
+ * Keeps further oversized requests from moving rights. Once one has done so, the steward tells
+ * every site the account's remainder, and no site sends {@link Message.Help} for more. The steward
+ * repeats that when the remainder rises, and for as long as it goes on refusing requests. A wrong
+ * hint costs only time. See journal/oversized-requests.md.
  */
 final class RemainderHints implements Component {
   private static final long KEEP_MILLIS = 10_000;
+  private static final long RENEW_MILLIS = 1_000;
   private static final int MAX_KEPT = 65_536;
 
-  /**
-   * @param sites those that have the hint
-   */
-  private record Hint(long units, int sites, long millis) {
-    Hint plus(long more) {
-      return new Hint(Units.addWants(units, more), sites, millis);
-    }
-  }
+  private record Hint(long units, long millis) {}
 
   private final Site site;
 
-  /** As a steward: the least figure that any site has. The oldest comes first. */
+  /** As a steward, oldest first. */
   private final SequencedMap<Key, Hint> given = new LinkedHashMap<>();
 
-  /** As an asker. */
+  /** As an asker, oldest first. */
   private final SequencedMap<Key, Hint> received = new LinkedHashMap<>();
 
   RemainderHints(Site site) {
     this.site = site;
   }
 
-  void onStated(Key account, int asker, long remainder) {
-    Hint earlier = given.getOrDefault(account, new Hint(remainder, 0, 0));
-    long least = Math.min(remainder, earlier.units);
-    given.putLast(account, new Hint(least, earlier.sites | 1 << asker, site.nowMillis));
-  }
-
-  /** Corrects the hints that a change of the book has made too low. */
-  void review(Book book) {
-    Hint hint = given.isEmpty() ? null : given.get(book.account);
-    long rise = hint == null ? 0 : book.remainder() - hint.units;
-    if (hint != null && rise > 0) {
-      given.put(book.account, hint.plus(rise));
-      site.sendToAll(hint.sites, new ToppedUp(book.account, rise));
+  /** Gives the hint, unless that has just been done. */
+  void give(Book book) {
+    Hint last = given.get(book.account);
+    if (last == null || site.nowMillis - last.millis >= RENEW_MILLIS) {
+      given.putLast(book.account, tell(book, site.nowMillis));
     }
   }
 
-  void onRefused(Key account, long remainder) {
-    received.putLast(account, new Hint(remainder, 1 << site.self, site.nowMillis));
+  /** A request has been refused. An empty account needs no hint, since it has no rights to move. */
+  void renew(Book book) {
+    if (given.containsKey(book.account) && book.remainder() > 0) {
+      give(book);
+    }
   }
 
-  void onToppedUp(ToppedUp news) {
-    received.computeIfPresent(news.account(), (_, hint) -> hint.plus(news.units()));
+  /** Corrects a hint that a change of the book has made too low. */
+  void review(Book book) {
+    Hint hint = given.isEmpty() ? null : given.get(book.account);
+    if (hint != null && book.remainder() > hint.units) {
+      given.put(book.account, tell(book, hint.millis));
+    }
+  }
+
+  private Hint tell(Book book, long sinceMillis) {
+    var hint = new Hint(Math.max(0, book.remainder()), sinceMillis);
+    site.sendToAll(
+        site.uncutSites(), new Remainder(book.account, hint.units, site.nowMillis - sinceMillis));
+    return hint;
+  }
+
+  void onRemainder(Remainder news) {
+    received.putLast(news.account(), new Hint(news.units(), site.nowMillis - news.ageMillis()));
   }
 
   /** Whether a request for so many units is likely to be refused. */
   boolean ruleOut(Key account, long units) {
     Hint hint = received.get(account);
-    return hint != null && units > hint.units;
+    return hint != null && units > hint.units && site.nowMillis - hint.millis <= KEEP_MILLIS;
   }
 
-  /** A steward's copy must outlast the asker's, which began a trip later. */
+  /** A steward's copy must outlast the askers', which began a trip later. */
   void expire() {
     expire(received, KEEP_MILLIS);
     expire(given, KEEP_MILLIS + Topology.TRAVEL_BUDGET_MILLIS);
@@ -82,7 +87,7 @@ final class RemainderHints implements Component {
     }
   }
 
-  /** A new steward does not know whom to tell of a rise. */
+  /** A new steward does not know which hints to correct. */
   @Override
   public void onReconfigured(Topology before) {
     received
@@ -105,7 +110,6 @@ final class RemainderHints implements Component {
                 RemainderHintsProto.Hint.newBuilder()
                     .setAccount(each.getKey().toProto())
                     .setUnits(each.getValue().units)
-                    .setSites(each.getValue().sites)
                     .setMillis(each.getValue().millis)
                     .build())
         .toList();
@@ -120,8 +124,7 @@ final class RemainderHints implements Component {
 
   private static void fill(SequencedMap<Key, Hint> hints, List<RemainderHintsProto.Hint> saved) {
     for (RemainderHintsProto.Hint each : saved) {
-      hints.put(
-          Key.of(each.getAccount()), new Hint(each.getUnits(), each.getSites(), each.getMillis()));
+      hints.put(Key.of(each.getAccount()), new Hint(each.getUnits(), each.getMillis()));
     }
   }
 }

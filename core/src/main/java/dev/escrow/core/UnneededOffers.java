@@ -23,11 +23,13 @@ final class UnneededOffers implements Component {
 
   private final Site site;
   private final Books books;
+  private final RemainderHints hints;
   private final Map<Key, Offers> byAccount = new LinkedHashMap<>();
 
-  UnneededOffers(Site site, Books books) {
+  UnneededOffers(Site site, Books books, RemainderHints hints) {
     this.site = site;
     this.books = books;
+    this.hints = hints;
   }
 
   /** The offer has added so many units to the pool, those from its pledge included. */
@@ -48,6 +50,9 @@ final class UnneededOffers implements Component {
     Offers offers = byAccount.isEmpty() ? null : byAccount.get(book.account);
     if (offers != null && (largestUncovered >= offers.wanted || !books.expectsAsk(book.account))) {
       byAccount.remove(book.account);
+      if (book.pool() > 0) {
+        hints.give(book);
+      }
       for (int holder = 0; holder < book.sites(); holder++) {
         book.lend(holder, book.reachable(holder) ? offers.units[holder] : 0);
       }

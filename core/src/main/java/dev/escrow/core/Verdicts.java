@@ -156,7 +156,7 @@ final class Verdicts implements Component {
         continue;
       }
       if (!verdict.grant()) {
-        takeRefusal(attempt, Refuse.insufficient(attempt.ticket(), 0));
+        takeRefusal(attempt, Refuse.insufficient(attempt.ticket()));
       } else if (servedBy(attempt) != null || ids.find(attempt.request().id()) != null) {
         parked.held.remove(account, attempt.ticket());
         take(verdict.steward(), attempt);
@@ -219,9 +219,6 @@ final class Verdicts implements Component {
     Attempt attempt = parked.find(refusal.ticket());
     if (attempt == null) {
       return;
-    }
-    if (refusal.reason() == No.INSUFFICIENT) {
-      asks.hints.onRefused(attempt.account(), refusal.remainder());
     }
     if (refusal.reason() == No.INSUFFICIENT && parked.held.hasAnyFor(attempt.account())) {
       hold(steward, attempt, /* grant= */ false);
