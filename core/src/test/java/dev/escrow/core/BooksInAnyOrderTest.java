@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
  * exact to the unit, but for the limits of docs/guarantees.md, which are worked out ID by ID from
  * what the callers were told.
  */
+@Tag("long")
 class BooksInAnyOrderTest {
   private static final String NAME = "acme";
   private static final Key ACME = Sites.key(NAME);

@@ -10,13 +10,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * A few IDs are charged at several sites, and their copies reach keepers. Sites are cut off and
+ * A few IDs are charged at several sites, and their copies reach readers. Sites are cut off and
  * heal, and the steward and up to two more are lost and fenced, at any moments. No right may be
  * made, counting those that the lost sites held. See journal/bug-duplicate-returned-twice.md.
  */
+@Tag("long")
 class ReturnsAfterSeveralLossesTest {
   private static final int SITES = 6;
   private static final int STEWARD = 0;
@@ -28,7 +30,7 @@ class ReturnsAfterSeveralLossesTest {
     forEachSeed(1_500, Game::play);
   }
 
-  /** Payers are lost ahead of the steward, a census may end in between, and amounts differ. */
+  /** Payers are lost ahead of the steward, sites may restate in between, and amounts differ. */
   @Test
   void norIfTheStewardIsLostLater() {
     forEachSeed(600, Game::playInAnyOrder);

@@ -6,12 +6,14 @@ import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A few IDs are charged at several sites, which hold so little that they also ask, call for help
  * and pledge. The steward is lost at any moment. No right may be made, counting those that it held.
  */
+@Tag("long")
 class ReturnsInAnyOrderTest {
   private static final int STEWARD = 0;
   private static final Key ACME = Sites.key("acme");
