@@ -71,7 +71,7 @@ final class Bugs {
               "no-barrier",
               "After a heal, insufficient is judged before the other side's purchases arrive",
               "core/InsufficiencyProof",
-              "(site.topology.roster().members() & ~batch.passed()) == 0",
+              "batch.isPassedBy(site.topology.roster().members())",
               "!site.partitioned()",
               UNFOUNDED + "|wrong_refusal"),
           new Bug(
