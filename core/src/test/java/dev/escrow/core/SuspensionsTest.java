@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Answer.Yes;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,24 @@ class SuspensionsTest {
     assertThat(sites.send(HEIR, new Request.Fence(NEXT_HEIR, false)).isYes()).isTrue();
 
     assertThat(sites.settle(HEIR, purchase("new", 7))).isEqualTo(new Yes(7, HEIR, false));
+  }
+
+  @Test
+  void aSlotThatMovesIsSuspendedUntilItsTokenHasFollowedItsIds() {
+    int next = 3; // It is not asked to be a witness.
+    Sites four = new Sites(4, 50, new LossStories.NoLoans());
+    four.send(STEWARD, purchase("order", 40));
+    four.runUntilQuiet(List.of(Lane.URGENT));
+    var moved = new Configuration(four.topology.roster(), 1, List.of(List.of(next)));
+    var news = new Frame(HEIR, Lane.URGENT, 0, List.of(), 0, new LaneHeader(0, 0, 4, moved));
+    four.apply(STEWARD, 0, List.of(), List.of(news), List.of());
+    four.runUntilQuiet(List.of(Lane.URGENT));
+    four.reload(STEWARD);
+    assertThat(four.send(next, purchase("new", 7)).answer).isEqualTo(No.SUSPENDED);
+    four.runUntilSettled();
+
+    assertThat(four.settle(next, purchase("order", 40))).isEqualTo(new Yes(40, STEWARD, true));
+    assertThat(four.settle(next, purchase("new", 7))).isEqualTo(new Yes(7, next, false));
   }
 
   @Test
