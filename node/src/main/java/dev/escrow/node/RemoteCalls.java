@@ -166,12 +166,16 @@ final class RemoteCalls implements Attempt.Origin {
     throttle.release(nowNanos, attempt -> dispatch(attempt, nowNanos));
   }
 
-  /** A call or its answer may be lost with its connection. Each wait is twice the last. */
+  /**
+   * A call or its answer may be lost with its connection. Two repeats can still be in time, and
+   * after those each wait is twice the last.
+   */
   void resendOverdue(long nowNanos, long rttNanos) {
     for (Map.Entry<Long, Sent> entry : sent.entrySet()) {
       Sent last = entry.getValue();
       long patienceNanos = rttNanos + 2 * theirs.nanos(last.attempt.priority) + RESEND_SLACK_NANOS;
-      if (!last.attempt.done && nowNanos - last.atNanos > patienceNanos << last.repeats) {
+      if (!last.attempt.done
+          && nowNanos - last.atNanos > patienceNanos << Math.max(0, last.repeats - 1)) {
         entry.setValue(new Sent(last.attempt, nowNanos, last.repeats + 1));
         unsent.add(last.attempt);
         pacer.hurry();

@@ -193,6 +193,7 @@ final class IndexReplica {
   /** Takes one batch at a time, so that the loop's other work never waits for a backlog. */
   private void step() {
     awake = false;
+    followLedger(); // It may use up the room, with this site's own records.
     if (!turns.isEmpty() && index.hasRoom()) {
       Inflow inflow = turns.remove();
       byte[] batch = inflow.batches.remove();

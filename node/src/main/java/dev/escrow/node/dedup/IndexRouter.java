@@ -102,7 +102,13 @@ public final class IndexRouter {
     for (int follower : log.followersInTouch()) {
       inTouch |= 1L << follower;
     }
+    long[] before = IntStream.range(0, slots).mapToLong(choice::replicas).toArray();
     choice.update(log.members(), inTouch, nowNanos);
+    for (int slot = 0; slot < slots; slot++) {
+      for (int node : Bits.of(choice.replicas(slot) & ~before[slot])) {
+        sent[node]++; // It has missed the letters to the replicas, so it must see a gap.
+      }
+    }
   }
 
   private void sendStreams() {
