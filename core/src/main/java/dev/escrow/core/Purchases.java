@@ -7,7 +7,6 @@ import dev.escrow.core.Message.Bought;
 import dev.escrow.core.Message.Sale;
 import dev.escrow.core.Request.Purchase;
 import dev.escrow.core.bytes.Decoder;
-import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.proto.PurchasesState;
 import dev.escrow.core.proto.UnheardPurchase;
 import dev.escrow.core.proto.UnheardPurchase.HeldAnswer;
@@ -52,46 +51,6 @@ final class Purchases implements Component {
 
   /** What the commits and the packets at both ends usually add to a round trip. */
   private static final long SLACK_MILLIS = 50;
-
-  /** A purchase that another site has yet to hear of, with the answers that wait, by ticket. */
-  private static final class Unheard {
-    final Sale sale;
-    final Map<Long, Answer> answers = new LinkedHashMap<>();
-
-    /** Whether it has been acknowledged before, with no copy elsewhere. */
-    final boolean replay;
-
-    /** Whether a site that has yet to join has asked for it. That one cannot be a witness. */
-    boolean askedByNewSite;
-
-    /** The steward that has been told, if that is another site and has not replied. */
-    int steward = Topology.NOBODY;
-
-    /** The sites that have been asked to attest it, and whether any was in the urgent lane. */
-    int witnesses;
-
-    boolean urgent;
-
-    /** The other sites that have it. */
-    int copiedAt;
-
-    /** The sites that have been given its yes, and keep it until it has enough copies. */
-    int forwarders;
-
-    /** It waits for the leases of refusals that had been revoked by its time, and no later one. */
-    long revocation;
-
-    long announcedMillis;
-
-    /** How many other sites should have it before its yes. */
-    int wantedCopies;
-
-    Unheard(Sale sale, boolean replay, int wantedCopies) {
-      this.wantedCopies = wantedCopies;
-      this.sale = sale;
-      this.replay = replay;
-    }
-  }
 
   private final Site site;
   private final PurchaseIds ids;
@@ -513,34 +472,8 @@ final class Purchases implements Component {
   public PurchasesState save() {
     return PurchasesState.newBuilder()
         .setWitnesses(witnesses.save())
-        .addAllUnheard(unheard.values().stream().map(Purchases::toProto).toList())
+        .addAllUnheard(unheard.values().stream().map(Unheard::toProto).toList())
         .build();
-  }
-
-  private static UnheardPurchase toProto(Unheard purchase) {
-    Encoder out = new Encoder();
-    purchase.sale.encode(out);
-    var saved =
-        UnheardPurchase.newBuilder()
-            .setAccount(purchase.sale.account().toProto())
-            .setSale(ByteString.copyFrom(out.take()))
-            .setReplay(purchase.replay)
-            .setWantedCopies(purchase.wantedCopies)
-            .setCopiedAt(purchase.copiedAt)
-            .setForwarders(purchase.forwarders)
-            .setRevocation(purchase.revocation)
-            .setAskedByNewSite(purchase.askedByNewSite)
-            .setUrgent(purchase.urgent)
-            .setWitnesses(purchase.witnesses)
-            .setSteward(purchase.steward)
-            .setAnnouncedMillis(purchase.announcedMillis);
-    purchase.answers.forEach(
-        (ticket, answer) -> {
-          answer.encode(out);
-          saved.addAnswers(
-              HeldAnswer.newBuilder().setTicket(ticket).setAnswer(ByteString.copyFrom(out.take())));
-        });
-    return saved.build();
   }
 
   @Override
@@ -551,17 +484,9 @@ final class Purchases implements Component {
   }
 
   private void restore(UnheardPurchase saved) {
-    Sale sale = Sale.decode(Key.of(saved.getAccount()), new Decoder(saved.getSale().toByteArray()));
-    Unheard purchase = new Unheard(sale, saved.getReplay(), saved.getWantedCopies());
-    unheard.put(sale.id(), purchase);
-    purchase.copiedAt = saved.getCopiedAt();
-    purchase.forwarders = saved.getForwarders();
-    purchase.revocation = saved.getRevocation();
-    purchase.askedByNewSite = saved.getAskedByNewSite();
-    purchase.urgent = saved.getUrgent();
+    Unheard purchase = Unheard.of(saved);
+    unheard.put(purchase.sale.id(), purchase);
     urgentCount += purchase.urgent ? 1 : 0;
-    purchase.witnesses = saved.getWitnesses();
-    purchase.announcedMillis = saved.getAnnouncedMillis();
     if (saved.getSteward() != Topology.NOBODY) {
       awaitSteward(purchase, saved.getSteward());
     }
