@@ -301,7 +301,7 @@ final class Link {
     if (!early.isEmpty()) {
       takeEarly().forEach(this::forward);
     }
-    calls.resendOverdue(nowNanos, rttNanos());
+    calls.resendOverdue(nowNanos, rttNanos(), isTroubled(nowNanos));
     calls.forgetOld(nowNanos);
     if (news || owesReceipt || heartbeatIsDue(nowNanos) || hasFullPacket(nowNanos)) {
       send(nowNanos);

@@ -170,10 +170,11 @@ final class RemoteCalls implements Attempt.Origin {
    * A call or its answer may be lost with its connection. Two repeats can still be in time, and
    * after those each wait is twice the last.
    */
-  void resendOverdue(long nowNanos, long rttNanos) {
+  void resendOverdue(long nowNanos, long rttNanos, boolean linkIsTroubled) {
+    long slackNanos = linkIsTroubled ? RESEND_SLACK_NANOS / 2 : RESEND_SLACK_NANOS;
     for (Map.Entry<Long, Sent> entry : sent.entrySet()) {
       Sent last = entry.getValue();
-      long patienceNanos = rttNanos + 2 * theirs.nanos(last.attempt.priority) + RESEND_SLACK_NANOS;
+      long patienceNanos = rttNanos + 2 * theirs.nanos(last.attempt.priority) + slackNanos;
       if (!last.attempt.done
           && nowNanos - last.atNanos > patienceNanos << Math.max(0, last.repeats - 1)) {
         entry.setValue(new Sent(last.attempt, nowNanos, last.repeats + 1));

@@ -232,7 +232,6 @@ final class IndexReplica {
       onMalformed.run();
       return true;
     }
-    followLedger();
     return index.accept(batch);
   }
 
