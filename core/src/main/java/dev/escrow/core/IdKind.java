@@ -36,7 +36,8 @@ public enum IdKind {
 
   /**
    * How long they are kept while all sites are in reach: the retention period, and a margin for
-   * wrong clocks. For {@link #OWN} the margin is two generations, and the result is only a forecast.
+   * wrong clocks. For {@link #OWN} the margin is two generations, and the result is only a
+   * forecast.
    */
   public long keptSeconds(long settingSeconds) {
     return this == OWN

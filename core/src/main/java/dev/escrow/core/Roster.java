@@ -1,9 +1,9 @@
 package dev.escrow.core;
 
-import dev.escrow.core.bytes.MalformedException;
-import dev.escrow.core.proto.RosterProto;
 import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
+import dev.escrow.core.bytes.MalformedException;
+import dev.escrow.core.proto.RosterProto;
 
 /**
  * Which sites belong to the cluster. Sites only join and are only fenced, so those that hear of the

@@ -60,7 +60,8 @@ final class BulkLookups {
       var part = new Part(inbox.takeBulkPiece(), loop.nanos());
       ids += part.ids;
       unready.add(part);
-      IdPrefetch.lookUp(store, new EntryIds(part.frames, List.of(), List.of()), found -> finish(part, found));
+      IdPrefetch.lookUp(
+          store, new EntryIds(part.frames, List.of(), List.of()), found -> finish(part, found));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-
 /**
  * How much a {@link LaneSender} may have on its way, and in what pieces.
  *

@@ -52,7 +52,8 @@ public record Findings(long puts, int history, Map<Key, Charge> charges) {
     in.repeat(
         () ->
             findings.charges.put(
-                Key.decode(in), new Charge(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count())));
+                Key.decode(in),
+                new Charge(in.count(), in.below(Topology.MAX_SITES), in.count(), in.count())));
     return findings;
   }
 }
