@@ -30,6 +30,9 @@ final class FaultyIndexes {
     /** Those of them that it has only from another replica. */
     final Set<ChargeRecord> secondHand = new HashSet<>();
 
+    /** A new site's replicas start only once it knows the members' configuration. */
+    boolean hasStarted;
+
     Replica(int site, int number) {
       this.site = site;
       node = new IndexNode(slot, number, REPLICAS, sites.ledger(site).indexInput());
@@ -122,6 +125,7 @@ final class FaultyIndexes {
   void step(int site, IntPredicate reaches) {
     Replica replica = at(site).get(random.nextInt(REPLICAS));
     boolean thorough = random.nextBoolean();
+    replica.hasStarted = true;
     replica.node.step(sites.ledger(site).indexInput());
     for (int other = 0; other < sites.count(); other++) {
       if (reaches.test(other) && (thorough || random.nextBoolean())) {
@@ -129,8 +133,9 @@ final class FaultyIndexes {
       }
     }
     List<IndexReport> reports = unlogged.get(site);
-    if (replica.node.index.report() instanceof IndexReport report) {
-      reports.add(report);
+    IndexReport latest = replica.node.index.report();
+    if (latest != null) {
+      reports.add(latest);
     }
     while (!reports.isEmpty() && random.nextInt(4) != 0) {
       int which = random.nextInt(reports.size());
@@ -154,7 +159,8 @@ final class FaultyIndexes {
           moved |= replica.takeFrom(other, ALL);
         }
       }
-      if (at(site).get(reporter).node.index.report() instanceof IndexReport report) {
+      IndexReport report = at(site).get(reporter).node.index.report();
+      if (report != null) {
         sites.log(site, List.of(report));
         moved = true;
       }
@@ -167,7 +173,7 @@ final class FaultyIndexes {
     long position = charge.position();
     var batch = new StreamBatch(charge.payer(), slot, position - 1, position, List.of(charge));
     for (Replica replica : at(site)) {
-      if (site != charge.payer() && replica.node.index.accept(batch)) {
+      if (site != charge.payer() && replica.hasStarted && replica.node.index.accept(batch)) {
         replica.oweFirstHand(charge);
       }
     }

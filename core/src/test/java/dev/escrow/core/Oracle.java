@@ -282,9 +282,8 @@ final class Oracle {
     }
 
     private void noteGrant(Message message, Map<Long, Call> calls) {
-      if (message instanceof Message.Grant grant
-          && calls.get(grant.ticket()) instanceof Call call) {
-        call.granter = site;
+      if (message instanceof Message.Grant grant && calls.containsKey(grant.ticket())) {
+        requireNonNull(calls.get(grant.ticket())).granter = site;
       } else if (message instanceof Message.GrantCopy) {
         count("copies of grants");
         aGrantWasCopied = true;
