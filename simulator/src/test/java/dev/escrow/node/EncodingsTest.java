@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.core.Rules;
 import dev.escrow.core.Topology;
 import dev.escrow.core.bytes.Decoder;
+import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import dev.escrow.log.RaftLog;
 import java.lang.reflect.InvocationTargetException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EncodingsTest {
   private static final int INPUTS = 30_000;
   private static final int INPUT_BYTES = 160;
+  private static final int RARE_MESSAGES_KIND = 27;
 
   private final StringBuilder description = new StringBuilder();
   private final Set<Class<?>> seen = new HashSet<>();
@@ -52,6 +54,7 @@ class EncodingsTest {
     "node.Beacon, node.Beacon, decode, Formats.VERSION, a91df40e",
     "node.Forwarded, node.Forwarded, decode, Formats.VERSION, 56ca6ac",
     "node.Forwarded$News, node.Forwarded$News, decode, Formats.VERSION, fc7c1bf",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 1111",
     "node.Parcel, node.Parcel, decode, Formats.VERSION, baacab9f",
     "node.ReplicaSummary, node.ReplicaSummary, decode, Formats.VERSION, bf421848",
   })
@@ -103,10 +106,25 @@ class EncodingsTest {
       case "core.MessageCodec" -> {
         bytes[0] = (byte) random.nextInt(128);
         bytes[1 + 16] = (byte) random.nextInt(16); // After an account, a kind's own tag.
+        if (random.nextInt(8) == 0) {
+          return rareMessage(random);
+        }
       }
       default -> {}
     }
     return bytes;
+  }
+
+  /** Few random bytes are valid Protocol Buffers, so this has two fields that are well formed. */
+  private static byte[] rareMessage(Random random) {
+    int form = random.nextInt(4);
+    Encoder out = new Encoder().tag(form << 5 | RARE_MESSAGES_KIND);
+    if (random.nextBoolean()) {
+      out.word(1).word(2); // An account.
+    }
+    Encoder fields = new Encoder().tag(1 << 3).count(random.nextInt(16));
+    fields.tag(2 << 3 | 2).blob(input("", random));
+    return out.count(random.nextInt(64)).blob(fields.take()).take();
   }
 
   /** The messages that it gives before the input proves to be malformed, if it does. */

@@ -11,11 +11,13 @@ import dev.escrow.world.Machine;
 import dev.escrow.world.Wires;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Charge streams reach the duplicate index, and its reports the log, while nodes and links fail.
  */
+@Tag("long")
 class IndexReplicasTest {
   private static final int NODES = 9;
   private static final long BOUGHT = 1_000_000;
@@ -57,6 +59,37 @@ class IndexReplicasTest {
     story.pass(30_000);
     refusesJustAfterACharge();
     knowsOf("job-0");
+  }
+
+  @Test
+  void aRebuildThatOutrunsItsDiskLosesNoBatch() {
+    story.buy("iad", story.mintedId("iad"), BOUGHT).gets("yes", 500);
+    for (int i = 0; i < 200_000; i++) {
+      story.redeem("iad", "local-" + i, 1);
+      if (i % 100 == 0) {
+        story.pass(2);
+      }
+    }
+    charge(400_000);
+    story.pass(1000);
+    story.cluster.site(0).forEach(node -> node.machine().disk().delayReads(20_000_000));
+    home("iad").forEach(story::cutPower);
+    story.pass(30_000);
+    assertThat(watermark()).isEqualTo(jobs);
+  }
+
+  @Test
+  void aNodeThatBecomesAReplicaAgainFetchesFromThePayersNewLeader() {
+    charge(100);
+    home("iad").forEach(story::cutPower);
+    story.pass(15_000);
+    home("iad").forEach(node -> machine(node).start());
+    story.pass(15_000);
+    story.passTheLead(story.leader("fra"));
+    story.pass(2000);
+    home("iad").forEach(story::cutPower);
+    story.pass(3000);
+    refusesJustAfterACharge();
   }
 
   @Test
