@@ -42,19 +42,19 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "core.Entry, core.Entry, decode, Rules.VERSION, 7276f7fd",
-    "core.Request, core.Request, decode, Rules.VERSION, e68efbc5",
-    "core.Answer, core.Answer, decode, Rules.VERSION, 78d45da8",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, 6fea15b4",
-    "store.Findings, store.Findings, decode, Rules.VERSION, 85b9ea7e",
+    "core.Entry, core.Entry, decode, Rules.VERSION, 24ecb3d9",
+    "core.Request, core.Request, decode, Rules.VERSION, a2e7c5ab",
+    "core.Answer, core.Answer, decode, Rules.VERSION, baf98caa",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 9a278843",
+    "store.Findings, store.Findings, decode, Rules.VERSION, c9289ad5",
     "log.Message, log.Wire, decode, Wire.VERSION, 2e635094",
     "log.Content, log.Content, read, Wire.VERSION, 6b095e62",
-    "node.Packet, node.Packet, decode, Formats.VERSION, 182357b7",
+    "node.Packet, node.Packet, decode, Formats.VERSION, 54638c18",
     "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.Beacon, node.Beacon, decode, Formats.VERSION, a91df40e",
-    "node.Forwarded, node.Forwarded, decode, Formats.VERSION, 56ca6ac",
-    "node.Forwarded$News, node.Forwarded$News, decode, Formats.VERSION, fc7c1bf",
-    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 1111",
+    "node.Forwarded, node.Forwarded, decode, Formats.VERSION, fff8afd7",
+    "node.Forwarded$News, node.Forwarded$News, decode, Formats.VERSION, 78749a27",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 3abd29d8",
     "node.Parcel, node.Parcel, decode, Formats.VERSION, baacab9f",
     "node.ReplicaSummary, node.ReplicaSummary, decode, Formats.VERSION, bf421848",
   })

@@ -65,7 +65,7 @@ class IndexReplicasTest {
   void aRebuildThatOutrunsItsDiskLosesNoBatch() {
     story.buy("iad", story.mintedId("iad"), BOUGHT).gets("yes", 500);
     for (int i = 0; i < 200_000; i++) {
-      story.redeem("iad", "local-" + i, 1);
+      story.redeem("iad", "job-" + i, 1);
       if (i % 100 == 0) {
         story.pass(2);
       }
@@ -74,6 +74,7 @@ class IndexReplicasTest {
     story.pass(1000);
     story.cluster.site(0).forEach(node -> node.machine().disk().delayReads(20_000_000));
     home("iad").forEach(story::cutPower);
+    charge(1);
     story.pass(30_000);
     assertThat(watermark()).isEqualTo(jobs);
   }
