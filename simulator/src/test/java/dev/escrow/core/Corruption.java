@@ -12,9 +12,9 @@ public final class Corruption {
     table.findOrAdd(table.key(0)).add(0, units);
   }
 
-  /** Stores the ID of a redemption that nobody asked for. */
+  /** Stores the ID of a purchase that nobody asked for. */
   public static void addId(Ledger ledger) {
-    ((RequestIds) part(ledger, "redemptionIds")).remember(RequestId.own(new Key(1, 1)), 1, 0);
+    ((PurchaseIds) part(ledger, "purchaseIds")).remember(RequestId.own(new Key(1, 1)), 1, 0);
   }
 
   private static Object part(Ledger ledger, String name) {
