@@ -160,20 +160,20 @@ final class Redemptions {
   }
 
   /**
-   * A steward decides nothing while it is silent, and refuses nothing while any other site is. The
-   * queue that this leaves is no sign of overload, so callers are told to retry instead.
+   * A steward can refuse nothing while a third site is silent. Its verdicts are then overdue for no
+   * lack of capacity, and they all come once that site is back or is known to be cut off.
    */
   private @Nullable No objectionToWaiting(Attempt attempt) {
     Key account = attempt.account();
     if (!parked.hasRoomFor(attempt)) {
       return turnAway(attempt.id(), No.OVERLOADED);
     }
-    Reach reach = site.stewardReach(account);
-    if (reach != Reach.CUT && asks.areOverdue(account)) {
-      return site.view.notUp() != 0 ? No.UNDECIDED : turnAway(attempt.id(), No.OVERLOADED);
-    }
-    int needed = reach == Reach.CUT ? site.upSites() : 1 << site.topology.stewardOf(account);
-    if (site.backpressure.admits(needed, parked.isModest(account))) {
+    int steward = site.topology.stewardOf(account);
+    Reach reach = site.view.of(steward);
+    boolean missesAThirdSite = (site.view.notUp() & ~(1 << steward)) != 0;
+    boolean inVain = reach != Reach.CUT && !missesAThirdSite && asks.areOverdue(account);
+    int needed = reach == Reach.CUT ? site.upSites() : 1 << steward;
+    if (!inVain && site.backpressure.admits(needed, parked.isModest(account))) {
       return null;
     }
     return reach == Reach.SILENT ? No.UNDECIDED : turnAway(attempt.id(), No.OVERLOADED);

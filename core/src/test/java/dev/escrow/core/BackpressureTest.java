@@ -120,13 +120,17 @@ class BackpressureTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void overdueVerdictsAreNotCalledOverloadWhileAThirdSiteIsOutOfReach(boolean isCut) {
+  void overdueVerdictsTurnNobodyAwayWhileAThirdSiteIsOutOfReach(boolean isCut) {
     sites.see(STEWARD, 1 << WEST, 0);
     redeem(HOT, 1_000);
     sites.elapse(700);
     sites.see(EAST, 1 << WEST, isCut ? 1 << WEST : 0);
 
-    assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == No.UNDECIDED);
+    List<Pending> later = redeem(HOT, 100);
+    sites.isolate(WEST);
+    decideAll();
+
+    assertThat(later).allMatch(call -> call.answer == No.CUT_OFF);
   }
 
   @Test
