@@ -17,6 +17,9 @@ final class AskBatch {
 
   final long dueMillis;
 
+  /** The {@link Claim#arrival} of its first claim. */
+  final long firstArrival;
+
   // These are kept apart because only own IDs wait for the duplicate index.
   final NavigableSet<Claim> minted = new TreeSet<>(Claim.LARGEST_FIRST);
   final NavigableSet<Claim> own = new TreeSet<>(Claim.LARGEST_FIRST);
@@ -26,11 +29,13 @@ final class AskBatch {
 
   private int passed;
   private final long[] positions = new long[Topology.MAX_SITES];
+  private final long[] credits = new long[Topology.MAX_SITES];
 
-  AskBatch(Key account, Barriers.Id barrier, long dueMillis) {
+  AskBatch(Key account, Barriers.Id barrier, long dueMillis, long firstArrival) {
     this.account = account;
     this.barrier = barrier;
     this.dueMillis = dueMillis;
+    this.firstArrival = firstArrival;
   }
 
   int site() {
@@ -59,9 +64,15 @@ final class AskBatch {
     return positions[member];
   }
 
-  void pass(int member, long position) {
+  /** The member's {@link Book#credits}, as it passed. */
+  long credits(int member) {
+    return credits[member];
+  }
+
+  void pass(int member, Book book) {
     passed |= 1 << member;
-    positions[member] = position;
+    positions[member] = book.position(member);
+    credits[member] = book.credits(member);
   }
 
   AskBatchProto toProto(int sites) {
@@ -71,7 +82,9 @@ final class AskBatch {
             .setBarrier(barrier.number())
             .setDueMillis(dueMillis)
             .setStewardsBarrier(stewardsBarrier)
+            .setFirstArrival(firstArrival)
             .setPassed(passed);
+    Arrays.stream(credits, 0, sites).forEach(saved::addCredits);
     Arrays.stream(positions, 0, sites).forEach(saved::addPositions);
     minted.forEach(claim -> saved.addClaims(claim.toProto()));
     own.forEach(claim -> saved.addClaims(claim.toProto()));
@@ -81,11 +94,12 @@ final class AskBatch {
   /** The batch without its claims. */
   static AskBatch of(Key account, AskBatchProto saved) {
     var barrier = new Barriers.Id(saved.getSite(), saved.getBarrier());
-    var batch = new AskBatch(account, barrier, saved.getDueMillis());
+    var batch = new AskBatch(account, barrier, saved.getDueMillis(), saved.getFirstArrival());
     batch.stewardsBarrier = saved.getStewardsBarrier();
     batch.passed = saved.getPassed();
     for (int member = 0; member < saved.getPositionsCount(); member++) {
       batch.positions[member] = saved.getPositions(member);
+      batch.credits[member] = saved.getCredits(member);
     }
     return batch;
   }

@@ -101,6 +101,11 @@ final class Claims implements Component {
     bySlot.get(slot).claims.remove(position);
   }
 
+  /** How many claims this steward has had. */
+  long arrivals() {
+    return arrivals;
+  }
+
   @Nullable Claim of(int asker, long ticket) {
     return byAsker.get(new Asker(asker, ticket));
   }
@@ -120,12 +125,12 @@ final class Claims implements Component {
     var barrier = new Barriers.Id(from, ask.barrier());
     AskBatch batch = line.batches.get(barrier);
     if (batch == null) {
-      batch = open(line, new AskBatch(account, barrier, dueMillis));
+      batch = open(line, new AskBatch(account, barrier, dueMillis, arrivals));
       // The asker's own totals have come ahead of its ask.
       int passed = 1 << from | barriers.passedAmong(ask.barrierSites(), barrier);
       for (int rest = passed; rest != 0; rest &= rest - 1) {
         int member = Integer.numberOfTrailingZeros(rest);
-        batch.pass(member, book.position(member));
+        batch.pass(member, book);
       }
       line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
     }
@@ -175,7 +180,7 @@ final class Claims implements Component {
     for (AskBatch batch : byBarrier.getOrDefault(barrier, Set.of())) {
       int awaited = site.topology.roster().members() & ~batch.passed();
       if ((awaited >> member & 1) != 0) {
-        batch.pass(member, books.read(batch.account).position(member));
+        batch.pass(member, books.read(batch.account));
       }
       if (awaited == 1 << member) {
         requireNonNull(lines.get(batch.account)).mayHavePassedBatch = true;
@@ -276,6 +281,7 @@ final class Claims implements Component {
     List<Claim> all = new ArrayList<>(grants.all());
     for (Line line : lines.values()) {
       line.mayHavePassedBatch = true;
+      line.pastCeilings.clear();
       for (AskBatch batch : line.batches.values()) {
         stopAwaiting(stewardsBarrierOf(batch), batch);
         batch.stewardsBarrier = 0;
@@ -315,6 +321,7 @@ final class Claims implements Component {
         (account, line) -> {
           LineProto.Builder each = saved.addLinesBuilder().setAccount(account.toProto());
           Arrays.stream(line.recalled, 0, sites).forEach(each::addRecalled);
+          each.addAllPastCeilings(line.pastCeilings.toProto());
           line.batches.values().forEach(batch -> each.addBatches(batch.toProto(sites)));
         });
     return saved.build();
@@ -342,6 +349,7 @@ final class Claims implements Component {
     Key account = Key.of(saved.getAccount());
     Line line = new Line();
     lines.put(account, line);
+    line.pastCeilings.load(saved.getPastCeilingsList());
     for (int holder = 0; holder < saved.getRecalledCount(); holder++) {
       line.recalled[holder] = saved.getRecalled(holder);
     }

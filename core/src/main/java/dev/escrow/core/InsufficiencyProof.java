@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The whole proof that an account's balance is too small for a claim, as of one moment. All of
- * these must hold:
+ * The whole proof that an account's balance is too small for a claim. All of these must hold:
  *
  * <ol>
  *   <li>{@link #booksAreComplete}: every member has passed the claim's barrier, and has restated
  *       its totals under the present configuration.
- *   <li>The claim exceeds the {@link #ceilingFor} its asker.
+ *   <li>The claim exceeds the {@link #ceilingFor} its asker, or one of the {@link PastCeilings}
+ *       since it came.
  *   <li>{@link #isCompared}: the duplicate index would have found an earlier charge of its ID.
  *   <li>Its ID has no open grant, which the ceiling may count as spent: {@link #hasOpenGrant}.
  * </ol>
@@ -59,6 +59,14 @@ final class InsufficiencyProof {
   static boolean booksAreComplete(Site site, AskBatch batch) {
     return batch.isPassedBy(site.topology.roster().members())
         && site.reconfiguration.isComplete(site.topology.slotOf(batch.account));
+  }
+
+  /** Remembers the book's ceiling for the line's claims, if it is sure not to be too low. */
+  static void noteCeiling(Site site, Book book, Line line, long arrivals) {
+    int slot = site.topology.slotOf(book.account);
+    if (site.reconfiguration.isComplete(slot) && site.comparisons.isRecovered(slot)) {
+      line.pastCeilings.note(book, arrivals);
+    }
   }
 
   /**

@@ -44,6 +44,8 @@ final class Line {
   /** By their askers' barriers, oldest first. None is empty. */
   final SequencedMap<Barriers.Id, AskBatch> batches = new LinkedHashMap<>();
 
+  final PastCeilings pastCeilings = new PastCeilings();
+
   /** The sites whose claims have become covered since the last review, in the same entry. */
   int newAskers;
 

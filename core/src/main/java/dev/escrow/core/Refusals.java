@@ -80,8 +80,9 @@ final class Refusals implements Component {
       line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
       if (InsufficiencyProof.booksAreComplete(site, batch)) {
         proof = proof != null ? proof : new InsufficiencyProof(site, book, claims.grants);
-        refuseAsInsufficient(book, proof, batch, batch.minted, hasTime);
-        refuseAsInsufficient(book, proof, batch, batch.own, hasTime);
+        long pastCeiling = line.pastCeilings.lowestFor(batch);
+        refuseAsInsufficient(book, proof, pastCeiling, batch, batch.minted, hasTime);
+        refuseAsInsufficient(book, proof, pastCeiling, batch, batch.own, hasTime);
       }
       if (site.partitioned() && (catchingUp & ~batch.passed()) == 0) {
         refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach));
@@ -124,11 +125,12 @@ final class Refusals implements Component {
   private void refuseAsInsufficient(
       Book book,
       InsufficiencyProof proof,
+      long pastCeiling,
       AskBatch batch,
       NavigableSet<Claim> largestFirst,
       BooleanSupplier hasTime) {
     int asker = batch.site();
-    long ceiling = proof.ceilingFor(asker);
+    long ceiling = Math.min(pastCeiling, proof.ceilingFor(asker));
     if (largestFirst.isEmpty() || largestFirst.first().units <= ceiling) {
       return;
     }
@@ -143,7 +145,7 @@ final class Refusals implements Component {
       if (proof.hasOpenGrant(claim)) {
         continue;
       }
-      if (!copied && claim.units <= proof.ceilingWithoutCopies(asker)) {
+      if (!copied && claim.units <= Math.min(pastCeiling, proof.ceilingWithoutCopies(asker))) {
         copied = true;
         proof.boundGrants().forEach(won -> sendCopy(won, asker));
       }

@@ -207,6 +207,9 @@ final class Steward implements Component {
     leftOfBatch -= Math.clamp(afterOwnAllowance - line.size(), 0, leftOfBatch);
     book.reserve(wanted);
     refusals.sendBarriers(line);
+    if (line.largestUncovered() > 0) {
+      InsufficiencyProof.noteCeiling(site, book, line, claims.arrivals());
+    }
     line.newAskers = 0;
     line.newClaims = 0;
     if (line.size() == 0) {

@@ -113,6 +113,24 @@ class BarriersTest {
   }
 
   @Test
+  void aTopUpThatIsGrantedToAnotherDuringTheBarrierDelaysNoRefusal() {
+    Pending winner = sites.send(WEST, new Redeem(ACME, own("first"), 1));
+    deliver(WEST, STEWARD);
+    Pending loser = sites.send(STEWARD, new Redeem(ACME, own("second"), 2));
+    sites.send(WEST, new Redeem(ACME, own("third"), 1));
+    deliver(STEWARD, WEST, STEWARD);
+    for (String order : List.of("one", "two")) {
+      sites.send(STEWARD, new Request.Purchase(ACME, "name", own(order), 1, STEWARD));
+    }
+    sites.reload(STEWARD);
+
+    deliver(STEWARD, EAST, STEWARD);
+
+    assertThat(winner.answer).as("its grant is on its way").isNull();
+    assertThat(loser.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
   void oneBarrierCoversMoreAccountsThanFitInAMessage() {
     List<Request> jobs =
         IntStream.range(0, 200)
