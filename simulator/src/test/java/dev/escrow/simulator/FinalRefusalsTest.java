@@ -736,7 +736,7 @@ class FinalRefusalsTest {
       story.ask(story.follower(site, pair / 3), Call.lookup(ACCOUNT, id)).gets("not_found", 1000);
       story.pass(HELD_MILLIS);
       story.ask(story.follower(site, pair % 3), Call.redeem(ACCOUNT, id, 1)).gets("yes", 500);
-      story.pass(pair * 333);
+      story.pass(pair * 333L);
     }
   }
 
