@@ -417,6 +417,7 @@ class LedgerTest {
       assertThat(sites.settle(n % 3, ghost)).isEqualTo(No.INSUFFICIENT);
     }
     sites.elapse(RecentRefusals.KEEP_MILLIS + Topology.TRAVEL_BUDGET_MILLIS + 1);
+    sites.runUntilSettled(); // A site keeps notes of its records until their receipts come.
     int[] bytes = new int[3];
     for (int site = 0; site < 3; site++) {
       Image image = sites.ledger(site).image();
