@@ -73,7 +73,7 @@ public final class IndexRouter {
     highestCursors = new long[slots][Topology.MAX_SITES];
     senders =
         new StreamSenders(
-            host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, now);
+            host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, host.loop());
     reports = new PendingReports(ledger.indexInput());
     polledNanos = now - POLL_NANOS;
     chooseReplicas(now);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.core.dedup.ChargeSource;
 import dev.escrow.core.dedup.Position;
 import dev.escrow.core.dedup.StreamBatch;
+import dev.escrow.host.Loop;
 import dev.escrow.node.dedup.IndexMessage.Charges;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import java.util.Map;
@@ -34,16 +35,18 @@ final class StreamSender {
   private final ChargeSource source;
   private final Pipes pipes;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final BacklogPace pace;
   private long sentUnasked;
   private long dueNanos;
 
-  StreamSender(int site, int slot, int author, ChargeSource source, Pipes pipes, long nowNanos) {
+  StreamSender(int site, int slot, int author, ChargeSource source, Pipes pipes, Loop loop) {
+    pace = new BacklogPace(loop);
     this.site = site;
     this.slot = slot;
     this.author = author;
     this.source = source;
     this.pipes = pipes;
-    dueNanos = nowNanos;
+    dueNanos = loop.nanos();
   }
 
   /** Charges up to this position are sent only if a replica fetches them. */
@@ -81,7 +84,7 @@ final class StreamSender {
     long awaited = Math.max(source.awaited(slot), Position.of(Position.generation(end), 0));
     boolean hurried = toSteward && after < awaited;
     boolean gathering = dueNanos - nowNanos > 0 && end - after < GATHER_RECORDS;
-    if ((gathering && !hurried) || !pipes.hasRoom(site)) {
+    if ((gathering && !hurried) || pace.holdsBack(after, end) || !pipes.hasRoom(site)) {
       return false;
     }
     StreamBatch batch = source.read(slot, after, BatchCodec.MAX_RECORDS);
@@ -94,6 +97,7 @@ final class StreamSender {
             ? new Letter(slot, author, Letter.Audience.REPLICAS, 0, message)
             : new Letter(slot, author, Letter.Audience.NODES, share(batch, message), message);
     pipes.write(site, letter.encode(), hurried);
+    pace.sent(batch.records().size(), end);
     skipUnaskedThrough(batch.through());
     if (nextStart(end) >= end && batch.through() >= end) {
       dueNanos = nowNanos + GATHER_NANOS;

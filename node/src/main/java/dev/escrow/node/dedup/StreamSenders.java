@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.escrow.core.Configuration;
 import dev.escrow.core.Topology;
 import dev.escrow.core.dedup.ChargeSource;
+import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.FetchAgain;
@@ -39,12 +40,7 @@ final class StreamSenders {
   private int turn;
 
   StreamSenders(
-      NodeId self,
-      int slots,
-      ChargeSource source,
-      Pipes pipes,
-      RecentEnds recentEnds,
-      long nowNanos) {
+      NodeId self, int slots, ChargeSource source, Pipes pipes, RecentEnds recentEnds, Loop loop) {
     this.self = self;
     this.pipes = pipes;
     this.recentEnds = recentEnds;
@@ -54,7 +50,7 @@ final class StreamSenders {
     for (int slot = 0; slot < slots; slot++) {
       for (int site = 0; site < Topology.MAX_SITES; site++) {
         bySlotAndSite[slot][site] =
-            new StreamSender(site, slot, self.number(), source, pipes, nowNanos);
+            new StreamSender(site, slot, self.number(), source, pipes, loop);
       }
     }
   }

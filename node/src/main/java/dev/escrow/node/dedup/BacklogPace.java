@@ -1,0 +1,47 @@
+package dev.escrow.node.dedup;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.host.Loop;
+
+/**
+ * Keeps one stream's backlog from taking the processor that a leader needs for its callers. Full
+ * batches are spaced by the processors' idle time, but always go faster than the stream grows.
+ */
+final class BacklogPace {
+  /** The processors idle for this long in all between two full batches. */
+  private static final long REST_NANOS = MICROSECONDS.toNanos(1_000);
+
+  private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Batches leave only at ticks and entries, so the allowance of one tick may be saved up. */
+  private static final long SAVED_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int GROWTH_PER_BATCH = BatchCodec.MAX_RECORDS * 2 / 3;
+
+  private final Loop loop;
+  private long dueNanos;
+  private long lastEnd;
+
+  BacklogPace(Loop loop) {
+    this.loop = loop;
+    dueNanos = loop.nanos();
+  }
+
+  /** Whether the batch after that position must wait, in a stream with that end. */
+  boolean holdsBack(long after, long end) {
+    return end - after >= BatchCodec.MAX_RECORDS
+        && end - lastEnd < GROWTH_PER_BATCH
+        && dueNanos - loop.nanos() > 0;
+  }
+
+  void sent(int records, long end) {
+    if (records > BatchCodec.MAX_RECORDS / 2) {
+      long now = loop.nanos();
+      long pauseNanos = (long) Math.min(REST_NANOS / loop.idleProcessors(), LONGEST_PAUSE_NANOS);
+      dueNanos = now - Math.clamp(now - dueNanos, 0, SAVED_NANOS) + pauseNanos;
+      lastEnd = end;
+    }
+  }
+}
