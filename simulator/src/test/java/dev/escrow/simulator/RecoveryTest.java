@@ -64,9 +64,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An heir also records the 50,000 own IDs a second that its steward charges itself",
-      withExceptions = AssertionError.class)
   void afterThatHealTheSlowestCallsWaitAsUsualToo() {
     assertUsualTail(afterAHeal);
   }

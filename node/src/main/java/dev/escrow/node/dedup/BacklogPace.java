@@ -13,7 +13,8 @@ final class BacklogPace {
   /** The processors idle for this long in all between two full batches. */
   private static final long REST_NANOS = MICROSECONDS.toNanos(1_000);
 
-  private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(100);
+  /** Even a saturated leader sends ten full batches a second. */
+  private static final double LEAST_IDLE = 0.01;
 
   /** Batches leave only at ticks and entries, so the allowance of one tick may be saved up. */
   private static final long SAVED_NANOS = MILLISECONDS.toNanos(10);
@@ -39,7 +40,7 @@ final class BacklogPace {
   void sent(int records, long end) {
     if (records > BatchCodec.MAX_RECORDS / 2) {
       long now = loop.nanos();
-      long pauseNanos = (long) Math.min(REST_NANOS / loop.idleProcessors(), LONGEST_PAUSE_NANOS);
+      long pauseNanos = (long) (REST_NANOS / Math.max(loop.idleProcessors(), LEAST_IDLE));
       dueNanos = now - Math.clamp(now - dueNanos, 0, SAVED_NANOS) + pauseNanos;
       lastEnd = end;
     }

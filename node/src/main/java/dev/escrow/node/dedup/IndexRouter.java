@@ -50,6 +50,9 @@ public final class IndexRouter {
 
   private long polledNanos;
 
+  /** Whether a replica has asked for sources since the last poll. */
+  private boolean recovering;
+
   /** The home nodes for which a recovery has had to wait, a bit each. */
   private long missing;
 
@@ -88,11 +91,10 @@ public final class IndexRouter {
       chooseReplicas(nowNanos);
       for (int slot = 0; slot < slots; slot++) {
         deliver(self, Letter.toReplicas(slot, host.self().number(), new Poll()));
-        if (!choice.hasCaughtUpReplica(slot)) {
-          long others = choice.present() & ~choice.replicas(slot);
-          deliver(self, Letter.toNodes(slot, host.self().number(), others, new Survey()));
-        }
+        long surveyed = choice.beginPoll(slot, recovering, nowNanos);
+        deliver(self, Letter.toNodes(slot, host.self().number(), surveyed, new Survey()));
       }
+      recovering = false;
     }
     sendStreams();
   }
@@ -158,7 +160,7 @@ public final class IndexRouter {
   private void passOn(int fromSite, Letter letter, long nodes) {
     for (int node : Bits.of(nodes)) {
       var hop = new Hop(/* toLeader= */ false, term, sent[node]++, fromSite, letter);
-      if (Bits.has(choice.present(), node)) {
+      if (Bits.has(choice.heard(), node)) {
         hop.send(host, node);
       }
     }
@@ -217,6 +219,7 @@ public final class IndexRouter {
     if (!question.configuration().equals(ledger.topology().configuration())) {
       return;
     }
+    recovering = true;
     if (choice.missingForRecovery(slot) != 0) {
       missing |= choice.missingForRecovery(slot);
       return;

@@ -6,15 +6,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
 /**
  * Chooses the nodes that hold each slot's index, by rendezvous hashing: each slot ranks the site's
  * members, and the first three are its <i>home</i> nodes.
  *
  * <p>The replicas are the first three that are not <i>away</i>, which a node is once it has been
- * silent for 10 s. The best node that can report now is always a replica too. So an old replica
- * serves until a new one has caught up, and a rebuild starts at once if all three fail.
+ * silent, or has left a poll or survey unanswered, for 10 s. The best node that can report now is
+ * always a replica too. So an old replica serves until a new one has caught up, and a rebuild
+ * starts at once if all three fail.
  */
 final class ReplicaChoice {
   static final int REPLICAS = 3;
@@ -27,18 +27,27 @@ final class ReplicaChoice {
   /** For each slot, the nodes that had reached the logged watermarks when they last answered. */
   private final long[] caughtUp;
 
-  /** For each slot and node, when it last had room or was not being polled. */
-  private final long[][] hadRoomNanos;
+  /** For each slot, the nodes that had no room when they last answered, and since when. */
+  private final long[] withoutRoom;
+
+  private final long[][] filledNanos;
+
+  /** The nodes that owe an answer, and since when. One that is catching up gives none. */
+  private long asked;
+
+  private final long[] askedNanos = new long[Long.SIZE];
 
   private final long[] replicas;
   private List<Integer> members = List.of();
+  private long heard;
   private long present;
 
   ReplicaChoice(int slots, long nowNanos) {
     caughtUp = new long[slots];
     replicas = new long[slots];
     Arrays.fill(heardNanos, nowNanos);
-    hadRoomNanos = Stream.generate(heardNanos::clone).limit(slots).toArray(long[][]::new);
+    withoutRoom = new long[slots];
+    filledNanos = new long[slots][Long.SIZE];
   }
 
   /**
@@ -46,20 +55,17 @@ final class ReplicaChoice {
    */
   void update(List<Integer> latestMembers, long inTouch, long nowNanos) {
     members = latestMembers;
-    present = 0;
+    heard = 0;
     for (int node : members) {
       heardNanos[node] = Bits.has(inTouch, node) ? nowNanos : heardNanos[node];
-      present |= nowNanos - heardNanos[node] < AWAY_NANOS ? 1L << node : 0;
+      heard |= nowNanos - heardNanos[node] < AWAY_NANOS ? 1L << node : 0;
     }
+    present = heard & ~lasting(asked, askedNanos, nowNanos);
     for (int slot = 0; slot < replicas.length; slot++) {
-      long able = inTouch & ~full(slot, nowNanos);
+      long able = inTouch & present & ~full(slot, nowNanos);
       long proven = able & caughtUp[slot];
       long best = first(slot, 1, proven != 0 ? proven : able);
-      long chosen = first(slot, REPLICAS, present) | best;
-      for (int node : Bits.of(chosen & ~replicas[slot])) {
-        hadRoomNanos[slot][node] = nowNanos;
-      }
-      replicas[slot] = chosen;
+      replicas[slot] = first(slot, REPLICAS, present) | best;
     }
   }
 
@@ -68,13 +74,28 @@ final class ReplicaChoice {
    */
   void onStatus(int slot, int node, boolean current, boolean hasRoom, long nowNanos) {
     caughtUp[slot] = current ? caughtUp[slot] | 1L << node : caughtUp[slot] & ~(1L << node);
+    asked &= ~(1L << node);
     if (hasRoom) {
-      hadRoomNanos[slot][node] = nowNanos;
+      withoutRoom[slot] &= ~(1L << node);
+    } else if (!Bits.has(withoutRoom[slot], node)) {
+      withoutRoom[slot] |= 1L << node;
+      filledNanos[slot][node] = nowNanos;
     }
   }
 
-  boolean hasCaughtUpReplica(int slot) {
-    return (replicas[slot] & caughtUp[slot]) != 0;
+  /**
+   * Returns the nodes to survey at this poll, and expects answers from them and the replicas.
+   *
+   * @param recovering whether some replica has just asked for this site's sources
+   */
+  long beginPoll(int slot, boolean recovering, long nowNanos) {
+    boolean all = recovering || (replicas[slot] & caughtUp[slot]) == 0;
+    long surveyed = heard & ~(all ? replicas[slot] : present);
+    for (int node : Bits.of((surveyed | replicas[slot]) & ~asked)) {
+      asked |= 1L << node;
+      askedNanos[node] = nowNanos;
+    }
+    return surveyed;
   }
 
   long replicas(int slot) {
@@ -83,11 +104,21 @@ final class ReplicaChoice {
 
   /** The slot's replicas that have taken no records for 10 s. */
   long full(int slot, long nowNanos) {
-    long full = 0;
-    for (int node : Bits.of(replicas[slot])) {
-      full |= nowNanos - hadRoomNanos[slot][node] >= AWAY_NANOS ? 1L << node : 0;
+    return lasting(replicas[slot] & withoutRoom[slot], filledNanos[slot], nowNanos);
+  }
+
+  /** Those of the nodes whose condition began at least 10 s ago. */
+  private static long lasting(long nodes, long[] sinceNanos, long nowNanos) {
+    long lasting = 0;
+    for (int node : Bits.of(nodes)) {
+      lasting |= nowNanos - sinceNanos[node] >= AWAY_NANOS ? 1L << node : 0;
     }
-    return full;
+    return lasting;
+  }
+
+  /** The members that have not been silent for long. */
+  long heard() {
+    return heard;
   }
 
   /** The members that are not away. Any of them may have been a replica, so recovery reads all. */

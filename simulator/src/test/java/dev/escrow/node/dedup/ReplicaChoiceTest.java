@@ -62,6 +62,19 @@ class ReplicaChoiceTest {
     assertThat(choice.missingForRecovery(0)).isEqualTo(home & ~one);
   }
 
+  @Test
+  void aNodeThatIsHeardButAnswersNoPollIsAwayAndNotFull() {
+    choice.update(MEMBERS, -1L, 0);
+    answer((choice.beginPoll(0, /* recovering= */ true, 0) | home) & ~one, true);
+    choice.update(MEMBERS, -1L, AWAY_NANOS);
+    assertThat(choice.heard() & ~choice.present()).isEqualTo(one);
+    assertThat(choice.full(0, AWAY_NANOS)).isZero();
+
+    answer(choice.beginPoll(0, /* recovering= */ false, AWAY_NANOS), true);
+    choice.update(MEMBERS, -1L, AWAY_NANOS + 1);
+    assertThat(choice.replicas(0)).isEqualTo(home);
+  }
+
   private void answer(long nodes, boolean current) {
     for (int node : Bits.of(nodes)) {
       choice.onStatus(0, node, current, /* hasRoom= */ true, 0);
