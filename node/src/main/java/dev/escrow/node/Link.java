@@ -158,6 +158,9 @@ final class Link {
   /** The other site's latest {@link Packet#departed}, if this leader has heard any. */
   OptionalLong departed = OptionalLong.empty();
 
+  /** By the latest {@link Pipe.Ack}. */
+  double farIdleProcessors = 1;
+
   /** Attempts that wait to hear from the other site's leader. */
   private final List<Attempt> early = new ArrayList<>();
 
@@ -510,7 +513,7 @@ final class Link {
         home.reign.owns(reachability.hearing()),
         reachability.calmMillis(nowNanos),
         List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
-        pipe.ack(nowNanos),
+        pipe.ack(home.host.loop()::idleProcessors, nowNanos),
         datagramCount == 0 || isTroubled(nowNanos) ? home.indexes.chargesHeld(site) : List.of(),
         notice(nowNanos),
         Math.max(0, leader.reign()),
@@ -680,6 +683,7 @@ final class Link {
     home.indexes.onChargesHeld(site, packet.chargesHeld());
     Pipe.Ack ack = packet.pipeAck();
     if (ack != null && pipe.acknowledge(ack)) {
+      farIdleProcessors = ack.idlePercent() / 100.0;
       piped.heard(new Packet.Position(ack.received(), 0, 0, 0), echoedNanos, rttNanos(), nowNanos);
     }
     echoedNanos.ifPresent(nanos -> resendIfLost(piped, packet, nanos, nowNanos));

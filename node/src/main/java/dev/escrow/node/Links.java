@@ -220,6 +220,11 @@ final class Links implements Pipes {
     }
   }
 
+  @Override
+  public double idleProcessorsAt(int site) {
+    return links.get(site).farIdleProcessors;
+  }
+
   void applied(long nowNanos) {
     links.forEach(link -> link.applied(nowNanos));
   }

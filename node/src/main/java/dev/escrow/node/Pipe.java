@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +54,18 @@ final class Pipe implements LaneSender.Source<Pipe.Segment> {
     }
   }
 
-  /** Says how many chunks of a session have arrived in order. */
-  record Ack(int session, long received) {
+  /**
+   * Says how many chunks of a session have arrived in order.
+   *
+   * @param idlePercent how much of one processor the receiver has to spare for a backlog
+   */
+  record Ack(int session, long received, long idlePercent) {
     void encode(Encoder out) {
-      out.checksum(session).count(received);
+      out.checksum(session).count(received).count(idlePercent);
     }
 
     static Ack decode(Decoder in) {
-      return new Ack(in.checksum(), in.count());
+      return new Ack(in.checksum(), in.count(), in.count());
     }
   }
 
@@ -137,8 +142,10 @@ final class Pipe implements LaneSender.Source<Pipe.Segment> {
   }
 
   /** The ack for the next packet, if one is owed. */
-  @Nullable Ack ack(long nowNanos) {
-    return ackUntilNanos - nowNanos > 0 ? new Ack(farSession, received) : null;
+  @Nullable Ack ack(DoubleSupplier idleProcessors, long nowNanos) {
+    return ackUntilNanos - nowNanos > 0
+        ? new Ack(farSession, received, (long) (100 * idleProcessors.getAsDouble()))
+        : null;
   }
 
   /** Returns the messages that the segment completes. */

@@ -35,11 +35,11 @@ class PipeTest {
     sender.write(message(10));
     sender.write(begun);
     assertThat(receiver.receive(sender.slice(0, 1000).frame(), 0)).hasSize(1);
-    assertThat(sender.acknowledge(requireNonNull(receiver.ack(0)))).isTrue();
+    assertThat(sender.acknowledge(requireNonNull(receiver.ack(() -> 1, 0)))).isTrue();
 
     var successor = new Pipe(3, 0);
     assertThat(successor.receive(sender.slice(2, 5000).frame(), 0)).isEmpty();
-    long wanted = requireNonNull(successor.ack(0)).received();
+    long wanted = requireNonNull(successor.ack(() -> 1, 0)).received();
     assertThat(successor.receive(sender.slice(wanted, 1).frame(), 0)).containsExactly(begun);
   }
 
@@ -51,17 +51,17 @@ class PipeTest {
     var successor = new Pipe(3, 0);
     byte[] first = message(10);
     successor.write(first);
-    assertThat(successor.acknowledge(requireNonNull(receiver.ack(0)))).isFalse();
+    assertThat(successor.acknowledge(requireNonNull(receiver.ack(() -> 1, 0)))).isFalse();
     assertThat(receiver.receive(successor.slice(0, 1000).frame(), 0)).containsExactly(first);
   }
 
   @Test
   void anIdlePipeSendsNoAck() {
-    assertThat(receiver.ack(0)).isNull();
+    assertThat(receiver.ack(() -> 1, 0)).isNull();
     sender.write(message(1));
     assertThat(receiver.receive(sender.slice(0, 1).frame(), 0)).hasSize(1);
-    assertThat(receiver.ack(Millis.toNanos(999))).isNotNull();
-    assertThat(receiver.ack(Millis.toNanos(1000))).isNull();
+    assertThat(receiver.ack(() -> 1, Millis.toNanos(999))).isNotNull();
+    assertThat(receiver.ack(() -> 1, Millis.toNanos(1000))).isNull();
   }
 
   private byte[] message(int length) {

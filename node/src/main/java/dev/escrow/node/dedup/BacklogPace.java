@@ -6,8 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.host.Loop;
 
 /**
- * Keeps one stream's backlog from taking the processor that a leader needs for its callers. Full
- * batches are spaced by the processors' idle time, but always go faster than the stream grows.
+ * Keeps one stream's backlog from taking the processor that either leader needs for its callers.
+ * Full batches are spaced by the busier one's idle time, but always go faster than the stream
+ * grows.
  */
 final class BacklogPace {
   /** The processors idle for this long in all between two full batches. */
@@ -37,10 +38,11 @@ final class BacklogPace {
         && dueNanos - loop.nanos() > 0;
   }
 
-  void sent(int records, long end) {
+  void sent(int records, long end, double farIdleProcessors) {
     if (records > BatchCodec.MAX_RECORDS / 2) {
       long now = loop.nanos();
-      long pauseNanos = (long) (REST_NANOS / Math.max(loop.idleProcessors(), LEAST_IDLE));
+      double idle = Math.min(loop.idleProcessors(), farIdleProcessors);
+      long pauseNanos = (long) (REST_NANOS / Math.max(idle, LEAST_IDLE));
       dueNanos = now - Math.clamp(now - dueNanos, 0, SAVED_NANOS) + pauseNanos;
       lastEnd = end;
     }

@@ -6,6 +6,7 @@ import dev.escrow.core.bytes.Encoder;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import java.util.function.Consumer;
 
 /**
  * A {@link Letter} on its way between a node and its leader. A connection can lose messages, so the
@@ -15,7 +16,14 @@ import dev.escrow.host.NodeId;
  *     that it came from
  */
 record Hop(boolean toLeader, long term, long number, int site, Letter letter) {
-  void send(Host host, int node) {
+  /**
+   * @param local takes the hop if the node is this one
+   */
+  void send(Host host, int node, Consumer<Hop> local) {
+    if (node == host.self().number()) {
+      host.loop().execute(() -> local.accept(this));
+      return;
+    }
     Encoder out = new Encoder().flag(toLeader).count(term).count(number).count(site);
     var to = new NodeId(host.self().site(), node);
     host.network().send(to, Channel.INDEX, letter.encode(out).take());

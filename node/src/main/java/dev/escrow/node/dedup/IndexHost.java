@@ -52,7 +52,8 @@ public final class IndexHost {
    */
   public IndexRouter lead(Pipes pipes, Runnable onReport) {
     recentEnds.note(ledger.get().indexInput(), host.loop().nanos());
-    router = new IndexRouter(host, log, ledger.get(), pipes, recentEnds, onReport);
+    router =
+        new IndexRouter(host, log, ledger.get(), pipes, recentEnds, this::receiveLocally, onReport);
     return router;
   }
 
@@ -70,15 +71,22 @@ public final class IndexHost {
   }
 
   public void receive(NodeId from, byte[] message) {
-    Hop hop = Hop.decode(message, replicas.size());
+    receive(from.number(), Hop.decode(message, replicas.size()));
+  }
+
+  private void receive(int from, Hop hop) {
     if (hop.term() != log.term() || !log.ready()) {
       return;
     }
     if (!hop.toLeader()) {
-      receiveFromLeader(from.number(), hop);
+      receiveFromLeader(from, hop);
     } else if (router != null) {
-      router.receiveFromNode(from.number(), hop);
+      router.receiveFromNode(from, hop);
     }
+  }
+
+  private void receiveLocally(Hop hop) {
+    receive(host.self().number(), hop);
   }
 
   private void receiveFromLeader(int from, Hop hop) {
@@ -97,7 +105,8 @@ public final class IndexHost {
 
   private void send(Letter letter, int site) {
     if (leader != ReplicatedLog.NOBODY) {
-      new Hop(/* toLeader= */ true, term, sent++, site, letter).send(host, leader);
+      new Hop(/* toLeader= */ true, term, sent++, site, letter)
+          .send(host, leader, this::receiveLocally);
     }
   }
 }

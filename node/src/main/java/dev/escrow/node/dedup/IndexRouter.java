@@ -20,6 +20,7 @@ import dev.escrow.node.dedup.IndexMessage.Survey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +36,7 @@ public final class IndexRouter {
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Pipes pipes;
+  private final Consumer<Hop> toOwnReplicas;
   private final Runnable onReport;
   private final int slots;
   private final ReplicaChoice choice;
@@ -62,7 +64,9 @@ public final class IndexRouter {
       Ledger ledger,
       Pipes pipes,
       RecentEnds recentEnds,
+      Consumer<Hop> toOwnReplicas,
       Runnable onReport) {
+    this.toOwnReplicas = toOwnReplicas;
     this.host = host;
     this.log = log;
     this.ledger = ledger;
@@ -161,7 +165,7 @@ public final class IndexRouter {
     for (int node : Bits.of(nodes)) {
       var hop = new Hop(/* toLeader= */ false, term, sent[node]++, fromSite, letter);
       if (Bits.has(choice.heard(), node)) {
-        hop.send(host, node);
+        hop.send(host, node, toOwnReplicas);
       }
     }
   }

@@ -8,6 +8,9 @@ public interface Pipes {
   /** Whether the site is in reach, and little is waiting to be sent to it. */
   boolean hasRoom(int site);
 
+  /** How many processors that site's leader last said that it had idle. */
+  double idleProcessorsAt(int site);
+
   /**
    * @param awaited whether a caller may be waiting for it, so that it must leave at once
    */

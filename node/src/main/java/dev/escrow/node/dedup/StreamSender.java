@@ -97,7 +97,7 @@ final class StreamSender {
             ? new Letter(slot, author, Letter.Audience.REPLICAS, 0, message)
             : new Letter(slot, author, Letter.Audience.NODES, share(batch, message), message);
     pipes.write(site, letter.encode(), hurried);
-    pace.sent(batch.records().size(), end);
+    pace.sent(batch.records().size(), end, pipes.idleProcessorsAt(site));
     skipUnaskedThrough(batch.through());
     if (nextStart(end) >= end && batch.through() >= end) {
       dueNanos = nowNanos + GATHER_NANOS;
