@@ -44,9 +44,13 @@ A new leader knows no cursors, and asking for them costs a round trip. So it fir
 | A refusal 1 s after a heal, behind 700,000 IDs, took 1,124 ms | Acknowledge every 256 KiB instead of at each poll, and fill the pipe as far as its window is open (made together) | 413 ms |
 | The link gathered for 100 ms whenever it had drained the pipe, which the sender refills only at each tick | No gathering with over 32 KiB waiting | Within the test's 400 ms |
 | At 4,000 IDs a second, a batch of 250 ms is 21 KB, which holds up a 50 KB/s link for over 400 ms | Gather at most 128 records | No late refusal |
-| After a cut of 20 s at 100,000 own IDs a second, a one-core payer's leader was 99% busy, and 220,447 attempts were late | `BacklogPace` spaces full batches by idle time | @@ |
+| After a cut of 20 s at 100,000 own IDs a second, 220,447 attempts were late on one-core machines | `BacklogPace` spaces full batches by the sender's idle time | 152,743 |
+| That first guess missed that the saturated leader was also a reader, and passed each byte on three times | Acks carry the receiver's idle time, and a leader's own replica bypasses the network (made together) | 0 |
 | On a 50 KB/s link, copies of sales in the bulk lane held back loans: 16,114 of 20,000 accounts were spread in 30 s | The bulk lane aims at a queue of 40 ms instead of 100 | All 20,000 |
 | With a quarter of the datagrams lost, 12 runs had a mean of 521 yeses and 322 `unavailable` | Repeat forwarded calls sooner on a troubled link | 564 and 200 |
+
+The price of pacing is that between saturated leaders a backlog goes at only about 1.5 times the rate
+at which its stream grows, so it takes about twice as long as the cut to clear (argued).
 
 For the last row, putting off the back-off alone gave 535 and 297, which is within the runs' spread.
 Repeating twice as many bytes of the urgent lane gave 540 and 266, and was not kept.

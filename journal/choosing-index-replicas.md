@@ -15,6 +15,9 @@ And when a site grows from 3 nodes to 36, all three places usually move at once 
 best node that can report now is always a replica too. A leader that has no such node asks every node
 for its cursors.
 
+At first, being heard by the log was enough. A node that was copying its store was then heard but
+answered nothing, and held up recovery. So a node that answers no poll for 10 s is away too.
+
 A replaced node keeps its records until they expire, since they may be a lost payer's last copies.
 
 ## Whom a recovery waits for
