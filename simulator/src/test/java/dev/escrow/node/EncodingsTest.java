@@ -49,7 +49,7 @@ class EncodingsTest {
     "store.Findings, store.Findings, decode, Rules.VERSION, c9289ad5",
     "log.Message, log.Wire, decode, Wire.VERSION, 2e635094",
     "log.Content, log.Content, read, Wire.VERSION, 6b095e62",
-    "node.Packet, node.Packet, decode, Formats.VERSION, 54638c18",
+    "node.Packet, node.Packet, decode, Formats.VERSION, 2c376c4a",
     "node.Packet$Envelope, node.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.Beacon, node.Beacon, decode, Formats.VERSION, a91df40e",
     "node.Forwarded, node.Forwarded, decode, Formats.VERSION, fff8afd7",
