@@ -144,7 +144,7 @@ final class Pipe implements LaneSender.Source<Pipe.Segment> {
   /** The ack for the next packet, if one is owed. */
   @Nullable Ack ack(DoubleSupplier idleProcessors, long nowNanos) {
     return ackUntilNanos - nowNanos > 0
-        ? new Ack(farSession, received, (long) (100 * idleProcessors.getAsDouble()))
+        ? new Ack(farSession, received, (long) Math.max(0, 100 * idleProcessors.getAsDouble()))
         : null;
   }
 
