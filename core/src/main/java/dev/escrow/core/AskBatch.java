@@ -29,7 +29,6 @@ final class AskBatch {
 
   private int passed;
   private final long[] positions = new long[Topology.MAX_SITES];
-  private final long[] credits = new long[Topology.MAX_SITES];
 
   AskBatch(Key account, Barriers.Id barrier, long dueMillis, long firstArrival) {
     this.account = account;
@@ -64,15 +63,9 @@ final class AskBatch {
     return positions[member];
   }
 
-  /** The member's {@link Book#credits}, as it passed. */
-  long credits(int member) {
-    return credits[member];
-  }
-
   void pass(int member, Book book) {
     passed |= 1 << member;
     positions[member] = book.position(member);
-    credits[member] = book.credits(member);
   }
 
   AskBatchProto toProto(int sites) {
@@ -84,7 +77,6 @@ final class AskBatch {
             .setStewardsBarrier(stewardsBarrier)
             .setFirstArrival(firstArrival)
             .setPassed(passed);
-    Arrays.stream(credits, 0, sites).forEach(saved::addCredits);
     Arrays.stream(positions, 0, sites).forEach(saved::addPositions);
     minted.forEach(claim -> saved.addClaims(claim.toProto()));
     own.forEach(claim -> saved.addClaims(claim.toProto()));
@@ -99,7 +91,6 @@ final class AskBatch {
     batch.passed = saved.getPassed();
     for (int member = 0; member < saved.getPositionsCount(); member++) {
       batch.positions[member] = saved.getPositions(member);
-      batch.credits[member] = saved.getCredits(member);
     }
     return batch;
   }

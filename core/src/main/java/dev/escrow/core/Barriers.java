@@ -33,6 +33,7 @@ final class Barriers implements Component {
 
   private final Site site;
   private final Holdings holdings;
+  private final Deferrals deferrals;
 
   /** By origin and member: the last barrier for this steward that the member has passed. */
   private final long[][] passed = new long[Topology.MAX_SITES][Topology.MAX_SITES];
@@ -42,9 +43,13 @@ final class Barriers implements Component {
 
   private long lastNumber;
 
-  Barriers(Site site, Holdings holdings) {
+  /** The stewards whose next {@link Passed} must say that they were cut off, a bit each. */
+  private int wereCut;
+
+  Barriers(Site site, Holdings holdings, Deferrals deferrals) {
     this.site = site;
     this.holdings = holdings;
+    this.deferrals = deferrals;
   }
 
   /** Has the next barrier name the account to at least these members, and returns its number. */
@@ -81,11 +86,18 @@ final class Barriers implements Component {
     }
   }
 
+  void viewChanged() {
+    wereCut |= site.view.cut();
+  }
+
   void onBarrier(int origin, Barrier barrier) {
     barrier.accounts().forEach(holdings::reportAwaited);
     if (barrier.last()) {
       int steward = barrier.steward();
-      site.send(steward, new Passed(origin, barrier.number()));
+      site.send(steward, new Passed(origin, barrier.number(), (wereCut >> steward & 1) != 0));
+      if (site.view.of(steward) != Reach.CUT && !deferrals.waitFor(steward)) {
+        wereCut &= ~(1 << steward);
+      }
       site.rushIfFar(steward, site.topology.helpMillis(origin, steward, site.self));
     }
   }

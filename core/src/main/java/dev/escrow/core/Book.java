@@ -239,11 +239,6 @@ public final class Book {
     }
   }
 
-  /** All that the site has sold to the account or returned to it. */
-  long credits(int holder) {
-    return get(SOLD, holder) + get(RETURNED, holder);
-  }
-
   /** The position of the site's last own-ID charge that is known here. */
   long position(int holder) {
     return get(POSITION, holder);

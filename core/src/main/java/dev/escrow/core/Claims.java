@@ -72,6 +72,9 @@ final class Claims implements Component {
   private final Quota waiting = new Quota(SHARED_WAITING);
   private long arrivals;
 
+  /** No ceiling counts that was noted by this arrival, since it may have missed some purchases. */
+  private long lastDoubt;
+
   Claims(Site site, Books books, Barriers barriers) {
     this.site = site;
     this.books = books;
@@ -101,9 +104,25 @@ final class Claims implements Component {
     bySlot.get(slot).claims.remove(position);
   }
 
-  /** How many claims this steward has had. */
-  long arrivals() {
-    return arrivals;
+  void noteCeiling(Line line, int asker, long ceiling) {
+    long oldest = line.batches.firstEntry().getValue().firstArrival;
+    line.pastCeilings.note(asker, ceiling, arrivals, oldest);
+  }
+
+  /** The lowest that has been noted since the batch came, and that no reply has put in doubt. */
+  long lowestCeiling(Line line, AskBatch batch) {
+    return line.pastCeilings.lowestSince(Math.max(batch.firstArrival, lastDoubt), batch.site());
+  }
+
+  /**
+   * Past ceilings may have counted this grant. They are dropped if it may go unspent, or if another
+   * ask for its ID could now be refused without meeting its charge.
+   */
+  void dropCeilingsThatCounted(Claim grant) {
+    Line line = lines.get(grant.account);
+    if (line != null) {
+      line.pastCeilings.clear();
+    }
   }
 
   @Nullable Claim of(int asker, long ticket) {
@@ -176,6 +195,9 @@ final class Claims implements Component {
   /** Names the accounts that have claims for which this was the last member to pass. */
   void onPassed(int member, Passed reply, Consumer<Key> completed) {
     barriers.onPassed(member, reply);
+    if (reply.wasCut()) {
+      lastDoubt = arrivals++;
+    }
     var barrier = new Barriers.Id(reply.origin(), reply.number());
     for (AskBatch batch : byBarrier.getOrDefault(barrier, Set.of())) {
       int awaited = site.topology.roster().members() & ~batch.passed();
@@ -246,7 +268,7 @@ final class Claims implements Component {
     }
     grants.confirmed.add(grant);
     if (grants.confirmed.size() > MAX_CONFIRMED) {
-      close(grants.confirmed.first());
+      drop(grants.confirmed.first());
     }
   }
 
@@ -254,7 +276,12 @@ final class Claims implements Component {
   void match(Claim claim, ChargeRecord charge) {
     if (claim.waiting()) {
       decide(claim, new Replay(claim.asker.ticket(), charge));
-    } else if (claim.confirmed) {
+      return;
+    }
+    if (site.generations.current() - charge.generation() > ChargeRecord.WINDOW) {
+      dropCeilingsThatCounted(claim);
+    }
+    if (claim.confirmed) {
       close(claim);
     } else {
       claim.matched = true;
@@ -262,7 +289,15 @@ final class Claims implements Component {
     }
   }
 
-  void close(Claim claim) {
+  /** Closes a claim whose outcome is not known. */
+  void drop(Claim claim) {
+    if (!claim.waiting()) {
+      dropCeilingsThatCounted(claim);
+    }
+    close(claim);
+  }
+
+  private void close(Claim claim) {
     if (claim.waiting()) {
       dequeue(claim);
     } else {
@@ -309,7 +344,7 @@ final class Claims implements Component {
   @Override
   public ClaimsProto save() {
     int sites = site.topology.size();
-    var saved = ClaimsProto.newBuilder().setArrivals(arrivals);
+    var saved = ClaimsProto.newBuilder().setArrivals(arrivals).setLastDoubt(lastDoubt);
     for (OwnAsks asks : bySlot) {
       var slot = saved.addSlotsBuilder().setLastAsk(asks.last);
       for (OpenAsk ask : asks.forIndex.values()) {
@@ -331,6 +366,7 @@ final class Claims implements Component {
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     ClaimsProto saved = ClaimsProto.parseFrom(bytes);
     arrivals = saved.getArrivals();
+    lastDoubt = saved.getLastDoubt();
     for (int slot = 0; slot < saved.getSlotsCount(); slot++) {
       OwnAsks asks = bySlot.get(slot);
       asks.last = saved.getSlots(slot).getLastAsk();

@@ -102,7 +102,7 @@ final class Deferrals implements Component {
     return Arrays.stream(waiting).allMatch(spool -> spool.start() == spool.end());
   }
 
-  private boolean waitFor(int to) {
+  boolean waitFor(int to) {
     return waiting[to].start() < waiting[to].end();
   }
 

@@ -1,8 +1,6 @@
 package dev.escrow.core;
 
 import dev.escrow.core.dedup.Watermarks;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * The whole proof that an account's balance is too small for a claim. All of these must hold:
@@ -26,6 +24,10 @@ import java.util.List;
  *   <li>A grant to the asker's own site arrives there before the refusal. If the site declines it,
  *       it discards the refusal too: see {@link Asks#doubtRefusals}.
  * </ul>
+ *
+ * <p>A ceiling from before the barrier ended misses only purchases that were yet to be
+ * acknowledged, since a seller waits for the steward. One that did not, in a cut, says so as it
+ * passes, and earlier ceilings then count for nothing.
  */
 final class InsufficiencyProof {
   private final Site site;
@@ -36,7 +38,6 @@ final class InsufficiencyProof {
   private long ceiling;
 
   // The grants that count and are not confirmed.
-  private final List<Claim> bound = new ArrayList<>();
   private final long[] boundUnits = new long[Topology.MAX_SITES];
   private final long[] unboundUnits = new long[Topology.MAX_SITES];
   private long allBoundUnits;
@@ -61,14 +62,6 @@ final class InsufficiencyProof {
         && site.reconfiguration.isComplete(site.topology.slotOf(batch.account));
   }
 
-  /** Remembers the book's ceiling for the line's claims, if it is sure not to be too low. */
-  static void noteCeiling(Site site, Book book, Line line, long arrivals) {
-    int slot = site.topology.slotOf(book.account);
-    if (site.reconfiguration.isComplete(slot) && site.comparisons.isRecovered(slot)) {
-      line.pastCeilings.note(book, arrivals);
-    }
-  }
-
   /**
    * An ID costs only its largest charge. So a grant for an own ID counts only from when the index
    * has looked for another charge, and only until it has found one.
@@ -84,7 +77,6 @@ final class InsufficiencyProof {
     if (grant.confirmed) {
       ceiling -= grant.units;
     } else if (grant.bound) {
-      bound.add(grant);
       boundUnits[grant.site()] += grant.units;
       allBoundUnits += grant.units;
     } else if (!grant.yielded) {
@@ -104,13 +96,9 @@ final class InsufficiencyProof {
     return ceilingWithoutCopies(asker) - boundElsewhere;
   }
 
-  /** The refusal of a claim for no more than this rests on other sites' {@link #boundGrants}. */
+  /** The refusal of a claim for no more than this rests on other sites' bound grants. */
   long ceilingWithoutCopies(int asker) {
     return ceiling - boundUnits[asker] - unboundUnits[asker];
-  }
-
-  List<Claim> boundGrants() {
-    return bound;
   }
 
   /** Whether the claim's ID has been compared with every charge from before the barrier. */

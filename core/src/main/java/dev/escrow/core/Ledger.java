@@ -107,7 +107,7 @@ public final class Ledger {
     totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
     books.onReported(totalsSweep::onReported);
     settlement = new Settlement(site, voids, totalsSweep);
-    barriers = components.add("barriers", new Barriers(site, holdings));
+    barriers = components.add("barriers", new Barriers(site, holdings, deferrals));
     claims = components.add("claims", new Claims(site, books, barriers));
     var hints = components.add("remainder hints", new RemainderHints(site));
     refusals = components.add("refusals", new Refusals(site, claims, hints));
@@ -337,6 +337,7 @@ public final class Ledger {
       subscriptions.onHeal();
     }
     site.view = view;
+    barriers.viewChanged();
     steward.viewChanged(absent & site.upSites());
     redemptions.viewChanged();
     purchases.reviewSoon();

@@ -138,8 +138,13 @@ sealed interface Message {
     }
   }
 
-  /** The holder has reported the accounts of that site's {@link Barrier}. */
-  record Passed(int origin, long number) implements Message {}
+  /**
+   * The holder has reported the accounts of that site's {@link Barrier}.
+   *
+   * @param wasCut whether any purchase that it has reported since its last reply may have been
+   *     acknowledged before the steward heard of it
+   */
+  record Passed(int origin, long number, boolean wasCut) implements Message {}
 
   /** The holder has charged the attempt's ID from its {@link Grant}. */
   record Confirm(long ticket) implements Message {}

@@ -127,7 +127,7 @@ final class MessageCodec {
       case Report m -> m.encode(begin(1, m));
       case Ask m -> m.encode(begin(2, m));
       case Message.Barrier m -> m.encode(out.tag(23));
-      case Message.Passed m -> out.tag(25).count(m.origin()).count(m.number());
+      case Message.Passed m -> out.tag(25).count(m.origin()).count(m.number()).flag(m.wasCut());
       case Confirm m -> out.tag(3).count(m.ticket());
       case Withdraw m -> out.tag(4).count(m.ticket());
       case Return m -> encodeReturn(m);
@@ -290,7 +290,7 @@ final class MessageCodec {
       case 21 -> new Race(named(account));
       case 22 -> new Bound(in.count());
       case 23 -> Message.Barrier.decode(in);
-      case 25 -> new Message.Passed(in.below(Topology.MAX_SITES), in.count());
+      case 25 -> new Message.Passed(in.below(Topology.MAX_SITES), in.count(), in.flag());
       case 26 -> new Voided(named(account), in.count(), in.count(), in.count());
       case COPIES -> decodeCopy(account, in);
       case PROTO -> RareMessages.decode(account, in);

@@ -1,63 +1,63 @@
 package dev.escrow.core;
 
 import dev.escrow.core.proto.PastCeilingProto;
-import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * A book's ceiling just before each of its last few credits. A refusal is right if the balance was
- * too small at any moment of the call. Without these, every top-up that came during a barrier would
- * make the claims that it cannot pay wait until it had been spent.
+ * The lowest that an account's ceiling has been since each of its waiting claims came. A refusal is
+ * right if the balance was too small at any moment of the call. Without this, every top-up during a
+ * barrier would make the claims that it cannot pay wait until it had been spent.
+ *
+ * <p>Moments are counted by {@link Claim#arrival}. This is the usual monotonic queue for a sliding
+ * minimum, kept for each asker's site.
  */
 final class PastCeilings {
-  private static final int MAX_KEPT = 16;
-
-  private final ArrayDeque<PastCeilingProto> kept = new ArrayDeque<>();
+  /** By site, and then by the number of claims that had come. Later ceilings are higher. */
+  private final Map<Integer, NavigableMap<Long, Long>> bySite = new TreeMap<>();
 
   /**
-   * @param arrivals the {@link Claim#arrival} of the next claim to come
+   * @param oldest the arrival of the oldest claim that still waits
    */
-  void note(Book book, long arrivals) {
-    var now = PastCeilingProto.newBuilder().setCeiling(book.ceiling()).setArrivals(arrivals);
-    for (int member = 0; member < book.sites(); member++) {
-      now.addCredits(book.credits(member));
+  void note(int site, long ceiling, long arrivals, long oldest) {
+    NavigableMap<Long, Long> ceilings = of(site);
+    while (!ceilings.isEmpty() && ceilings.firstKey() <= oldest) {
+      ceilings.pollFirstEntry();
     }
-    if (!kept.isEmpty() && kept.getLast().getCreditsList().equals(now.getCreditsList())) {
-      kept.removeLast();
-    } else if (kept.size() == MAX_KEPT) {
-      kept.removeFirst();
+    while (!ceilings.isEmpty() && ceilings.lastEntry().getValue() >= ceiling) {
+      ceilings.pollLastEntry();
     }
-    kept.add(now.build());
+    ceilings.putIfAbsent(arrivals, ceiling);
   }
 
-  /**
-   * The lowest since the batch came. Each is raised by the credits that members reported after it
-   * and before they passed the barrier, since those may have been acknowledged in a cut.
-   */
-  long lowestFor(AskBatch batch) {
-    long lowest = Units.PLENTY;
-    for (PastCeilingProto past : kept) {
-      if (past.getArrivals() > batch.firstArrival) {
-        long ceiling = past.getCeiling();
-        for (int member = 0; member < past.getCreditsCount(); member++) {
-          ceiling += Math.max(0, batch.credits(member) - past.getCredits(member));
-        }
-        lowest = Math.min(lowest, ceiling);
-      }
-    }
-    return lowest;
+  long lowestSince(long arrival, int site) {
+    Map.Entry<Long, Long> lowest = of(site).higherEntry(arrival);
+    return lowest == null ? Units.PLENTY : lowest.getValue();
+  }
+
+  private NavigableMap<Long, Long> of(int site) {
+    return bySite.computeIfAbsent(site, _ -> new TreeMap<>());
   }
 
   void clear() {
-    kept.clear();
+    bySite.clear();
   }
 
   List<PastCeilingProto> toProto() {
-    return List.copyOf(kept);
+    List<PastCeilingProto> saved = new ArrayList<>();
+    for (var ofSite : bySite.entrySet()) {
+      var each = PastCeilingProto.newBuilder().setSite(ofSite.getKey());
+      ofSite
+          .getValue()
+          .forEach((at, ceiling) -> saved.add(each.setArrivals(at).setCeiling(ceiling).build()));
+    }
+    return saved;
   }
 
-  void load(Collection<PastCeilingProto> saved) {
-    kept.addAll(saved);
+  void load(List<PastCeilingProto> saved) {
+    saved.forEach(each -> of(each.getSite()).put(each.getArrivals(), each.getCeiling()));
   }
 }

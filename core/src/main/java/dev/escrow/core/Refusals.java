@@ -26,6 +26,9 @@ final class Refusals implements Component {
   /** A claim that only a backlog of IDs can decide is not kept for longer than this. */
   private static final long MAX_WAIT_MILLIS = 3_000;
 
+  /** A ceiling is noted at every review, which must not take long. */
+  private static final int MAX_GRANTS_TO_NOTE = 512;
+
   private final Site site;
   private final Claims claims;
   private final RemainderHints hints;
@@ -80,7 +83,7 @@ final class Refusals implements Component {
       line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
       if (InsufficiencyProof.booksAreComplete(site, batch)) {
         proof = proof != null ? proof : new InsufficiencyProof(site, book, claims.grants);
-        long pastCeiling = line.pastCeilings.lowestFor(batch);
+        long pastCeiling = claims.lowestCeiling(line, batch);
         refuseAsInsufficient(book, proof, pastCeiling, batch, batch.minted, hasTime);
         refuseAsInsufficient(book, proof, pastCeiling, batch, batch.own, hasTime);
       }
@@ -95,6 +98,19 @@ final class Refusals implements Component {
       awaitingIndex.add(book.account);
     } else {
       awaitingIndex.remove(book.account);
+    }
+  }
+
+  /** Remembers the present ceilings for the claims whose barriers are still under way. */
+  void noteCeilings(Book book, Line line) {
+    if (line.largestUncovered() > 0
+        && !site.partitioned()
+        && claims.grants.ofAccount(book.account).size() <= MAX_GRANTS_TO_NOTE
+        && site.reconfiguration.isComplete(site.topology.slotOf(book.account))) {
+      var proof = new InsufficiencyProof(site, book, claims.grants);
+      for (int asker = 0; asker < book.sites(); asker++) {
+        claims.noteCeiling(line, asker, proof.ceilingFor(asker));
+      }
     }
   }
 
@@ -145,9 +161,9 @@ final class Refusals implements Component {
       if (proof.hasOpenGrant(claim)) {
         continue;
       }
-      if (!copied && claim.units <= Math.min(pastCeiling, proof.ceilingWithoutCopies(asker))) {
+      if (!copied && claim.units <= proof.ceilingWithoutCopies(asker)) {
         copied = true;
-        proof.boundGrants().forEach(won -> sendCopy(won, asker));
+        claims.grants.ofAccount(book.account).forEach(won -> sendCopy(won, asker));
       }
       claims.decide(claim, Refuse.insufficient(claim.asker.ticket()));
     }
@@ -157,7 +173,11 @@ final class Refusals implements Component {
   }
 
   private void sendCopy(Claim won, int loser) {
-    if (won.site() != loser && (won.copiedTo >> loser & 1) == 0) {
+    if (won.bound
+        && !won.confirmed
+        && won.site() != loser
+        && loser != site.self
+        && (won.copiedTo >> loser & 1) == 0) {
       won.copiedTo |= 1 << loser;
       site.send(loser, new GrantCopy(won.site(), won.asker.ticket()));
     }

@@ -94,7 +94,7 @@ final class Steward implements Component {
 
   /** Any grant stays with the asker, which reports the rights once they have arrived. */
   void onWithdraw(int from, Withdraw withdraw) {
-    change(claims.of(from, withdraw.ticket()), claims::close);
+    change(claims.of(from, withdraw.ticket()), claims::drop);
   }
 
   void onAskMatch(int slot, AskMatch match) {
@@ -207,9 +207,7 @@ final class Steward implements Component {
     leftOfBatch -= Math.clamp(afterOwnAllowance - line.size(), 0, leftOfBatch);
     book.reserve(wanted);
     refusals.sendBarriers(line);
-    if (line.largestUncovered() > 0) {
-      InsufficiencyProof.noteCeiling(site, book, line, claims.arrivals());
-    }
+    refusals.noteCeilings(book, line);
     line.newAskers = 0;
     line.newClaims = 0;
     if (line.size() == 0) {
