@@ -16,10 +16,17 @@ import java.util.Set;
  * pool serves claims by earliest deadline, and each claim has every holder asked for all of the
  * shortfall. So by its deadline a claim is paid, or every holder has given all that it had. Nothing
  * is recalled for a claim that all of the account's rights could not pay.
+ *
+ * <p>A grant for an ID that is charged elsewhere is safe, but its units are out of use until the
+ * duplicate has been voided, and meanwhile no claim for them can be paid or refused. So a claim
+ * waits briefly for news of such a charge. See journal/duplicate-grants.md.
  */
 final class Gathering {
   /** The promised 500 ms, less the commits on a refusal's way. */
   private static final long LOSERS_PATIENCE_MILLIS = 460;
+
+  /** A working index compares an ask within an entry or two. */
+  private static final long COMPARING_MILLIS = 50;
 
   /** What an attempt has in common with its retries at the same site. */
   private record Retried(Key id, int site, long units) {}
@@ -77,24 +84,28 @@ final class Gathering {
     long reachable = book.within(site.upSites());
     long gathering = 0;
     List<Claim> passedOver = new ArrayList<>();
+    int beingCompared = 0;
     Set<Retried> gatheredFor = new HashSet<>();
     for (Claim claim = line.first();
-        claim != null && passedOver.size() < depth;
+        claim != null && passedOver.size() - beingCompared < depth;
         claim = line.after(claim)) {
       // The next entry would not come back to a claim that is behind the front.
-      if (line.size() <= leastLeft && passedOver.size() < Line.FRONT) {
+      if (line.size() <= leastLeft && passedOver.size() - beingCompared < Line.FRONT) {
         break;
       }
+      boolean awaitsIndex = isBeingCompared(claim);
       if (claim.units > rights) {
         line.setCovered(claim, false);
       } else if (followsAGrant(claim)) {
         passedOver.add(claim);
-      } else if (claim.units <= book.pool() - gathering) {
+      } else if (!awaitsIndex && claim.units <= book.pool() - gathering) {
         grant(book, claim);
         rights -= claim.units;
         reachable -= claim.units;
       } else {
         passedOver.add(claim);
+        beingCompared += awaitsIndex ? 1 : 0;
+        line.awaitsIndex |= awaitsIndex;
         if (claim.units <= reachable
             && gatheredFor.add(new Retried(claim.id, claim.site(), claim.units))) {
           gathering = Units.addWants(gathering, claim.units);
@@ -108,13 +119,25 @@ final class Gathering {
         : gathering;
   }
 
+  /** The pool is local rights for this site's own callers, so they never wait for the index. */
+  private boolean isBeingCompared(Claim claim) {
+    long cameMillis = claim.dueMillis + site.topology.rttMillis(claim.site(), site.self);
+    return !claim.minted()
+        && claim.site() != site.self
+        && site.nowMillis - cameMillis < COMPARING_MILLIS
+        && claim.position
+            > site.comparisons.of(site.topology.slotOf(claim.account), claim.id).asks();
+  }
+
   /**
-   * Whether a grant for the claim's ID is on its way to the same site. A site charges an ID once,
-   * so it could not keep a promise to spend a second grant.
+   * Whether the claim should wait to replay the charge of an open grant. It must if that is on its
+   * way to the same site, which charges an ID once and so could not spend a second grant.
    */
   private boolean followsAGrant(Claim claim) {
+    boolean hasTime = site.nowMillis - claim.dueMillis < LOSERS_PATIENCE_MILLIS;
     for (Claim grant : claims.grants.ofId(claim.id)) {
-      if (grant.site() == claim.site() && !grant.confirmed) {
+      boolean inReach = grant.site() == claim.site() || site.view.up(grant.site());
+      if (inReach && (!grant.confirmed || hasTime)) {
         return true;
       }
     }

@@ -52,6 +52,9 @@ final class Line {
   /** How many claims have joined since that review. */
   int newClaims;
 
+  /** Whether the present review has met a claim that a report of the index may decide. */
+  boolean awaitsIndex;
+
   /** False only if no batch has been passed by every member. It saves work, and is not saved. */
   boolean mayHavePassedBatch = true;
 

@@ -8,13 +8,9 @@ import dev.escrow.core.Message.Ping;
 import dev.escrow.core.Message.Refuse;
 import dev.escrow.core.proto.RefusalsProto;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -33,9 +29,6 @@ final class Refusals implements Component {
   private final Claims claims;
   private final RemainderHints hints;
   private final int[] unansweredPings = new int[Topology.MAX_SITES];
-
-  /** The accounts with claims that have passed their barriers, and that the index may decide. */
-  private final Set<Key> awaitingIndex = new LinkedHashSet<>();
 
   /** The sites that have been sent a {@link Counted} since the last {@link #endReviews}. */
   private int toldWhatIsCounted;
@@ -58,20 +51,9 @@ final class Refusals implements Component {
     unansweredPings[from] = Math.max(0, unansweredPings[from] - 1);
   }
 
-  void takeAwaitingIndex(int slot, Consumer<Key> taker) {
-    for (Iterator<Key> accounts = awaitingIndex.iterator(); accounts.hasNext(); ) {
-      Key account = accounts.next();
-      if (site.topology.slotOf(account) == slot) {
-        accounts.remove();
-        taker.accept(account);
-      }
-    }
-  }
-
   /** Refuses what it can of a line, oldest batch first, until the line is down to that size. */
   void review(Book book, Line line, int leastLeft) {
     if (!line.mayHavePassedBatch && !site.partitioned() && !isOldestOverdue(line)) {
-      awaitingIndex.remove(book.account);
       return;
     }
     line.mayHavePassedBatch = false;
@@ -94,11 +76,7 @@ final class Refusals implements Component {
         refuseAbove(0, batch, hasTime, claim -> Refuse.undecided(claim.asker.ticket()));
       }
     }
-    if (proof != null && line.size() > 0) {
-      awaitingIndex.add(book.account);
-    } else {
-      awaitingIndex.remove(book.account);
-    }
+    line.awaitsIndex |= proof != null;
   }
 
   /** Remembers the present ceilings for the claims whose barriers are still under way. */
@@ -221,14 +199,12 @@ final class Refusals implements Component {
   public RefusalsProto save() {
     var saved = RefusalsProto.newBuilder();
     Arrays.stream(unansweredPings, 0, site.topology.size()).forEach(saved::addUnansweredPings);
-    awaitingIndex.forEach(account -> saved.addAwaitingIndex(account.toProto()));
     return saved.build();
   }
 
   @Override
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     RefusalsProto saved = RefusalsProto.parseFrom(bytes);
-    saved.getAwaitingIndexList().forEach(account -> awaitingIndex.add(Key.of(account)));
     for (int other = 0; other < saved.getUnansweredPingsCount(); other++) {
       unansweredPings[other] = saved.getUnansweredPings(other);
     }

@@ -11,6 +11,7 @@ import dev.escrow.core.Message.Stale;
 import dev.escrow.core.Message.Withdraw;
 import dev.escrow.core.dedup.IndexReport.AskMatch;
 import dev.escrow.core.proto.StewardProto;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,9 @@ final class Steward implements Component {
 
   /** The accounts in whose lines the last entry stopped at a full {@link Line#BATCH}. */
   private final Set<Key> behind = new LinkedHashSet<>();
+
+  /** The accounts to review when their watermarks advance. */
+  private final Set<Key> awaitingIndex = new LinkedHashSet<>();
 
   private long lastReviewMillis;
 
@@ -113,7 +117,13 @@ final class Steward implements Component {
 
   /** The slot's watermarks have advanced. */
   void onCompared(int slot) {
-    refusals.takeAwaitingIndex(slot, changed::add);
+    for (Iterator<Key> accounts = awaitingIndex.iterator(); accounts.hasNext(); ) {
+      Key account = accounts.next();
+      if (site.topology.slotOf(account) == slot) {
+        accounts.remove();
+        changed.add(account);
+      }
+    }
   }
 
   void onReturn(int from, Return returned) {
@@ -208,6 +218,12 @@ final class Steward implements Component {
     book.reserve(wanted);
     refusals.sendBarriers(line);
     refusals.noteCeilings(book, line);
+    if (line.awaitsIndex && line.size() > 0) {
+      awaitingIndex.add(book.account);
+    } else {
+      awaitingIndex.remove(book.account);
+    }
+    line.awaitsIndex = false;
     line.newAskers = 0;
     line.newClaims = 0;
     if (line.size() == 0) {
@@ -221,6 +237,7 @@ final class Steward implements Component {
   public StewardProto save() {
     var saved = StewardProto.newBuilder().setLastReviewMillis(lastReviewMillis);
     behind.forEach(account -> saved.addBehind(account.toProto()));
+    awaitingIndex.forEach(account -> saved.addAwaitingIndex(account.toProto()));
     return saved.build();
   }
 
@@ -228,6 +245,7 @@ final class Steward implements Component {
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     StewardProto saved = StewardProto.parseFrom(bytes);
     lastReviewMillis = saved.getLastReviewMillis();
+    saved.getAwaitingIndexList().forEach(account -> awaitingIndex.add(Key.of(account)));
     saved.getBehindList().forEach(account -> behind.add(Key.of(account)));
   }
 }

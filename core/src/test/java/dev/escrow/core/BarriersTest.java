@@ -214,6 +214,33 @@ class BarriersTest {
   }
 
   @Test
+  void anIdThatIsAskedForAtTwoSitesIsGrantedOnce() {
+    buy(STEWARD, ACME, 100);
+    Pending first = sites.send(EAST, new Redeem(ACME, own("job"), 30));
+    Pending second = sites.send(WEST, new Redeem(ACME, own("job"), 30));
+
+    sites.runUntilQuiet();
+
+    assertThat(first.answer).isEqualTo(new Yes(30, EAST, false));
+    assertThat(second.answer).isEqualTo(new Yes(30, EAST, true));
+  }
+
+  @Test
+  void aStoppedIndexDelaysAGrantOnlyBriefly() {
+    buy(STEWARD, ACME, 100);
+    sites.stoppedIndexes = 1 << STEWARD;
+    Pending first = sites.send(EAST, new Redeem(ACME, own("job"), 30));
+    Pending second = sites.send(WEST, new Redeem(ACME, own("job"), 30));
+    sites.runUntilQuiet();
+
+    for (Pending call : List.of(first, second)) {
+      sites.elapse(Ledger.TICK_MILLIS);
+      sites.runUntilQuiet();
+      assertThat(call.isYes()).isTrue();
+    }
+  }
+
+  @Test
   void aSiteGetsOneGrantAtATimeForAnId() {
     buy(STEWARD, ACME, 100);
     Pending first = sites.send(EAST, new Redeem(ACME, own("job"), 30));
