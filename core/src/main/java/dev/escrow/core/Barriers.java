@@ -121,7 +121,7 @@ final class Barriers implements Component {
 
   @Override
   public BarriersProto save() {
-    var saved = BarriersProto.newBuilder().setLastNumber(lastNumber);
+    var saved = BarriersProto.newBuilder().setLastNumber(lastNumber).setWereCut(wereCut);
     for (int origin = 0; origin < passed.length; origin++) {
       for (int member = 0; member < passed.length; member++) {
         long number = passed[origin][member];
@@ -137,6 +137,7 @@ final class Barriers implements Component {
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     BarriersProto saved = BarriersProto.parseFrom(bytes);
     lastNumber = saved.getLastNumber();
+    wereCut = saved.getWereCut();
     saved
         .getPassedList()
         .forEach(each -> passed[each.getOrigin()][each.getMember()] = each.getNumber());

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Rights are conserved whatever order streams arrive in, and whatever placement proposes. */
@@ -18,6 +19,7 @@ class AnyOrderTest {
   private record Sent(Request request, Pending pending) {}
 
   @Test
+  @Tag("long")
   void everythingBoughtIsRedeemedOnceOrCanStillBe() {
     for (int seed = 0; seed < 3000; seed++) {
       try {

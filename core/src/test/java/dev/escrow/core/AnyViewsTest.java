@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,6 +27,7 @@ class AnyViewsTest {
   private static final long OVER_A_DAY_MILLIS = 25 * 3_600_000L;
 
   @Test
+  @Tag("long")
   void everyAnswerIsRight() {
     for (int seed = 0; seed < SEEDS; seed++) {
       try {

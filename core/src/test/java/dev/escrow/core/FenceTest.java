@@ -248,6 +248,7 @@ class FenceTest {
     sites.send(WEST, redeem("job", 26));
     Pending taken = sites.send(HEIR, redeem("job", 26));
     sites.deliver(WEST, STEWARD, Lane.URGENT);
+    sites.see(STEWARD, 1 << WEST, 0);
     for (int round = 0; round < 3; round++) {
       sites.deliver(HEIR, STEWARD, Lane.URGENT);
       sites.deliver(STEWARD, HEIR, Lane.URGENT);

@@ -16,6 +16,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One tenant can neither make the ledger's work grow with its backlog, nor crowd others out. */
@@ -41,6 +42,7 @@ class HostileTenantTest {
   private final Sites sites = new Sites(SITES, 100, new EvenSplit());
 
   @Test
+  @Tag("long")
   void workIsBoundedWhateverTheTenantSends() throws ReflectiveOperationException {
     IntConsumer games = Steps.metered(Games.class, IntConsumer.class);
     for (int seed = 0; seed < SEEDS; seed++) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +129,7 @@ class RacesTest {
   }
 
   @Test
+  @Tag("long")
   void everyRefusalIsRightWheneverTheStewardIsLost() {
     for (int seed = 0; seed < SEEDS; seed++) {
       try {
@@ -180,6 +182,7 @@ class RacesTest {
 
   /** Sites share own IDs, retry in the cut, and see it at different times. */
   @Test
+  @Tag("long")
   void noCopyMakesRightsWhetherTheCutEndsInAHealOrInFences() {
     int paidInACut = 0;
     for (int seed = 0; seed < SEEDS / 5; seed++) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,13 +123,14 @@ class StaleAttemptsTest {
     sites.elapse(100);
     assertThat(sites.settle(STEWARD, ALL)).isEqualTo(No.INSUFFICIENT);
     buy(ACME, "order");
-    sites.settle(EAST, new Request.Purchase(ACME, "acme", sites.minted("more", EAST), 5, EAST));
     var forwarded = new Redeem(ACME, ALL.id(), ALL.units(), true);
     long ticket = sites.ledger(STEWARD).nextTicket();
     Pending stale = sites.send(STEWARD, forwarded.withAge(500, 0));
     sites.runUntilQuiet();
     assertThat(stale.answer).isNull();
 
+    sites.elapse(500);
+    sites.settle(EAST, new Request.Purchase(ACME, "acme", sites.minted("more", EAST), 5, EAST));
     assertThat(sites.settle(EAST, new Redeem(ACME, ALL.id(), 1)))
         .isEqualTo(new Yes(1, EAST, false));
 
@@ -210,6 +212,7 @@ class StaleAttemptsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("long")
   void inAnyOrder(boolean withConfirmations) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 6_000); seed++) {
       try {
