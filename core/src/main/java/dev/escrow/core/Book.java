@@ -274,7 +274,11 @@ public final class Book {
 
   /** All that the sites are known to have sold. */
   long purchased() {
-    return sum((1 << sites()) - 1, at -> get(SOLD, at)) + forgottenSales();
+    long units = forgottenSales();
+    for (int seller = sites() - 1; seller >= 0; seller--) {
+      units += get(SOLD, seller);
+    }
+    return units;
   }
 
   /** What fenced sites have passed on beyond their known sales. Its news was lost with them. */

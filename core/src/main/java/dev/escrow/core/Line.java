@@ -58,6 +58,9 @@ final class Line {
   /** False only if no batch has been passed by every member. It saves work, and is not saved. */
   boolean mayHavePassedBatch = true;
 
+  /** No claim asks for more. It saves work, and is not saved. */
+  long mostUnits;
+
   private final NavigableSet<Claim> covered = new TreeSet<>(BY_DEADLINE);
   private final NavigableSet<Claim> uncovered = new TreeSet<>(Claim.LARGEST_FIRST);
 
@@ -67,6 +70,7 @@ final class Line {
 
   void add(Claim claim, AskBatch batch) {
     claim.batch = batch;
+    mostUnits = Math.max(mostUnits, claim.units);
     batch.claimsLike(claim).add(claim);
     file(claim);
   }

@@ -53,30 +53,36 @@ final class Refusals implements Component {
 
   /** Refuses what it can of a line, oldest batch first, until the line is down to that size. */
   void review(Book book, Line line, int leastLeft) {
-    if (!line.mayHavePassedBatch && !site.partitioned() && !isOldestOverdue(line)) {
+    BooleanSupplier hasTime = () -> line.size() > leastLeft;
+    if (line.mayHavePassedBatch) {
+      refuseAsInsufficient(book, line, hasTime);
+    }
+    if (site.partitioned()) {
+      refuseAsCutOff(book, line, hasTime);
+    }
+    while (!line.batches.isEmpty() && hasTime.getAsBoolean()) {
+      AskBatch oldest = line.batches.firstEntry().getValue();
+      if (site.nowMillis - oldest.dueMillis <= MAX_WAIT_MILLIS) {
+        return;
+      }
+      refuseAbove(0, oldest, hasTime, claim -> Refuse.undecided(claim.asker.ticket()));
+    }
+  }
+
+  private void refuseAsCutOff(Book book, Line line, BooleanSupplier hasTime) {
+    long inReach = book.within(site.uncutSites());
+    if (line.mostUnits <= inReach) {
       return;
     }
-    line.mayHavePassedBatch = false;
-    BooleanSupplier hasTime = () -> line.size() > leastLeft;
-    InsufficiencyProof proof = null;
-    int catchingUp = site.partitioned() ? catchingUp() : 0;
-    long inReach = book.within(site.uncutSites());
+    int catchingUp = catchingUp();
     for (AskBatch batch : List.copyOf(line.batches.values())) {
-      line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
-      if (InsufficiencyProof.booksAreComplete(site, batch)) {
-        proof = proof != null ? proof : new InsufficiencyProof(site, book, claims.grants);
-        long pastCeiling = claims.lowestCeiling(line, batch);
-        refuseAsInsufficient(book, proof, pastCeiling, batch, batch.minted, hasTime);
-        refuseAsInsufficient(book, proof, pastCeiling, batch, batch.own, hasTime);
-      }
-      if (site.partitioned() && (catchingUp & ~batch.passed()) == 0) {
+      if ((catchingUp & ~batch.passed()) == 0) {
         refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach));
       }
-      if (isOldestOverdue(line) && isOverdue(batch)) {
-        refuseAbove(0, batch, hasTime, claim -> Refuse.undecided(claim.asker.ticket()));
-      }
     }
-    line.awaitsIndex |= proof != null;
+    if (catchingUp == 0 && hasTime.getAsBoolean()) {
+      line.mostUnits = inReach;
+    }
   }
 
   /** Remembers the present ceilings for the claims whose barriers are still under way. */
@@ -92,14 +98,6 @@ final class Refusals implements Component {
     }
   }
 
-  private boolean isOldestOverdue(Line line) {
-    return !line.batches.isEmpty() && isOverdue(line.batches.firstEntry().getValue());
-  }
-
-  private boolean isOverdue(AskBatch batch) {
-    return site.nowMillis - batch.dueMillis > MAX_WAIT_MILLIS;
-  }
-
   /**
    * Sends this steward's barrier for the batches that have had none. The asker's may be held up, or
    * may have missed a member. In a partition it would only wait in an outbox.
@@ -113,6 +111,23 @@ final class Refusals implements Component {
         return;
       }
       claims.sendBarrier(batch);
+    }
+  }
+
+  private void refuseAsInsufficient(Book book, Line line, BooleanSupplier hasTime) {
+    int members = site.topology.roster().members();
+    List<AskBatch> passed =
+        line.batches.values().stream().filter(batch -> batch.isPassedBy(members)).toList();
+    line.mayHavePassedBatch = !passed.isEmpty();
+    InsufficiencyProof proof = null;
+    for (AskBatch batch : passed) {
+      if (InsufficiencyProof.booksAreComplete(site, batch) && hasTime.getAsBoolean()) {
+        proof = proof != null ? proof : new InsufficiencyProof(site, book, claims.grants);
+        long pastCeiling = claims.lowestCeiling(line, batch);
+        refuseAsInsufficient(book, proof, pastCeiling, batch, batch.minted, hasTime);
+        refuseAsInsufficient(book, proof, pastCeiling, batch, batch.own, hasTime);
+        line.awaitsIndex = true;
+      }
     }
   }
 

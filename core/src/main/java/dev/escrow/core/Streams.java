@@ -245,7 +245,10 @@ public final class Streams implements Component {
     while (cursors[index] < frame.end()) {
       int first = (int) (cursors[index] - frame.first());
       List<byte[]> next = records.subList(first, Math.min(first + RECORDS_AHEAD, records.size()));
-      codecs[index].preview(next, hint);
+      // The bulk lane has long messages, so it is decoded only once.
+      if (frame.lane() == Lane.URGENT) {
+        codecs[index].preview(next, hint);
+      }
       for (byte[] record : next) {
         cursors[index]++;
         codecs[index].decode(record, receiver);

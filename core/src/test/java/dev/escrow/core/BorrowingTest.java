@@ -9,6 +9,7 @@ import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -174,6 +175,7 @@ class BorrowingTest {
 
   /** Any gift, and any report of one, may be overtaken. */
   @Test
+  @Tag("long")
   void inAnyOrderAnErrandIsRefusedOnlyForTooMuch() {
     for (int seed = 0; seed < SEEDS; seed++) {
       var random = new SplittableRandom(seed);

@@ -7,6 +7,7 @@ import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.Sites.Pending;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -218,6 +219,7 @@ class LeasesTest {
   }
 
   @Test
+  @Tag("long")
   void noRefusalIsRepeatedOnceTheIdIsChargedOrToppedUpAtItsSite() {
     int repeats = 0;
     for (int seed = 0; seed < SEEDS; seed++) {

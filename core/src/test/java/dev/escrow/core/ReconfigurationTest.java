@@ -49,6 +49,7 @@ class ReconfigurationTest {
       sites.send(site, redeem("job", 30));
       sites.deliver(site, STEWARD, Lane.URGENT);
       sites.deliver(STEWARD, site, Lane.URGENT);
+      sites.see(STEWARD, 1 << site, 0); // Or the next ask would wait for its confirmation.
     }
     sites.deliver(HEIR, STEWARD, Lane.URGENT);
     sites.isolate(WEST);
