@@ -1,6 +1,5 @@
 package dev.escrow.client;
 
-import dev.escrow.api.BearerToken;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.MintedId;
@@ -13,7 +12,10 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.TlsChannelCredentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class EscrowClient implements AutoCloseable {
   /** In place of a node: let the client pick. */
   public static final int ANY_NODE = Dispatcher.ANY_NODE;
 
+  private static final Duration LOOKUP_GAP = Duration.ofSeconds(2);
   private static final Duration LONGEST_TIMEOUT = Duration.ofDays(36_500);
 
   private final String site;
@@ -57,6 +61,8 @@ public final class EscrowClient implements AutoCloseable {
   private final Duration timeout;
   private final SecureRandom idRandom = new SecureRandom();
   private final ClientThread thread;
+  private final NodeAddresses addresses;
+  private final ClientThread lookups;
   private final Inbox inbox;
   private final GrpcConnector connector;
   private final Dispatcher dispatcher;
@@ -67,8 +73,8 @@ public final class EscrowClient implements AutoCloseable {
     nodeCount = settings.addresses.size();
     timeout = settings.timeout;
     thread = new ClientThread("escrow-client-" + site);
-    connector =
-        new GrpcConnector(settings.addresses, settings.credentials, settings.authorization, thread);
+    addresses = new NodeAddresses(settings.addresses, settings.resolver);
+    connector = new GrpcConnector(addresses, settings.credentials, settings.tokens, thread);
     var random = new SplittableRandom(idRandom.nextLong());
     dispatcher =
         CompletableFuture.supplyAsync(
@@ -76,9 +82,21 @@ public final class EscrowClient implements AutoCloseable {
             .join();
     inbox = new Inbox(thread, settings.maxUnfinished, dispatcher::batchGapNanos);
     retrier = new Retrier(dispatcher, thread, random);
+    lookups = new ClientThread("escrow-names-" + site);
+    lookups.execute(this::followNames);
   }
 
-  /** Takes the gRPC addresses of some or all of the site's nodes, each as {@code host:port}. */
+  /** It has a thread of its own, so that no call waits for a name server. */
+  private void followNames() {
+    lookups.schedule(LOOKUP_GAP.toNanos(), this::followNames);
+    addresses.refresh();
+    thread.execute(() -> dispatcher.growTo(addresses.count()));
+  }
+
+  /**
+   * Takes the gRPC addresses of some or all of the site's nodes, each as {@code host:port}. A name
+   * with several addresses stands for several nodes, and is followed as those change.
+   */
   public static Builder builder(String site, List<String> addresses) {
     return new Builder(site, addresses);
   }
@@ -181,7 +199,7 @@ public final class EscrowClient implements AutoCloseable {
 
   /** Asks one node about itself. The future fails with gRPC's error if the node does not say. */
   public CompletableFuture<StatusResponse> status(int node) {
-    return connector.status(node, nanosOf(timeout));
+    return connector.status(Objects.checkIndex(node, nodeCount), nanosOf(timeout));
   }
 
   /**
@@ -194,6 +212,7 @@ public final class EscrowClient implements AutoCloseable {
     var closed = new CompletableFuture<Boolean>();
     Runnable stop =
         () -> {
+          lookups.stop();
           thread.stop();
           closed.complete(true);
         };
@@ -230,7 +249,7 @@ public final class EscrowClient implements AutoCloseable {
     public void answered(int node, Reply reply) {
       inbox.finish();
       try {
-        listener.answered(node, reply);
+        listener.answered(addresses.position(node), reply);
       } catch (RuntimeException failure) {
         ClientThread.report(failure);
       }
@@ -240,7 +259,7 @@ public final class EscrowClient implements AutoCloseable {
     public void unanswered(int node, Silence why) {
       inbox.finish();
       try {
-        listener.unanswered(node, why);
+        listener.unanswered(addresses.position(node), why);
       } catch (RuntimeException failure) {
         ClientThread.report(failure);
       }
@@ -254,7 +273,8 @@ public final class EscrowClient implements AutoCloseable {
 
     private final String site;
     private final List<String> addresses;
-    private String authorization = BearerToken.header("");
+    private TokenSource tokens = new TokenSource(() -> "");
+    private NodeAddresses.Resolver resolver = InetAddress::getAllByName;
     private ChannelCredentials credentials = InsecureChannelCredentials.create();
     private Duration timeout = Duration.ofSeconds(10);
     private int maxUnfinished = 100_000;
@@ -285,7 +305,34 @@ public final class EscrowClient implements AutoCloseable {
 
     /** The bearer token that every call carries. White space round it is ignored. */
     public Builder token(String token) {
-      authorization = BearerToken.header(token);
+      return token(() -> token);
+    }
+
+    /**
+     * A token that is renewed while the client runs. The supplier is asked for each new stream, and
+     * when a node ends a stream because its token has lapsed. It runs on the client's thread, so it
+     * must return promptly: fetch the next token elsewhere, before the last one expires.
+     */
+    public Builder token(Supplier<String> current) {
+      tokens = new TokenSource(current);
+      return this;
+    }
+
+    /** A token that is renewed by replacing a file, such as a mounted secret. */
+    public Builder tokenFile(Path file) {
+      return token(
+          () -> {
+            try {
+              return Files.readString(file);
+            } catch (IOException e) {
+              throw new UncheckedIOException("cannot read the token in " + file, e);
+            }
+          });
+    }
+
+    /** For tests. */
+    Builder resolver(NodeAddresses.Resolver resolver) {
+      this.resolver = resolver;
       return this;
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Streams over gRPC. Each has a channel to itself, so that only the core decides when to redial.
@@ -33,45 +34,56 @@ final class GrpcConnector implements Connector {
   private static final int CONGESTED_BYTES = 4 << 20;
   private static final int BATCHES_ASKED_FOR = 1 << 20;
 
-  private final List<String> addresses;
+  private final NodeAddresses addresses;
   private final ChannelCredentials credentials;
-  private final String authorization;
+  private final TokenSource tokens;
   private final Executor clientThread;
 
   GrpcConnector(
-      List<String> addresses,
+      NodeAddresses addresses,
       ChannelCredentials credentials,
-      String authorization,
+      TokenSource tokens,
       Executor clientThread) {
     this.addresses = addresses;
     this.credentials = credentials;
-    this.authorization = authorization;
+    this.tokens = tokens;
     this.clientThread = clientThread;
     ReplyBatches.preload();
   }
 
   @Override
   public Connection connect(int node, Listener listener) {
-    ManagedChannel channel = channel(node);
+    String dialled = addresses.dialled(node);
+    if (dialled == null) {
+      clientThread.execute(
+          () -> listener.closed(new Reply.Problem(Code.UNAVAILABLE, "its name no longer has it")));
+      return new Unopened();
+    }
+    ManagedChannel channel = channel(dialled, addresses.authority(node));
     ClientCall<CallBatch, ReplyBatch> call =
         channel.newCall(
             EscrowGrpc.getExchangeMethod(),
             CallOptions.DEFAULT.withExecutor(clientThread).withOnReadyThreshold(CONGESTED_BYTES));
-    start(call, headers(), listener);
+    String authorization = tokens.header();
+    start(call, headers(authorization), () -> !tokens.header().equals(authorization), listener);
     return new Outbound(channel, call);
   }
 
   /** Each reply that is taken is asked for anew, since any number asked for once would run out. */
-  static void start(ClientCall<CallBatch, ReplyBatch> call, Metadata headers, Listener listener) {
-    call.start(new Inbound(call, listener), headers);
+  static void start(
+      ClientCall<CallBatch, ReplyBatch> call,
+      Metadata headers,
+      BooleanSupplier hasNewerToken,
+      Listener listener) {
+    call.start(new Inbound(call, hasNewerToken, listener), headers);
     call.request(BATCHES_ASKED_FOR);
   }
 
   CompletableFuture<StatusResponse> status(int node, long timeoutNanos) {
-    ManagedChannel channel = channel(node);
+    ManagedChannel channel = channel(addresses.authority(node), addresses.authority(node));
     var status = new CompletableFuture<StatusResponse>();
     EscrowGrpc.newStub(channel)
-        .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers()))
+        .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers(tokens.header())))
         .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
         .status(
             StatusRequest.getDefaultInstance(),
@@ -95,16 +107,17 @@ final class GrpcConnector implements Connector {
     return status;
   }
 
-  private ManagedChannel channel(int node) {
+  private ManagedChannel channel(String address, String authority) {
     // The address is the path of a URI, in which an IPv6 address's brackets must be escaped.
-    String path = addresses.get(node).replace("[", "%5B").replace("]", "%5D");
+    String path = address.replace("%", "%25").replace("[", "%5B").replace("]", "%5D");
     return Grpc.newChannelBuilder("dns:///" + path, credentials)
+        .overrideAuthority(authority)
         .disableRetry()
         .disableServiceConfigLookUp()
         .build();
   }
 
-  private Metadata headers() {
+  private static Metadata headers(String authorization) {
     var headers = new Metadata();
     headers.put(Messages.AUTHORIZATION, authorization);
     return headers;
@@ -138,17 +151,39 @@ final class GrpcConnector implements Connector {
     }
   }
 
+  /** A stream that ends before its first hint, so nothing is ever sent on it. */
+  private record Unopened() implements Connection {
+    @Override
+    public void send(long sentNodeNanos, List<TimedCall> calls) {}
+
+    @Override
+    public void confirm(Confirmation confirmation) {}
+
+    @Override
+    public boolean congested() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+
   private static final class Inbound extends ClientCall.Listener<ReplyBatch> {
     private final ClientCall<CallBatch, ReplyBatch> call;
+    private final BooleanSupplier hasNewerToken;
     private final Listener listener;
+    private boolean accepted;
 
-    Inbound(ClientCall<CallBatch, ReplyBatch> call, Listener listener) {
+    Inbound(
+        ClientCall<CallBatch, ReplyBatch> call, BooleanSupplier hasNewerToken, Listener listener) {
+      this.hasNewerToken = hasNewerToken;
       this.call = call;
       this.listener = listener;
     }
 
     @Override
     public void onMessage(ReplyBatch batch) {
+      accepted = true;
       call.request(1);
       listener.hint(ReplyBatches.hint(batch));
       ReplyBatches.read(batch, listener::reply);
@@ -157,6 +192,12 @@ final class GrpcConnector implements Connector {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      if (accepted
+          && status.getCode() == Status.Code.UNAUTHENTICATED
+          && hasNewerToken.getAsBoolean()) {
+        listener.closed(new Reply.Problem(Code.UNAVAILABLE, "its token has been replaced"));
+        return;
+      }
       listener.closed(
           status.isOk()
               ? new Reply.Problem(Code.UNAVAILABLE, "it ended the stream")

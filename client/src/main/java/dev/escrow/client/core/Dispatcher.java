@@ -40,6 +40,7 @@ public final class Dispatcher {
           Code.OVERLOADED, "the site is behind with its calls, so this one was not sent");
 
   private final String site;
+  private final Connector connector;
   private final Timers timers;
   private final List<Link> links = new ArrayList<>();
   private final Router router;
@@ -62,12 +63,17 @@ public final class Dispatcher {
     this.timers = timers;
     this.nextFlushNanos = timers.nanos();
     this.open = new OpenAttempts(timers, this::expire);
-    var events = new LinkEvents();
-    for (int node = 0; node < nodeCount; node++) {
-      links.add(new Link(node, site, connector, timers, events));
-    }
+    this.connector = connector;
+    growTo(nodeCount);
     this.router = new Router(links, timers, random.nextInt(nodeCount));
     timers.schedule(TICK_NANOS, this::tick);
+  }
+
+  /** Takes up further nodes, which the connector has found since the start. */
+  public void growTo(int nodeCount) {
+    while (links.size() < nodeCount) {
+      links.add(new Link(links.size(), site, connector, timers, new LinkEvents()));
+    }
   }
 
   String site() {

@@ -45,9 +45,6 @@ final class Router {
   private final List<Link> links;
   private final Timers timers;
 
-  /** The square root of the site's size, since each front costs the leader messages. */
-  private final int frontCount;
-
   private final List<Link> fronts = new ArrayList<>();
 
   private int firstFront = Integer.MAX_VALUE;
@@ -62,13 +59,17 @@ final class Router {
   Router(List<Link> links, Timers timers, int firstNode) {
     this.links = links;
     this.timers = timers;
-    int nodes = links.size();
-    this.frontCount = nodes < LARGE_SITE_NODES ? 0 : Math.max(MIN_FRONTS, (int) Math.sqrt(nodes));
     this.best = links.get(firstNode);
     this.lastScouted = firstNode;
     this.lastServedNanos = timers.nanos();
     best.maybeOpen();
     chooseFronts();
+  }
+
+  /** The square root of the site's size, since each front costs the leader messages. */
+  private int frontCount() {
+    int nodes = links.size();
+    return nodes < LARGE_SITE_NODES ? 0 : Math.max(MIN_FRONTS, (int) Math.sqrt(nodes));
   }
 
   /**
@@ -77,7 +78,7 @@ final class Router {
    */
   private void chooseFronts() {
     fronts.clear();
-    for (int node = links.size() - 1; node >= 0 && fronts.size() < frontCount; node--) {
+    for (int node = links.size() - 1; node >= 0 && fronts.size() < frontCount(); node--) {
       Link link = links.get(node);
       NodeHint hint = link.hint();
       if (hint == null ? !link.hasFailed() : hint.ready() && hint.leader() != hint.number()) {
@@ -207,7 +208,7 @@ final class Router {
       return Fitness.NOT_READY;
     }
     if (hint.leader() == hint.number()) {
-      return frontCount == 0 ? Fitness.PREFERRED : Fitness.SERVES;
+      return frontCount() == 0 ? Fitness.PREFERRED : Fitness.SERVES;
     }
     if (hint.leader() < 0 || mayNotKnowOfLoss(link, hint.leader())) {
       return Fitness.LEADERLESS;
