@@ -9,6 +9,18 @@ info:
 
     Requests may be pipelined. They are then answered in order but run at the same time, so wait
     for a purchase's answer before you rely on it. Over TLS, a `close_notify` ends the answers too.
+
+    A write takes no query parameters, and gets 400 if it has any. Besides the responses listed below,
+    any call can get these problems, none of which charges anything:
+
+    | Status | `type`, after `urn:escrow:problem:` | When |
+    |---|---|---|
+    | 400 | `invalid` | The request has two `Host` or `Authorization` headers, a `Content-Range`, or a path that its account does not have |
+    | 404 | `no_such_path` | The path is unknown, and not beneath an account |
+    | 405 | `wrong_method` | `Allow` lists the path's methods |
+    | 412 | `failed_precondition` | `If-Match` names an entity tag, or a write has `If-None-Match: *` |
+    | 415 | `encoded_body` | The body is compressed |
+    | 502 | `unavailable` | A proxy has sent `Escrow-Require-Ready`, and the node is not ready |
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:8100
@@ -69,18 +81,39 @@ paths:
         "422": {$ref: "#/components/responses/IdReused"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: lookupByKey
+      summary: Find what a redemption was charged.
+      description: >-
+        Takes the role `redeem` or `read`. Send the same `Idempotency-Key` as in the redemption.
+        This form is safe for every ID behind any proxy.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/accounts/{account}/redemptions/{id}:
     get:
       operationId: lookup
-      summary: Find what a redemption was charged.
+      summary: The same, with the ID in the path.
       description: Takes the role `redeem` or `read`.
       parameters:
         - $ref: "#/components/parameters/Account"
         - name: id
           in: path
           required: true
-          description: Percent-encoded. A `+` is a plus.
+          description: >-
+            Percent-encoded. A `+` is a plus. A bare `/`, `?` or `#` gets 400, since a proxy may have
+            altered the ID. Use the header instead if your IDs can contain a `/`, or be `.` or `..`.
           schema: {$ref: "#/components/schemas/Id"}
         - $ref: "#/components/parameters/Prefer"
       responses:
@@ -244,6 +277,19 @@ paths:
       parameters:
         - {name: site, in: path, required: true, schema: {type: string}, description: The called node's site.}
         - {name: names, in: path, required: true, schema: {type: string}, description: "All of the site's nodes by the newest cluster file, with commas between, and a `~` before each that is retired. If the site's `returned` is not empty, its length follows, with a `*` before it."}
+      requestBody:
+        description: A waiting node that has data refuses the call without this body, or if its own newest entry is later.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [newest_entry]
+              additionalProperties: false
+              properties:
+                newest_entry:
+                  type: string
+                  format: date-time
+                  description: The latest `newest_entry` in the statuses of the site's nodes. It is your word that the site has not served since.
       responses:
         "200":
           description: The called node no longer waits for another site.
@@ -328,6 +374,34 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/PurchaseId"
+      responses:
+        "200": {$ref: "#/components/responses/PurchaseState"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/blocked-purchases:
+    get:
+      operationId: findPurchaseByKey
+      summary: Find whether a purchase under an own ID is credited, blocked or unknown.
+      description: The same as above, with the ID in a header, which no proxy alters.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/PurchaseState"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      operationId: blockPurchaseByKey
+      summary: Block a purchase that a lost steward may have credited, unless it is known to be credited.
+      description: The same as above, with the ID in a header, which no proxy alters.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/PurchaseState"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -467,6 +541,7 @@ paths:
     get:
       operationId: live
       summary: Whether the process runs.
+      description: A node that has done no work for a minute answers 503, and should be restarted.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Text"}
@@ -494,14 +569,17 @@ components:
       type: http
       scheme: bearer
       bearerFormat: JWT
-      description: From `./escrow token issue`. The role `admin` may do everything.
+      description: >-
+        From `./escrow token issue`, or from your own issuer as operating.md describes. The role
+        `admin` may do everything.
 
   parameters:
     Account:
       name: account
       in: path
       required: true
-      schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}
+      description: Letter case matters. A purchase for `.` or `..` is refused, since URL libraries drop those from a path.
+      schema: {type: string, pattern: "^[A-Za-z0-9._@:|+=~'-]{1,64}$"}
     Site: {name: site, in: path, required: true, schema: {type: string}}
     PurchaseId:
       name: id
@@ -531,8 +609,13 @@ components:
       description: >-
         The request's ID: 1 to 255 visible ASCII characters. Sent again, it counts once. It may be
         put in double quotes, which are no part of it, so `"job-1"` is `job-1`. Inside them `\"`
-        stands for a quote and `\\` for a backslash (RFC 9651). An ID that itself begins and ends
-        with a quote must be sent in that form. A lookup's path and gRPC take the ID as it stands.
+        stands for a quote and `\\` for a backslash (RFC 9651). Nothing may follow the closing
+        quote, so `"job";v=1` gets 400. An ID that itself begins with a quote and has another must be
+        sent in the quoted form. A lookup's path and gRPC take the ID as it stands.
+
+        This differs from the IETF's draft of the header in two ways. A refusal is not replayed, so
+        the same ID works after a top-up. A retry that arrives while the first attempt is in flight
+        gets the answer, not 409.
       schema: {type: string, pattern: "^[!-~]{1,512}$"}
 
   requestBodies:
@@ -549,6 +632,16 @@ components:
 
   schemas:
     Id: {type: string, pattern: "^[!-~]{1,255}$"}
+    MintedId:
+      type: string
+      description: >-
+        An ID that names the site which decides it. It is `req_`, the site's name exactly as in the
+        cluster file, `_`, and a UUIDv7 (RFC 9562) in the 26 characters of a TypeID's suffix. Any
+        other ID is a caller's own. The whole is a TypeID only if the site's name has no digit or
+        hyphen and does not end in `_`. So have a TypeID library make an ID with no prefix, and put
+        `req_SITE_` before it.
+      pattern: "^req_[a-z][a-z0-9_-]{0,31}_[0-7][0-9a-hjkmnp-tv-z]{9}[ef][0-9a-hjkmnp-tv-z]{2}[89abrstv][0-9a-hjkmnp-tv-z]{12}$"
+      examples: [req_iad_01h455vb4pex5vsknk084sn02q, req_us-east-1_01h455vb4pex5vsknk084sn02q]
     Status:
       type: object
       required: [site, name, number, ready, leads, leader, term, applied_index, members,
@@ -563,6 +656,10 @@ components:
         leader: {type: integer, description: "The number of the leader, or -1."}
         term: {type: integer}
         applied_index: {type: integer}
+        newest_entry:
+          type: string
+          format: date-time
+          description: When the newest entry of this node's log was made, by its leader's clock. It is absent if the log is empty.
         members: {type: array, items: {type: integer}}
         lag:
           type: object
@@ -581,7 +678,7 @@ components:
       required: [type, title, status, code, detail]
       additionalProperties: false
       properties:
-        type: {type: string}
+        type: {type: string, description: "`urn:escrow:problem:` and the code, except for the kinds of `invalid` in the table at the top."}
         title: {type: string}
         status: {type: integer}
         code:
@@ -589,6 +686,7 @@ components:
           enum: [insufficient, cut_off, unavailable, overloaded, id_reused, expired, not_found,
                  invalid, unauthenticated, forbidden, too_large]
         detail: {type: string}
+        within_s: {type: integer, description: "Only with `not_found`: how many seconds back the answer holds for a caller's own ID."}
 
   responses:
     Receipt:
@@ -674,7 +772,7 @@ components:
       description: "`forbidden`: the token lacks the role, or is for other accounts."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     NotFound:
-      description: "`not_found`: it was not charged."
+      description: "`not_found`: it was not charged in the last `within_s` seconds, which is the retention period. An own ID that was charged earlier may have been forgotten. For a minted ID the answer holds for all time."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Expired:
       description: "`expired`: the minted ID is older than the retention period, or names a fenced site; or an operator has blocked the purchase."

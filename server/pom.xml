@@ -93,7 +93,6 @@
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
-      <version>2.22.1</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -46,7 +46,7 @@ export class Account {
       const site = this.#cluster.sites[index];
       if (document.hidden || !site) continue;
       const node = site.leader ?? site.ready[0];
-      const view = node && (await this.#cluster.get(node.origin, `/v1/accounts/${this.name}?view=local`).catch(() => null));
+      const view = node && (await this.#cluster.get(node.origin, `/v1/accounts/${encodeURIComponent(this.name)}?view=local`).catch(() => null));
       holding.fresh = Boolean(view);
       if (view) {
         if (view.held > holding.held) this.#noteArrival(site, view.held - holding.held);

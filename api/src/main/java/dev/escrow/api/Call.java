@@ -13,6 +13,11 @@ public record Call(
   /** The most that an account may ever buy, so that JSON readers keep every figure exact. */
   public static final long MAX_UNITS = (1L << 53) - 1;
 
+  /**
+   * Enough for email addresses and identity providers' subjects. None of it ends a URL's segment.
+   */
+  private static final String ACCOUNT_PUNCTUATION = "._-@:|+=~'";
+
   /** By character. Comparing each with ranges would guess wrong at every other hex digit. */
   private static final boolean[] IN_ACCOUNTS = accountCharacters();
 
@@ -81,7 +86,10 @@ public record Call(
       return "a call needs a kind";
     }
     if (account == null || !isAccount(account)) {
-      return "an account is 1 to 64 of A-Z, a-z, 0-9, '.', '_' and '-'";
+      return "an account is 1 to 64 of A-Z, a-z, 0-9 and " + ACCOUNT_PUNCTUATION;
+    }
+    if (kind == Kind.PURCHASE && (account.equals(".") || account.equals(".."))) {
+      return "an account cannot be called '.' or '..', which URL libraries drop from a path";
     }
     boolean needsId = writes() || kind == Kind.LOOKUP;
     if (id == null || ((needsId || !id.isEmpty()) && !isId(id))) {
@@ -106,7 +114,7 @@ public record Call(
   private static boolean[] accountCharacters() {
     var allowed = new boolean[128];
     for (char c = 0; c < allowed.length; c++) {
-      allowed[c] = Character.isLetterOrDigit(c) || c == '.' || c == '_' || c == '-';
+      allowed[c] = Character.isLetterOrDigit(c) || ACCOUNT_PUNCTUATION.indexOf(c) >= 0;
     }
     return allowed;
   }

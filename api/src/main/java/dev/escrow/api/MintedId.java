@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
  * A request ID that names the site that decides it and the time when it was made, such as {@code
  * req_iad_01h455vb4pex5vsknk084sn02q}.
  *
- * <p>It is a TypeID: a prefix, then a UUIDv7 (RFC 9562) as 26 digits in base 32. The first 10
- * digits are the time. The next 4 hold the version, 12 random bits, the variant and 2 more random
- * bits, and the last 12 are random.
+ * <p>It is {@code req_}, the site's name, an underscore, and a UUIDv7 (RFC 9562) as 26 digits in
+ * base 32. The first 10 digits are the time. The next 4 hold the version, 12 random bits, the
+ * variant and 2 more random bits, and the last 12 are random.
+ *
+ * <p>The 26 digits are always the suffix of a TypeID. The whole is a TypeID only if the site's name
+ * has no digit or hyphen, and does not end in an underscore.
  */
 public record MintedId(String site, long millis) {
   private static final String PREFIX = "req_";

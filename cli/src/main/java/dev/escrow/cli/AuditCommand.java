@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +28,8 @@ import picocli.CommandLine.Parameters;
     name = "audit",
     description = {
       "Check that held plus redeemed equals purchased, and that every site agrees.",
-      "Sites are read at slightly different moments, so an account that disagrees is read again"
-          + " until the timeout. One that is being spent all that time may never agree."
+      "An account may be in use meanwhile. One that disagrees is read again until the timeout, and"
+          + " is unsound only if it stands still and goes on disagreeing."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
@@ -128,8 +127,8 @@ final class AuditCommand implements Callable<Integer> {
     List<String> doubted = new ArrayList<>();
     for (var window : accounts.stream().gather(Gatherers.windowFixed(ACCOUNTS_AT_ONCE)).toList()) {
       for (var reading : window.stream().map(one -> startReading(one, asked, clients)).toList()) {
-        Finding finding = reading.get();
-        findings.put(finding.account(), finding);
+        Finding latest = reading.join();
+        Finding finding = findings.merge(latest.account(), latest, Finding::followedBy);
         if (finding.exit() == Exit.NO || finding.exit() == Exit.UNDECIDED) {
           doubted.add(finding.account());
         }
@@ -138,17 +137,39 @@ final class AuditCommand implements Callable<Integer> {
     return doubted;
   }
 
-  private static Supplier<Finding> startReading(
+  /** Reads the balance, then the sites, and the balance again unless they all agree with it. */
+  private static CompletableFuture<Finding> startReading(
       String account, EscrowClient asked, Map<String, EscrowClient> clients) {
-    CompletableFuture<Reply> global = asked.callAsync(Call.balance(account));
+    return asked
+        .callAsync(Call.balance(account))
+        .thenCompose(
+            before ->
+                readSites(account, clients)
+                    .thenCompose(local -> judge(account, before, local, asked)));
+  }
+
+  private static CompletableFuture<Finding> judge(
+      String account, Reply before, Map<String, Reply> local, EscrowClient asked) {
+    Finding ifStill = Finding.of(account, before, local);
+    return ifStill.exit() != Exit.NO
+        ? CompletableFuture.completedFuture(ifStill)
+        : asked
+            .callAsync(Call.balance(account))
+            .thenApply(after -> Finding.of(account, before, local, after));
+  }
+
+  private static CompletableFuture<Map<String, Reply>> readSites(
+      String account, Map<String, EscrowClient> clients) {
     Map<String, CompletableFuture<Reply>> pending = new LinkedHashMap<>();
     clients.forEach(
         (site, client) -> pending.put(site, client.callAsync(Call.localBalance(account))));
-    return () -> {
-      Map<String, Reply> local = new LinkedHashMap<>();
-      pending.forEach((site, reply) -> local.put(site, reply.join()));
-      return Finding.of(account, global.join(), local);
-    };
+    return CompletableFuture.allOf(pending.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              Map<String, Reply> local = new LinkedHashMap<>();
+              pending.forEach((site, reply) -> local.put(site, reply.join()));
+              return local;
+            });
   }
 
   private int report(Collection<Finding> findings) {

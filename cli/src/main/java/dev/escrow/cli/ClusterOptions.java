@@ -3,6 +3,7 @@ package dev.escrow.cli;
 import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Where the cluster is: the running demo, unless addresses are given. */
+/** Where the cluster is: the running demo, unless addresses or a cluster file are given. */
 final class ClusterOptions {
   @Option(names = "--dir", paramLabel = "DIR", description = "The demo's folder (default: .demo).")
   Path dir = DemoCommand.DEFAULT_DIR;
@@ -28,9 +29,16 @@ final class ClusterOptions {
   Map<String, String> addresses = new LinkedHashMap<>();
 
   @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The cluster file, in place of the demo or of --at.")
+  @Nullable Path config;
+
+  @Option(
       names = "--token",
       paramLabel = "TOKEN",
-      description = "The bearer token (default: the demo's, or with --at, $ESCROW_TOKEN).")
+      description =
+          "The bearer token (default: the demo's, or with --at or --config, $ESCROW_TOKEN).")
   @Nullable String token;
 
   // Hides the token and the calls, and checks who answers. The gain was not measured. It is off
@@ -59,10 +67,19 @@ final class ClusterOptions {
 
   /** Each site's addresses, in the order given. */
   Map<String, List<String>> sites() {
-    if (addresses.isEmpty()) {
+    if (isDemo()) {
       return DemoFile.read(dir).grpc();
     }
     Map<String, List<String>> sites = new LinkedHashMap<>();
+    if (config != null) {
+      for (ClusterFile.Site listed : ClusterFile.read(config).sites()) {
+        sites.put(
+            listed.name(),
+            listed.members().stream()
+                .map(node -> listed.nodes().get(node).grpc().toString())
+                .toList());
+      }
+    }
     addresses.forEach((name, list) -> sites.put(name, List.of(list.split(","))));
     return sites;
   }
@@ -84,7 +101,7 @@ final class ClusterOptions {
 
   EscrowClient connect(String siteName) throws IOException {
     var client = EscrowClient.builder(siteName, nodes(siteName)).token(token()).timeout(timeout());
-    String demoAuthority = addresses.isEmpty() ? DemoFile.read(dir).ca() : null;
+    String demoAuthority = isDemo() ? DemoFile.read(dir).ca() : null;
     if (authorities != null) {
       client.tls(authorities);
     } else if (demoAuthority != null) {
@@ -97,13 +114,19 @@ final class ClusterOptions {
     return client.build();
   }
 
+  private boolean isDemo() {
+    return addresses.isEmpty() && config == null;
+  }
+
   private String token() {
     if (token != null) {
       return token;
     }
-    String found = addresses.isEmpty() ? DemoFile.read(dir).token() : System.getenv("ESCROW_TOKEN");
+    String found = isDemo() ? DemoFile.read(dir).token() : System.getenv("ESCROW_TOKEN");
     if (found == null) {
-      throw new IllegalArgumentException("--at needs a token: set ESCROW_TOKEN or give --token");
+      throw new IllegalArgumentException(
+          (config == null ? "--at" : "--config")
+              + " needs a token: set ESCROW_TOKEN or give --token");
     }
     return found;
   }

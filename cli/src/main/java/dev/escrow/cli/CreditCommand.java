@@ -146,7 +146,7 @@ final class CreditCommand implements Callable<Integer> {
           operator.call(
               site,
               "PUT",
-              "/v1/accounts/" + loss.account() + "/credit",
+              "/v1/accounts/" + Operator.encoded(loss.account()) + "/credit",
               "{\"units\": " + total + "}");
       return new Loss(loss.account(), loss.units(), yes.path("units").asLong());
     } catch (InterruptedException e) {

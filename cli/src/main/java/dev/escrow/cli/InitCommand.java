@@ -70,6 +70,13 @@ final class InitCommand implements Callable<Void> {
   Map<String, String> hostsByNewSite = new LinkedHashMap<>();
 
   @Option(
+      names = "--shared-name",
+      paramLabel = "SITE=HOST,...",
+      description =
+          "A name for all of a site's nodes, such as a load balancer's or a DNS name with several addresses. It is added to their certificates, which keep their keys.")
+  Map<String, String> sharedNamesBySite = new LinkedHashMap<>();
+
+  @Option(
       names = "--wan",
       paramLabel = "FILE",
       description = "Round trips between the sites, as in workloads/wan-12.json.")
@@ -107,7 +114,10 @@ final class InitCommand implements Callable<Void> {
   private Void update(Path clusterFile) throws IOException {
     keepOutOfGit();
     if (!hostsByNewSite.isEmpty()) {
-      grow(ClusterFile.read(clusterFile)).write(clusterFile);
+      grow(ClusterFile.read(clusterFile)).amend(clusterFile);
+    }
+    if (!sharedNamesBySite.isEmpty()) {
+      withSharedNames(ClusterFile.read(clusterFile)).amend(clusterFile);
     }
     ClusterFile file = ClusterFile.read(clusterFile);
     file.sites().forEach(this::checkCanSpareTheDismissed);
@@ -118,6 +128,8 @@ final class InitCommand implements Callable<Void> {
       dismiss(file);
       return null;
     }
+    ClusterFile.Site example =
+        hostsByNewSite.isEmpty() ? file.sites().getFirst() : file.sites().getLast();
     System.out.printf(
         """
         Made in %1$s:
@@ -135,7 +147,7 @@ final class InitCommand implements Callable<Void> {
           ESCROW_TOKEN=$(cat %1$s/tokens/admin) ./escrow confirm-nodes SITE \\
               --config %1$s/cluster.json --ca %1$s/tls/ca.pem
         """,
-        dir, file.sites().getFirst().nodes().getFirst().name());
+        dir, example.nodeNames().get(example.members().getFirst()));
     return null;
   }
 
@@ -224,6 +236,20 @@ final class InitCommand implements Callable<Void> {
         roundTrips(sites),
         file.topology().founders(),
         sites);
+  }
+
+  private ClusterFile withSharedNames(ClusterFile file) {
+    var sites = new ArrayList<>(file.sites());
+    sharedNamesBySite.forEach(
+        (name, hosts) -> {
+          int site = file.topology().sites().indexOf(name);
+          if (site < 0) {
+            throw new SetupException("the cluster file has no site " + name);
+          }
+          sites.set(site, sites.get(site).withSharedNames(List.of(hosts.split(",", -1))));
+        });
+    return new ClusterFile(
+        file.secret(), file.retentionS(), file.stewards(), file.rttMs(), file.founders(), sites);
   }
 
   /** Written out, so that the round trips can be corrected later without moving the stewards. */

@@ -30,8 +30,10 @@ record LossReport(Collection<Loss> losses, Set<String> lostBooks) {
           .append(" What is listed for them includes any spending that no survivor heard of.")
           .append(" To find those accounts, see ./escrow credit --unknown-among.\n");
     }
+    BigInteger credited = sum(Loss::credited);
     return text
-        + "%d units of %d accounts were %s".formatted(sum(Loss::units), losses.size(), fate);
+        + "%d units of %d accounts were %s".formatted(sum(Loss::units), losses.size(), fate)
+        + (credited.signum() > 0 ? ", and " + credited + " have been credited" : "");
   }
 
   /** A thousand full accounts would overflow a long. */

@@ -1,5 +1,7 @@
 package dev.escrow.cli;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.escrow.core.Digest;
 import dev.escrow.core.IdKind;
@@ -16,13 +18,12 @@ import dev.escrow.server.machine.HeapPrefault;
 import dev.escrow.simulator.Rehearsal;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -40,6 +41,8 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options.
 final class NodeCommand implements Callable<Void> {
+  private static final long LAST_WORDS_SECONDS = 5;
+
   @Option(
       names = "--config",
       required = true,
@@ -109,10 +112,31 @@ final class NodeCommand implements Callable<Void> {
           "The new IDs a second that this site must sustain (see escrow size). The node warns at its start if its machine is too small for that.")
   double idRate = 1;
 
+  @Option(
+      names = "--drain",
+      paramLabel = "SECONDS",
+      description =
+          "How long to go on serving after SIGTERM while /readyz says 503. It must exceed the time that your load balancer takes to notice (default: 7).")
+  long drainSeconds = 7;
+
   @Override
   public Void call() throws InterruptedException {
-    // A cut may take DNS with it. Peers' last known addresses must do until it is back.
-    Security.setProperty("networkaddress.cache.stale.ttl", "604800");
+    Logging.keepOpenAtExit();
+    try {
+      return run();
+    } catch (RuntimeException failure) {
+      // The failure is printed next. A blocked console must not keep a half-started node alive.
+      CompletableFuture.delayedExecutor(LAST_WORDS_SECONDS, SECONDS)
+          .execute(() -> Runtime.getRuntime().halt(ExitCode.SOFTWARE));
+      Logging.close();
+      throw failure;
+    }
+  }
+
+  private Void run() throws InterruptedException {
+    // The node keeps its peers' addresses itself, and looks a name up again when it doubts one.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "60");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
     // Netty keeps the node's key in a store in memory, where stretching its password only takes
     // time.
@@ -177,18 +201,14 @@ final class NodeCommand implements Callable<Void> {
 
   /** The rehearsal's log is discarded, since its imaginary elections would mislead a reader. */
   private static void rehearse() {
-    PrintStream log = System.err;
-    System.setErr(new PrintStream(OutputStream.nullOutputStream()));
-    try {
-      var _ = Rehearsal.run();
-    } finally {
-      System.setErr(log);
-    }
+    Logging.silently(Rehearsal::run);
   }
 
-  private static void stop(Server server) {
+  private void stop(Server server) {
     try {
+      server.drain(Duration.ofSeconds(drainSeconds));
       server.stop();
+      Logging.close();
       Runtime.getRuntime().halt(ExitCode.OK); // The JVM would report the signal as a failure.
     } catch (InterruptedException e) {
       halt(e);
@@ -206,6 +226,7 @@ final class NodeCommand implements Callable<Void> {
         log.error(
             "Halting. Restart this node; unless its disk failed, report this as a bug.", failure);
       }
+      Logging.close();
     } finally {
       Runtime.getRuntime().halt(ExitCode.SOFTWARE);
     }

@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,6 +16,7 @@ import dev.escrow.server.security.Authority;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -179,7 +181,7 @@ final class Operator {
   private Optional<JsonNode> statusOfRetired(String site) throws InterruptedException {
     List<Retired> nodes = retiredOf(site);
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<Optional<JsonNode>>> calls = askRetired(threads, site, "GET", "/v1/status");
+      List<Future<Optional<JsonNode>>> calls = askRetired(threads, site, "GET", "/v1/status", "");
       for (int i = 0; i < nodes.size(); i++) {
         Optional<JsonNode> status =
             answerTo(calls.get(i)).filter(body -> body.path("ready").asBoolean());
@@ -302,6 +304,11 @@ final class Operator {
     return account -> topology.sites().get(topology.firstStewardOf(translator.account(account)));
   }
 
+  /** One segment of a path. Dots are escaped too, so that ".." is not taken for a step up. */
+  static String encoded(String name) {
+    return URLEncoder.encode(name, UTF_8).replace(".", "%2E");
+  }
+
   ClusterFile clusterFile() {
     return ClusterFile.read(config == null ? dir.resolve("cluster.json") : config);
   }
@@ -325,11 +332,17 @@ final class Operator {
    * answers that come.
    */
   List<JsonNode> callEach(String site, String method, String path) throws InterruptedException {
+    return callEach(site, method, path, "");
+  }
+
+  List<JsonNode> callEach(String site, String method, String path, String body)
+      throws InterruptedException {
     List<Callable<Optional<JsonNode>>> calls = new ArrayList<>();
-    nodes(site).forEach(node -> calls.add(() -> ask(node, method, path, "")));
+    nodes(site).forEach(node -> calls.add(() -> ask(node, method, path, body)));
     List<JsonNode> answers = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<Optional<JsonNode>>> callsOfRetired = askRetired(threads, site, method, path);
+      List<Future<Optional<JsonNode>>> callsOfRetired =
+          askRetired(threads, site, method, path, body);
       for (Future<Optional<JsonNode>> call : threads.invokeAll(calls)) {
         throwIfRefused(call);
         call.resultNow().ifPresent(answers::add);
@@ -350,9 +363,9 @@ final class Operator {
   }
 
   private List<Future<Optional<JsonNode>>> askRetired(
-      ExecutorService threads, String site, String method, String path) {
+      ExecutorService threads, String site, String method, String path, String body) {
     return retiredOf(site).stream()
-        .map(node -> threads.submit(() -> askRetired(node, method, path)))
+        .map(node -> threads.submit(() -> askRetired(node, method, path, body)))
         .toList();
   }
 
@@ -360,11 +373,11 @@ final class Operator {
    * The machine may have an old file, or its address a new owner. So its refusal counts for
    * nothing, and nor does a status by which it has left its site.
    */
-  private Optional<JsonNode> askRetired(Retired node, String method, String path)
+  private Optional<JsonNode> askRetired(Retired node, String method, String path, String body)
       throws InterruptedException {
     try {
-      return ask(node.node(), method, path, "")
-          .filter(body -> !path.equals("/v1/status") || showsAsMember(body, node));
+      return ask(node.node(), method, path, body)
+          .filter(answer -> !path.equals("/v1/status") || showsAsMember(answer, node));
     } catch (IllegalArgumentException refusal) {
       return Optional.empty();
     }
@@ -389,13 +402,14 @@ final class Operator {
    *
    * @return the loops, which end only with a refusal or when they are interrupted
    */
-  List<Future<?>> repeatToEach(ExecutorService threads, String site, String method, String path) {
+  List<Future<?>> repeatToEach(
+      ExecutorService threads, String site, String method, String path, String body) {
     List<Future<?>> loops = new ArrayList<>();
     for (URI node : nodes(site)) {
-      loops.add(threads.submit(() -> repeat(() -> ask(node, method, path, ""))));
+      loops.add(threads.submit(() -> repeat(() -> ask(node, method, path, body))));
     }
     for (Retired node : retiredOf(site)) {
-      loops.add(threads.submit(() -> repeat(() -> askRetired(node, method, path))));
+      loops.add(threads.submit(() -> repeat(() -> askRetired(node, method, path, body))));
     }
     return loops;
   }

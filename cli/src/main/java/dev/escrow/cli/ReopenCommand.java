@@ -1,14 +1,13 @@
 package dev.escrow.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
+import dev.escrow.server.http.InvalidRequestException;
 import dev.escrow.server.http.RequestHeaders;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,10 +117,11 @@ final class ReopenCommand implements Callable<Integer> {
     if (words.length != 3 || !words[2].matches("[0-9]{1,18}")) {
       throw new IllegalArgumentException("'" + line + "' is not ACCOUNT ID UNITS");
     }
-    String id = RequestHeaders.id(words[1]);
-    if (id == null) {
-      throw new IllegalArgumentException(
-          "in '" + line + "', a quoted ID must have \\\" for a quote and \\\\ for a backslash");
+    String id;
+    try {
+      id = RequestHeaders.id(words[1]);
+    } catch (InvalidRequestException mistake) {
+      throw new IllegalArgumentException("in '" + line + "', " + mistake.getMessage(), mistake);
     }
     Call payment = Call.purchase(words[0], id, Long.parseLong(words[2]));
     if (payment.problem() != null) {
@@ -148,7 +148,7 @@ final class ReopenCommand implements Callable<Integer> {
   private Comparison compare(Call payment, String heir) {
     String path =
         "/v1/accounts/%s/blocked-purchases/%s"
-            .formatted(encoded(payment.account()), encoded(payment.id()));
+            .formatted(Operator.encoded(payment.account()), Operator.encoded(payment.id()));
     try {
       JsonNode known = operator.call(heir, dryRun ? "GET" : "PUT", path, "");
       return new Comparison(
@@ -160,11 +160,6 @@ final class ReopenCommand implements Callable<Integer> {
     } catch (InterruptedException e) {
       throw new Operator.Undecided("interrupted; it is safe to run this again");
     }
-  }
-
-  /** Dots are escaped too, so that a name such as ".." is not taken for a step of the path. */
-  private static String encoded(String name) {
-    return URLEncoder.encode(name, UTF_8).replace(".", "%2E");
   }
 
   private static String table(List<Comparison> payments) {

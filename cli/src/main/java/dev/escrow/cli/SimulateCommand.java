@@ -105,7 +105,7 @@ final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give one of a workload file, --seed and --seeds");
     }
     // A thousand nodes' remarks, stamped with the wrong time, would only hide the verdict.
-    System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
+    System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "off");
     boolean passed;
     if (workloadFile != null) {
       Workload workload = WorkloadFile.read(workloadFile);

@@ -46,6 +46,38 @@ class FindingTest {
         .contains("\"purchased\":10", "\"remaining\":7", "\"unchecked\":2", "\"complete\":false");
   }
 
+  @Test
+  void anAccountThatIsSpentBetweenTheReadingsIsSound() {
+    Reply later = new Reply.Balance(10, 5, Map.of("iad", 4L, "fra", 1L));
+    assertThat(withFraHolding(2, later).verdict()).isEqualTo("sound");
+  }
+
+  @Test
+  void aDisagreementWhileRightsMoveIsNeitherSoundNorUnsound() {
+    Reply later = new Reply.Balance(10, 3, Map.of("iad", 5L, "fra", 2L));
+    assertThat(withFraHolding(7, later).verdict()).isEqualTo("unchecked");
+  }
+
+  @Test
+  void aSiteIsUnsoundOnlyIfItDisagreesTwiceInTheSameWay() {
+    Finding first = withFraHolding(7, BALANCE);
+    Finding second = first.followedBy(withFraHolding(6, BALANCE));
+
+    assertThat(second.verdict()).isEqualTo("unchecked");
+    assertThat(second.followedBy(withFraHolding(6, BALANCE)).verdict()).isEqualTo("unsound");
+  }
+
+  @Test
+  void aBalanceThatDoesNotAddUpIsUnsoundEvenInUse() {
+    Finding overspent = withFraHolding(3, new Reply.Balance(10, 4, HELD));
+    assertThat(withFraHolding(7, BALANCE).followedBy(overspent).verdict()).isEqualTo("unsound");
+  }
+
+  private static Finding withFraHolding(long held, Reply later) {
+    return Finding.of(
+        "acme", BALANCE, Map.of("iad", AT_IAD, "fra", new Reply.LocalBalance("fra", held)), later);
+  }
+
   private static String verdict(Reply balance, Reply atFra) {
     return Finding.of("acme", balance, Map.of("iad", AT_IAD, "fra", atFra)).verdict();
   }

@@ -11,7 +11,9 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -126,6 +128,15 @@ final class Lab implements AutoCloseable {
     } catch (ConnectException notYet) {
       return MissingNode.getInstance();
     }
+  }
+
+  /** The time that an operator must confirm, in order to start these nodes. */
+  Instant newestEntry(int... numbers) throws IOException, InterruptedException {
+    List<Instant> times = new ArrayList<>();
+    for (int node : numbers) {
+      times.add(Instant.parse(status(node).path("newest_entry").asText()));
+    }
+    return Collections.max(times);
   }
 
   void awaitReady(int... numbers) throws Exception {

@@ -67,10 +67,23 @@ class OldImagesIT {
     for (int node : RESTORED) {
       lab.awaitAlarm(node, "escrow confirm-nodes lab");
     }
-    assertThat(Run.escrow("confirm-nodes", "lab", "--config=" + lab.file(4)).exit())
+    assertThat(
+            Run.escrow(
+                    "confirm-nodes",
+                    "lab",
+                    "--config=" + lab.file(4),
+                    "--newest-entry=lab=" + lab.newestEntry(RESTORED))
+                .exit())
         .as("the alarm's advice, with the newest file")
         .isEqualTo(Exit.BAD_INPUT);
-    assertThat(Run.escrow("confirm-nodes", "lab", "--config=" + lab.file(1)).exit()).isZero();
+    assertThat(
+            Run.escrow(
+                    "confirm-nodes",
+                    "lab",
+                    "--config=" + lab.file(1),
+                    "--newest-entry=lab=" + lab.newestEntry(RESTORED))
+                .exit())
+        .isZero();
     lab.awaitReady(RESTORED);
 
     lab.start(4);

@@ -1,5 +1,8 @@
 package dev.escrow.cli;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.opentest4j.TestAbortedException;
 
 /** A test that lacks a tool is skipped on a developer's machine, and fails where CI is true. */
@@ -10,6 +13,16 @@ final class Tools {
     if (!present) {
       throw missing(remedy);
     }
+  }
+
+  /** A program on the PATH or among the system's servers. Its Debian package has the same name. */
+  static String program(String name) {
+    return Stream.of((System.getenv("PATH") + ":/usr/sbin").split(":", -1))
+        .map(folder -> Path.of(folder, name))
+        .filter(Files::isExecutable)
+        .findFirst()
+        .orElseThrow(() -> missing("install " + name))
+        .toString();
   }
 
   static RuntimeException missing(String remedy) {

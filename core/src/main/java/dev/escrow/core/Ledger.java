@@ -665,6 +665,11 @@ public final class Ledger {
     return site.nowMillis;
   }
 
+  /** The leader's wall clock in the newest entry that has been applied, or 0 if there is none. */
+  public long wallMillis() {
+    return site.wallClock.millis();
+  }
+
   public Topology topology() {
     return site.topology;
   }

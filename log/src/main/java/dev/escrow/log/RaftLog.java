@@ -400,6 +400,16 @@ public final class RaftLog implements ReplicatedLog {
         && !outOfTouch;
   }
 
+  /** The newest of the machine's entries that this node holds but has not applied, if any. */
+  public Optional<byte[]> newestUnapplied() {
+    for (Entry entry : replica.tail().reversed()) {
+      if (entry.content() instanceof Content.Data data) {
+        return Optional.of(data.bytes());
+      }
+    }
+    return Optional.empty();
+  }
+
   @Override
   public Progress progress() {
     Membership committed = replica.committedMembership();

@@ -1,5 +1,7 @@
 package dev.escrow.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.escrow.api.Behind;
 import dev.escrow.log.ReplicatedLog;
 import dev.escrow.node.Caller;
@@ -9,6 +11,8 @@ import dev.escrow.node.Node;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.node.Orders;
 import dev.escrow.server.door.Backend;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** The real node. The doors' tests put one in its place whose replies they can hold back. */
 public record NodeBackend(Node node) implements Backend {
@@ -46,6 +50,17 @@ public record NodeBackend(Node node) implements Backend {
   @Override
   public NodeStatus status() {
     return node.status();
+  }
+
+  @Override
+  public @Nullable Instant newestEntry() {
+    long millis = node.newestEntryMillis();
+    return millis == 0 ? null : Instant.ofEpochSecond(MILLISECONDS.toSeconds(millis));
+  }
+
+  @Override
+  public long retentionSeconds() {
+    return node.ledger().topology().retentionSeconds();
   }
 
   @Override

@@ -2,23 +2,23 @@ package dev.escrow.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.joining;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.escrow.host.Host;
 import dev.escrow.log.ReplicatedLog;
-import dev.escrow.log.ReplicatedLog.Obstacle;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.door.Backend;
 import dev.escrow.server.door.Lobby;
+import dev.escrow.server.door.LookupHorizon;
 import dev.escrow.server.door.Metrics;
 import dev.escrow.server.door.View;
 import dev.escrow.server.grpc.DoorRehearsal;
 import dev.escrow.server.grpc.GrpcDoor;
 import dev.escrow.server.http.HttpDoor;
 import dev.escrow.server.machine.DataFolder;
+import dev.escrow.server.machine.DescriptorBudget;
 import dev.escrow.server.machine.FileDisk;
+import dev.escrow.server.machine.NativeLibraries;
 import dev.escrow.server.machine.NettyLoop;
 import dev.escrow.server.machine.RuntimeFile;
 import dev.escrow.server.machine.Sockets;
@@ -26,8 +26,10 @@ import dev.escrow.server.peer.PeerNetwork;
 import dev.escrow.server.peer.SiteSize;
 import dev.escrow.server.security.Guard;
 import dev.escrow.server.security.Tls;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -47,8 +49,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final Duration NAME_PATIENCE = Duration.ofMinutes(5);
   private static final long HAND_OVER_MILLIS = 2_000;
-  private static final long DRAIN_MILLIS = 3_000;
+  private static final long LAST_CALLS_MILLIS = 3_000;
 
   /**
    * Time for callers to hear that this node is stopping, and for the farthest site to hear of its
@@ -70,6 +73,10 @@ public final class Server {
   private final Lobby lobby;
   private final EventLoopGroup doorThreads;
   private final GrpcDoor grpc;
+  private final Channel httpPort;
+  private final List<String> libraryAlarms;
+  private final Instant started = Instant.now();
+  private final LookupHorizon lookupHorizon = new LookupHorizon();
   private final StaleFileCheck fileCheck = new StaleFileCheck();
   private ClusterFile file;
 
@@ -81,9 +88,12 @@ public final class Server {
   public Server(Settings settings, Function<Host, Backend> newNode, Consumer<Throwable> onFailure) {
     this.settings = settings;
     file = settings.file();
+    settings.awaitOwnNames(NAME_PATIENCE);
     settings.checkExposure();
+    var descriptors = DescriptorBudget.ofThisProcess(file);
     tls =
         settings.tls() == null ? null : Tls.load(settings.tls(), settings.file(), settings.self());
+    libraryAlarms = NativeLibraries.alarms(tls != null);
     guard = new Guard(settings.tokenKeys(), InstantSource.system());
     settings.addresses().forEach(Sockets::checkFree);
     folder = DataFolder.claim(settings.data(), settings.file(), settings.self());
@@ -110,7 +120,11 @@ public final class Server {
     loop.execute(() -> keep(bootMemory));
     grpc = new GrpcDoor(settings.member().grpc(), lobby, tls, doorThreads);
     watch.onNews(grpc::announce);
-    HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);
+    httpPort = HttpDoor.open(settings.member().http(), lobby, tls, doorThreads);
+    LOG.info(
+        "With its limit on open files, this node takes {} HTTP and {} gRPC connections",
+        descriptors.connections(DescriptorBudget.Port.HTTP),
+        descriptors.connections(DescriptorBudget.Port.GRPC));
   }
 
   /** For tests, which hold them up. */
@@ -128,15 +142,33 @@ public final class Server {
         });
   }
 
+  /**
+   * Says that this node is not ready and hands over the lead, but serves on for the given time.
+   * That lets load balancers notice before {@link #stop} turns calls away.
+   */
+  public void drain(Duration time) throws InterruptedException {
+    if (time.isPositive()) {
+      LOG.info("Stopping in {} s, so that load balancers can take this node out", time.toSeconds());
+      watch.markStopping();
+      lobby.drain();
+      loop.execute(() -> node.handOver(() -> {}));
+      Thread.sleep(time);
+    }
+  }
+
   /** Hands over the lead, answers the calls that are open, and closes everything. */
   public void stop() throws InterruptedException {
     watch.markStopping();
+    lobby.drain();
     var handedOver = new CountDownLatch(1);
     loop.execute(() -> node.handOver(handedOver::countDown));
     handedOver.await(HAND_OVER_MILLIS, MILLISECONDS);
+    // A refused connection can safely be tried at another node, so the ports close first.
+    httpPort.close().await();
+    grpc.stopListening();
     Thread.sleep(NOTICE_MILLIS);
     lobby.close();
-    for (long waited = 0; lobby.openCalls() > 0 && waited < DRAIN_MILLIS; waited += 10) {
+    for (long waited = 0; lobby.openCalls() > 0 && waited < LAST_CALLS_MILLIS; waited += 10) {
       Thread.sleep(10);
     }
     grpc.close();
@@ -191,7 +223,13 @@ public final class Server {
     var counters = new TreeMap<>(status.counters());
     counters.putAll(network.counters());
     List<String> alarms = new ArrayList<>(status.alarms());
-    status.obstacle().map(this::explain).ifPresent(alarms::add);
+    ClusterFile.Site site = file.sites().get(settings.self().site());
+    Instant newestEntry = node.newestEntry();
+    status
+        .obstacle()
+        .map(new ObstacleAlarms(file, site, newestEntry, started)::explain)
+        .ifPresent(alarms::add);
+    alarms.addAll(libraryAlarms);
     fileCheck.alarm(status.ready()).ifPresent(alarms::add);
     guard.alarm().ifPresent(alarms::add);
     if (tls != null) {
@@ -199,75 +237,16 @@ public final class Server {
     }
     return new View(
         file,
-        settings.file().sites().get(settings.self().site()).name(),
+        site.name(),
         settings.member().name(),
         settings.self().number(),
-        status.ready(),
+        View.State.RUNNING,
         node.leads(),
         status,
         alarms,
-        counters);
-  }
-
-  /** The log knows nodes only by their numbers, and an operator needs their names. */
-  private String explain(Obstacle obstacle) {
-    return switch (obstacle) {
-      case Obstacle.Rival() ->
-          "another machine runs as this node, so this one takes no part; stop the one that was replaced";
-      case Obstacle.BrokenLink() ->
-          "this node hears its leader but cannot exchange messages with it, so it takes no calls; mend the network between them";
-      case Obstacle.Objection(String reason) -> "this node cannot vote: " + reason;
-      case Obstacle.Silence(List<Integer> nodes) when nodes.isEmpty() ->
-          "this node cannot vote until its site has a leader; look for a full disk";
-      case Obstacle.Silence(List<Integer> nodes) ->
-          "this node hears no leader, and cannot vote until it hears from "
-              + namesOf(nodes)
-              + "; start each, or if it is gone for good, run: escrow declare-lost NODE";
-      case Obstacle.Unconfirmed() ->
-          "this site's machines have restarted and may be old images, so it waits until another site vouches for it;"
-              + " if none can, run this with the newest cluster file, never with a node's own copy: escrow confirm-nodes "
-              + file.sites().get(settings.self().site()).name();
-      case Obstacle.Unfounded() ->
-          "none of this site's nodes has any data, so it waits to be founded; if it has ever served, start the nodes that have its data instead;"
-              + " if it is new, run this with the newest cluster file, never with a node's own copy: escrow confirm-nodes "
-              + file.sites().get(settings.self().site()).name();
-      case Obstacle.Emptied(List<Integer> nodes) ->
-          "this site waits, because most of its nodes came back without their data, and the rest may lack its last sales: "
-              + namesOf(nodes)
-              + "; restart those on their own disks, and look for a volume that is not mounted;"
-              + " only if the disks are gone for good, and at the risk that units are spent twice, run: escrow confirm-nodes "
-              + file.sites().get(settings.self().site()).name();
-      case Obstacle.Outdated() ->
-          "this node does not serve, because another site knows of a change of its site's nodes that its data lacks;"
-              + " keep its data folder, give it the newest cluster file, and start the nodes that the file lists";
-      case Obstacle.Outgrown(List<Integer> founders) ->
-          "this site does not take up the cluster file's list of nodes, since a minority of them"
-              + " could found it again from old images; list fewer nodes, or also retire 1 of "
-              + namesOf(founders)
-              + " for good";
-      case Obstacle.UnrecordedReturns(List<Integer> nodes) when nodes.isEmpty() ->
-          "this site does not take up the cluster file's list of nodes, since its list 'returned' has been longer;"
-              + " give this node the newest file, or put the names back";
-      case Obstacle.UnrecordedReturns(List<Integer> nodes) ->
-          "this site does not take up the cluster file's list of nodes, since these have left it: "
-              + namesOf(nodes)
-              + "; name them in 'retired', or to take them back, append them to the site's list 'returned'";
-      case Obstacle.Unannounced(List<Integer> sites) ->
-          "this site's change of nodes waits until these sites have heard of it: "
-              + sites.stream().map(this::nameOfSite).collect(joining(", "))
-              + "; give them the cluster file, and mend the network between this site and them";
-    };
-  }
-
-  private String nameOfSite(int site) {
-    return site < file.sites().size() ? file.sites().get(site).name() : "site " + site;
-  }
-
-  private String namesOf(List<Integer> nodes) {
-    List<String> names = file.sites().get(settings.self().site()).nodeNames();
-    return nodes.stream()
-        .map(node -> node < names.size() ? names.get(node) : "node " + node)
-        .collect(joining(", "));
+        counters,
+        newestEntry,
+        lookupHorizon.advance(node.retentionSeconds(), status.ready(), loop.nanos()));
   }
 
   private void watchProcess(Host host) {
@@ -287,7 +266,12 @@ public final class Server {
         "process_start_time_seconds",
         "When this process started.",
         () -> ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3);
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    var system = DescriptorBudget.system();
+    metrics.watch(
+        "process_max_fds", "The most files that it may open.", system::getMaxFileDescriptorCount);
+    metrics.watchTotal(
+        "escrow_stalled_seconds_total",
+        () -> watch.view().counters().getOrDefault(NodeStatus.STALLED_MILLIS, 0L) / 1e3);
     metrics.watchTotal("process_cpu_seconds_total", () -> system.getProcessCpuTime() / 1e9);
     metrics.watch(
         "escrow_token_expiry_timestamp_seconds",

@@ -1,13 +1,20 @@
 package dev.escrow.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
+import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * How to run one node.
@@ -32,6 +39,38 @@ public record Settings(
 
   List<Address> addresses() {
     return List.of(member().peer(), member().http(), member().grpc());
+  }
+
+  /**
+   * Waits until each of the node's own names leads to this machine. An orchestrator may register a
+   * name only after the process has started, or leave it at the last machine's address for a while.
+   */
+  void awaitOwnNames(Duration patience) {
+    long limitNanos = System.nanoTime() + patience.toNanos();
+    for (Address address : addresses()) {
+      for (int tries = 0; !address.isNumeric() && !isOfThisMachine(address); tries++) {
+        if (System.nanoTime() - limitNanos >= 0) {
+          throw new SetupException(
+              "cannot listen on " + address + ": the name does not lead to this machine");
+        }
+        if (tries == 0) {
+          LoggerFactory.getLogger(Server.class)
+              .warn(
+                  "Waiting up to {} s for the name {} to lead to this machine",
+                  patience.toSeconds(),
+                  address.host());
+        }
+        LockSupport.parkNanos(MILLISECONDS.toNanos(500));
+      }
+    }
+  }
+
+  private static boolean isOfThisMachine(Address address) {
+    try (var _ = new DatagramSocket(new Address(address.host(), 0).resolve())) {
+      return true;
+    } catch (IOException unknownOrForeign) {
+      return false;
+    }
   }
 
   void checkExposure() {

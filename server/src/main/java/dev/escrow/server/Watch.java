@@ -26,6 +26,9 @@ final class Watch {
   /** A loop that has not run for this long is not fit to be sent calls. */
   private static final long STUCK_NANOS = SECONDS.toNanos(1);
 
+  /** After this long, a supervisor should restart the process. */
+  private static final long HUNG_NANOS = SECONDS.toNanos(60);
+
   private final Loop loop;
   private final Supplier<View> look;
   private final Set<String> cutSites = new HashSet<>();
@@ -41,7 +44,7 @@ final class Watch {
 
   /** On the loop, before any other thread asks for a view. */
   void start() {
-    latest = look.get().unready();
+    latest = look.get().in(View.State.STALLED); // So that the first refresh logs if it is ready.
     latest.alarms().forEach(LOG::error);
     tick();
   }
@@ -59,7 +62,14 @@ final class Watch {
 
   View view() {
     View view = requireNonNull(latest);
-    return stopping || loop.nanos() - lookedNanos > STUCK_NANOS ? view.unready() : view;
+    long idleNanos = loop.nanos() - lookedNanos;
+    if (stopping) {
+      return view.in(View.State.STOPPING);
+    }
+    if (idleNanos > STUCK_NANOS) {
+      return view.in(idleNanos > HUNG_NANOS ? View.State.HUNG : View.State.STALLED);
+    }
+    return view;
   }
 
   private void tick() {

@@ -128,8 +128,8 @@ class HttpDoorTest {
         [3]
         {"units": 0}
         {"units": -3}
-        {"units": 3.0}
-        {"units": 3e0}
+        {"units": 3.5}
+        {"units": 3e-1}
         {"units": 03}
         {"units": "3"}
         {"units": null}
@@ -157,8 +157,8 @@ class HttpDoorTest {
     assertThat(http.get(REDEMPTIONS + "/%zz").outcome()).isEqualTo("400 invalid");
     assertThat(http.get(REDEMPTIONS + "/job?1").outcome()).isEqualTo("400 invalid");
     assertThat(http.get("/v1/accounts/acme?view=all").outcome()).isEqualTo("400 invalid");
-    assertThat(http.get("/v1/accounts/acme/redemption/job").outcome()).isEqualTo("404 invalid");
-    assertThat(http.get(REDEMPTIONS).headers()).containsEntry("allow", "POST");
+    assertThat(http.get("/v1/accounts/acme/redemption/job").outcome()).isEqualTo("400 invalid");
+    assertThat(http.get("/v1/accounts/acme/purchases").headers()).containsEntry("allow", "POST");
   }
 
   @Test
@@ -223,11 +223,11 @@ class HttpDoorTest {
 
   @Test
   void takesATargetInAbsoluteForm() {
-    assertThat(http.get("http://escrow:8100/v1/accounts/acme/redemptions/a/b").status())
+    assertThat(http.get("http://escrow:8100/v1/accounts/acme/redemptions/a%2Fb").status())
         .isEqualTo(200);
     assertThat(http.get("HTTPS://[::1]/v1/accounts/acme?view=local").status()).isEqualTo(200);
     assertThat(http.get("http://escrow?/v1/accounts/acme").outcome()).isEqualTo("404 invalid");
-    assertThat(http.get("/v1/accounts/acme/redemptions/http://a/b").status()).isEqualTo(200);
+    assertThat(http.get("/v1/accounts/acme/redemptions/http:%2F%2Fa%2Fb").status()).isEqualTo(200);
 
     assertThat(server.node.calls())
         .containsExactly(

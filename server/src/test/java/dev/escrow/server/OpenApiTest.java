@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.MintedId;
 import dev.escrow.server.RawHttp.Response;
 import dev.escrow.server.security.Role;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Locale;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Provokes every response that docs/openapi.yaml lists, and holds it against its schema. */
 class OpenApiTest {
@@ -58,6 +64,28 @@ class OpenApiTest {
         .containsExactlyInAnyOrderElementsOf(Arrays.stream(Code.values()).map(Code::text).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"iad", "us-east-1", "dc_2_"})
+  void aMintedIdIsAsDescribedWhateverItsSiteIsCalled(String site) {
+    var random = new SplittableRandom(1);
+    for (int n = 0; n < 1_000; n++) {
+      String id = MintedId.mint(site, random.nextLong(1L << 48), random);
+      assertThat(id).matches(document.requiredAt("/components/schemas/MintedId/pattern").asText());
+      assertThat(MintedId.parse(id)).extracting(MintedId::site).isEqualTo(site);
+    }
+  }
+
+  @Test
+  void anAccountMayHaveExactlyTheCharactersDescribed() {
+    String pattern = document.requiredAt("/components/parameters/Account/schema/pattern").asText();
+    for (char c = 0; c < 256; c++) {
+      String account = "a" + c + "b";
+      assertThat(Call.balance(account).problem() == null)
+          .as(account)
+          .isEqualTo(account.matches(pattern));
+    }
+  }
+
   private Response provoke(String method, String path, int status) {
     if (path.matches("/readyz|.*/(holdings|losses)")) {
       server.node.ready = status != 503;
@@ -80,9 +108,13 @@ class OpenApiTest {
             .replace("{site}", account)
             .replace("{id}", "job-1")
             .replace("{node}", status == 400 ? "fra-0" : "iad-0");
+    if (!method.equals("post") && path.matches(".*/(redemptions|blocked-purchases)")) {
+      return http.ask(
+          http.start(method.toUpperCase(Locale.ROOT), target) + "Idempotency-Key: job-1\r\n\r\n");
+    }
     return switch (method) {
       case "post" -> http.post(target, "job-1", "{\"units\": 3}");
-      case "put" -> http.put(target, "{\"units\": 3}");
+      case "put" -> http.put(target, path.endsWith("{names}") ? "" : "{\"units\": 3}");
       default -> http.get(target);
     };
   }

@@ -17,6 +17,7 @@ import dev.escrow.node.NodeStatus;
 import dev.escrow.node.Orders;
 import dev.escrow.server.door.Backend;
 import dev.escrow.store.Store;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class ScriptedNode implements Backend, Orders {
   final Queue<String> ordered = new ConcurrentLinkedQueue<>();
   volatile boolean ready = true;
   volatile int leader = 0;
+  volatile @Nullable Instant newestEntry;
 
   private final Loop loop;
   private final List<Runnable> held = new ArrayList<>();
@@ -224,6 +226,16 @@ public final class ScriptedNode implements Backend, Orders {
         List.of(),
         Store.Usage.NONE,
         counters);
+  }
+
+  @Override
+  public @Nullable Instant newestEntry() {
+    return newestEntry;
+  }
+
+  @Override
+  public long retentionSeconds() {
+    return 86_400;
   }
 
   @Override

@@ -183,7 +183,8 @@ class ServerTest {
       await("both are open", () -> server.node.seen.size() == 2);
 
       Thread stopping = Thread.startVirtualThread(server::stop);
-      await("it turns calls away", () -> latecomer.get("/v1/accounts/acme").status() == 503);
+      await("it turns calls away", () -> !server.node.seen.element().caller().isWaiting());
+      assertThat(latecomer.get("/v1/accounts/acme").status()).isEqualTo(503);
       assertThat(server.node.leads()).isFalse();
       server.node.release();
 
@@ -192,6 +193,27 @@ class ServerTest {
       assertThat(stream.replies).containsEntry(0L, new Reply.Yes(1, "iad", false));
       assertThat(stream.batches.getLast().getReady()).isFalse();
       stopping.join();
+    }
+  }
+
+  @Test
+  void aDrainingNodeIsNotReadyButServesAndEndsEachConnection() throws Exception {
+    try (var server = TestServer.plain(folder);
+        RawHttp caller = server.http();
+        RawHttp balancer = server.http()) {
+      caller.send(caller.getting("/v1/accounts/held") + caller.getting("/v1/accounts/acme"));
+      await("both are open", () -> server.node.seen.size() == 2);
+
+      server.drain();
+      server.node.release();
+
+      assertThat(balancer.get("/readyz").body()).contains("503", "this node is stopping");
+      assertThat(caller.read().headers()).doesNotContainKey("connection");
+      RawHttp.Response last = caller.read();
+      assertThat(last.status()).isEqualTo(200);
+      assertThat(last.headers()).containsEntry("connection", "close");
+      assertThat(caller.rest()).isEmpty();
+      assertThat(server.node.leads()).isFalse();
     }
   }
 

@@ -21,6 +21,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -116,6 +117,10 @@ final class TestServer implements AutoCloseable {
     }
     return ClientInterceptors.intercept(
         channel, MetadataUtils.newAttachHeadersInterceptor(headers));
+  }
+
+  void drain() throws InterruptedException {
+    server.drain(Duration.ofMillis(1));
   }
 
   synchronized void stop() {

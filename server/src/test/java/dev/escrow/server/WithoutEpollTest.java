@@ -9,6 +9,7 @@ import io.netty.channel.epoll.Epoll;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The JDK's selectors report no hang-up on a socket that is not being read, and fewer sockets. */
@@ -49,6 +50,8 @@ class WithoutEpollTest {
       throws Exception {
     try (var server = TestServer.plain(folder)) {
       RawHttp http = server.http();
+      assertThat(http.get("/v1/status").body().contains("cannot load its native epoll"))
+          .isEqualTo(OS.LINUX.isCurrentOs());
       String redemption = http.posting("/v1/accounts/held/redemptions", "job", "{\"units\": 1}");
       http.send(redemption.repeat(300));
       Clusters.await("the calls", () -> server.node.seen.size() == 256);

@@ -76,6 +76,7 @@ final class Launcher {
             List.of(
                 "node",
                 "--found",
+                "--drain=0",
                 "--config=" + config,
                 "--name=" + name,
                 "--data=" + data,

@@ -2,6 +2,7 @@ package dev.escrow.server.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 
 /** A host and a port, written {@code host:port} or {@code [::1]:port}. */
@@ -19,6 +20,11 @@ public record Address(String host, int port) {
       throw new SetupException("'" + text + "' is not host:port");
     }
     return new Address(text.substring(0, colon).replaceAll("^\\[(.*)]$", "$1"), port);
+  }
+
+  /** Whether the host is an IP address, and so needs no lookup. */
+  public boolean isNumeric() {
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
 
   /** Looks the host up, which may block. */

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.escrow.core.Topology;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Cluster;
+import io.netty.util.NetUtil;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -45,12 +46,15 @@ public record ClusterFile(
    * @param retired names of nodes that are to leave; they stay listed, since a node is known by its
    *     position
    * @param returned names of nodes that have been taken back, once for each time. It only grows
+   * @param sharedNames host names by which callers reach any of its nodes. Every node's certificate
+   *     has them
    */
   public record Site(
       String name,
       List<Member> nodes,
       @Nullable List<String> retired,
-      @Nullable List<String> returned) {
+      @Nullable List<String> returned,
+      @Nullable List<String> sharedNames) {
     public Site {
       require(
           required(name, "name").matches("[a-z][a-z0-9_-]{0,31}"),
@@ -61,11 +65,25 @@ public record ClusterFile(
           "a site has 1 to " + MAX_NODES_PER_SITE + " nodes");
       List<String> names = nodes.stream().map(Member::name).toList();
       require(returned == null || names.containsAll(returned), "returned names a site's own nodes");
+      require(
+          sharedNames == null
+              || sharedNames.stream()
+                  .allMatch(
+                      host -> host.matches("[A-Za-z0-9*._-]+") || NetUtil.isValidIpV6Address(host)),
+          "a shared name is a host name or an IP address, with no port");
       if (retired != null) {
         require(
             names.containsAll(retired) && !retired.containsAll(names),
             "retired names some of a site's nodes, but not all");
       }
+    }
+
+    public Site(
+        String name,
+        List<Member> nodes,
+        @Nullable List<String> retired,
+        @Nullable List<String> returned) {
+      this(name, nodes, retired, returned, null);
     }
 
     public Site(String name, List<Member> nodes, @Nullable List<String> retired) {
@@ -74,6 +92,14 @@ public record ClusterFile(
 
     public Site(String name, List<Member> nodes) {
       this(name, nodes, null);
+    }
+
+    public Site withSharedNames(List<String> more) {
+      List<String> all =
+          Stream.concat(requireNonNullElse(sharedNames, List.<String>of()).stream(), more.stream())
+              .distinct()
+              .toList();
+      return new Site(name, nodes, retired, returned, all);
     }
 
     /** The name of each node, by its number. */
@@ -177,6 +203,11 @@ public record ClusterFile(
 
   public void write(Path path) {
     JsonFiles.write(path, this);
+  }
+
+  /** Adds to an existing file what this one has beyond it, and keeps the file's comments. */
+  public void amend(Path path) {
+    JsonFiles.amend(path, this);
   }
 
   public Cluster cluster() {

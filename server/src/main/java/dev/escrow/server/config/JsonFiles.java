@@ -1,11 +1,16 @@
 package dev.escrow.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -18,7 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Records kept as JSON files that people may edit: read strictly, and replaced atomically. */
+/**
+ * Records kept as JSON files that people may edit. They may have comments and trailing commas, but
+ * no unknown member. They are replaced atomically.
+ */
 public final class JsonFiles {
   /** No token key is shorter, nor is a cluster's secret as {@code escrow init} makes it. */
   private static final int SECRET_LENGTH = 32;
@@ -30,7 +38,10 @@ public final class JsonFiles {
           .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .enable(
+              JsonReadFeature.ALLOW_JAVA_COMMENTS,
+              JsonReadFeature.ALLOW_YAML_COMMENTS,
+              JsonReadFeature.ALLOW_TRAILING_COMMA)
           .enable(SerializationFeature.INDENT_OUTPUT)
           .build();
 
@@ -49,8 +60,8 @@ public final class JsonFiles {
   }
 
   static <T> T parse(byte[] content, Class<T> type, Path path) {
-    try {
-      return required(JSON.readValue(content, type), path + ": the content");
+    try (JsonParser parser = new WholeNumbers(JSON.createParser(content))) {
+      return required(JSON.readValue(parser, type), path + ": the content");
     } catch (JsonProcessingException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       String complaint =
@@ -87,6 +98,42 @@ public final class JsonFiles {
     }
   }
 
+  /** Changes a file that holds an earlier form of the value. See {@link JsonAmendment}. */
+  static void amend(Path path, Object value) {
+    try {
+      String text = new String(bytesOf(path), UTF_8).replaceFirst("^\uFEFF", "");
+      SecretFiles.write(path, JsonAmendment.apply(JSON, text, JSON.valueToTree(value)));
+    } catch (IOException e) {
+      throw new SetupException("cannot write " + path, e);
+    }
+  }
+
+  /** Reads 60.0 as an integer but refuses 1.5, which Jackson would round down. */
+  private static final class WholeNumbers extends JsonParserDelegate {
+    WholeNumbers(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public int getValueAsInt() throws IOException {
+      checkWhole();
+      return super.getValueAsInt();
+    }
+
+    @Override
+    public long getValueAsLong() throws IOException {
+      checkWhole();
+      return super.getValueAsLong();
+    }
+
+    private void checkWhole() throws IOException {
+      if (hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+          && getDoubleValue() != Math.rint(getDoubleValue())) {
+        throw MismatchedInputException.from(this, Long.class, "not a whole number");
+      }
+    }
+  }
+
   /** For the constructors of such records, which get null for a member that was left out. */
   public static <T> T required(@Nullable T value, String member) {
     if (value == null) {
@@ -100,7 +147,10 @@ public final class JsonFiles {
       case UnrecognizedPropertyException unknown ->
           "unknown member; the known ones are " + unknown.getKnownPropertyIds();
       case MismatchedInputException _ -> "a value is missing or of the wrong type";
-      default -> "not JSON"; // The parser's own words may quote a secret.
+      // The parser's own words may quote a secret.
+      default ->
+          "not JSON"
+              + (e.getLocation() == null ? "" : " at column " + e.getLocation().getColumnNr());
     };
   }
 

@@ -7,6 +7,8 @@ import dev.escrow.node.Cluster;
 import dev.escrow.node.Intake;
 import dev.escrow.node.NodeStatus;
 import dev.escrow.node.Orders;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** What a server needs of the node inside it. All but {@link #intake} runs on the node's loop. */
 public interface Backend {
@@ -25,6 +27,12 @@ public interface Backend {
   int highestMember();
 
   NodeStatus status();
+
+  /** When the newest entry of this node's log was made, to the second. Null if none. */
+  @Nullable Instant newestEntry();
+
+  /** The period that the site keeps to, which the node's own cluster file may not have. */
+  long retentionSeconds();
 
   boolean leads();
 

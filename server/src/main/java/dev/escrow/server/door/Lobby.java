@@ -69,6 +69,7 @@ public final class Lobby {
   private final HotAccounts hotAccounts;
   private final Shares openCalls = new Shares(MAX_OPEN_CALLS);
   private final Map<ScheduledExecutorService, Laps> lapsByThread = new ConcurrentHashMap<>();
+  private volatile boolean draining;
   private volatile boolean closed;
 
   public Lobby(Loop loop, Backend backend, Guard guard, Metrics metrics, Supplier<View> view) {
@@ -134,9 +135,24 @@ public final class Lobby {
     return openCalls.taken();
   }
 
+  /** Calls are still served, but connections end as soon as they owe nothing. */
+  public void drain() {
+    draining = true;
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
   /** Turns new calls away. Those that are open still get their replies. */
   public void close() {
     closed = true;
+  }
+
+  private Reply withHorizon(Reply reply) {
+    return reply instanceof Reply.Problem problem && problem.code() == Code.NOT_FOUND
+        ? LookupHorizon.notCharged(view().lookupHorizonSeconds())
+        : reply;
   }
 
   /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
@@ -363,7 +379,7 @@ public final class Lobby {
         for (int i = 0; i < replies.size(); i++) {
           long tag = tickets.handIn(answered.getInt(i));
           endTokenReview(tag);
-          listener.reply(tag, replies.get(i));
+          listener.reply(tag, withHorizon(replies.get(i)));
         }
         listener.flush();
       } finally {

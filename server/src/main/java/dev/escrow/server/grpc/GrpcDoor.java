@@ -8,7 +8,7 @@ import dev.escrow.server.config.Address;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.machine.Arrivals;
-import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.DescriptorBudget;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Tls;
 import io.grpc.Server;
@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The gRPC port: the Escrow service and reflection for those with a token, and health for all. */
 public final class GrpcDoor {
-  private static final int MAX_CONNECTIONS = 6_144;
   private static final int MAX_CALLS_PER_CONNECTION = 1_024;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
@@ -41,7 +40,9 @@ public final class GrpcDoor {
     TRANSPORT_LOG.setLevel(Level.SEVERE);
     this.lobby = lobby;
     this.service = new EscrowService(lobby);
-    var limit = new ConnectionLimit(MAX_CONNECTIONS, Credentials::objectBytes);
+    var limit =
+        DescriptorBudget.ofThisProcess(lobby.view().file())
+            .limitFor(DescriptorBudget.Port.GRPC, Credentials::objectBytes);
     var credentials = new Credentials(lobby.guard(), limit);
     var healthLimit = new HealthLimit();
     server =
@@ -91,6 +92,11 @@ public final class GrpcDoor {
 
   void closeNow() {
     server.shutdownNow();
+  }
+
+  /** Closes the port, and tells callers to start no more calls here. Open streams go on. */
+  public void stopListening() {
+    server.shutdown();
   }
 
   /** Gives the last replies a moment to leave. Streams end when the threads do. */

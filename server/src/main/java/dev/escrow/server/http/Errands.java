@@ -9,6 +9,7 @@ import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.door.View;
 import dev.escrow.server.http.Router.Errand;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -69,7 +70,7 @@ final class Errands {
           number < 0 ? Optional.of("it is no node of " + view.site()) : orders.declareLost(number);
       if (refusal.isPresent()) {
         String detail = view.name() + " will not take " + name + " as lost: " + refusal.get();
-        respond.accept(() -> Responses.problem(new Reply.Problem(Code.INVALID, detail)));
+        respond.accept(() -> Problems.of(new Reply.Problem(Code.INVALID, detail)));
       } else {
         LOG.info("An operator has declared {} lost", name);
         respond.accept(() -> Responses.declaredLost(name));
@@ -80,8 +81,10 @@ final class Errands {
   /**
    * The names are those of all the site's nodes, with commas between, as {@link
    * ClusterFile.Site#markedNodeNames} marks them.
+   *
+   * @param newestEntry when the site's newest entry was made, by the operator's word
    */
-  static Errand confirmNodes(String site, String names, View view) {
+  static Errand confirmNodes(String site, String names, @Nullable Instant newestEntry, View view) {
     ClusterFile.Site own = view.ownSite();
     List<String> given = List.of(names.split(",", -1));
     Set<Integer> members =
@@ -96,17 +99,31 @@ final class Errands {
         refusal = Optional.of("it is a node of " + view.site());
       } else if (!sameMarks) {
         refusal = Optional.of("its cluster file lists other nodes");
+      } else if (!confirmsAge(newestEntry, view)) {
+        refusal =
+            Optional.of(
+                "its newest entry is from %s, and it may be a restored copy; if the site has not served since, send the latest newest_entry in its nodes' statuses as {\"newest_entry\": \"TIME\"}"
+                    .formatted(view.newestEntry()));
       } else {
         refusal = orders.confirmMembers(members);
       }
       if (refusal.isPresent()) {
         String detail = view.name() + " will not take these as its site's nodes: " + refusal.get();
-        respond.accept(() -> Responses.problem(new Reply.Problem(Code.INVALID, detail)));
+        respond.accept(() -> Problems.of(new Reply.Problem(Code.INVALID, detail)));
       } else {
         LOG.info("An operator has confirmed that this site's nodes are {}", names);
         respond.accept(() -> Responses.confirmed(site));
       }
     };
+  }
+
+  /** No time is needed to found a site, or for one that has started already. */
+  private static boolean confirmsAge(@Nullable Instant confirmed, View view) {
+    Instant own = view.newestEntry();
+    return own == null
+        || view.status().ready()
+        || view.status().leader() >= 0
+        || (confirmed != null && !confirmed.isBefore(own));
   }
 
   private static List<String> markedAmong(List<String> names) {
@@ -125,7 +142,7 @@ final class Errands {
       }
       return () -> ifDone.apply(yes);
     }
-    return () -> Responses.problem((Reply.Problem) reply);
+    return () -> Problems.of((Reply.Problem) reply);
   }
 
   /** The query is empty, or {@code from=N}. */
@@ -145,7 +162,7 @@ final class Errands {
                     surveyed(
                         site == null ? orders.writtenOff(from) : orders.lastHeldAt(site, from)));
               } else {
-                respond.accept(() -> Responses.problem(BEHIND));
+                respond.accept(() -> Problems.of(BEHIND));
               }
             });
       }
@@ -162,6 +179,6 @@ final class Errands {
         new Reply.Problem(
             Code.INVALID,
             "the site must be a member that is not fenced, and the only query is from=N");
-    return () -> survey == null ? Responses.problem(problem) : Responses.survey(survey);
+    return () -> survey == null ? Problems.of(problem) : Responses.survey(survey);
   }
 }

@@ -17,11 +17,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundInvoker;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -65,6 +65,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private static final int MOST_WAITING_BYTES = 512 << 10;
 
   static final int PATIENCE_SECONDS = 60;
+  private static final int LINGER_SECONDS = 2;
   private static final int MAX_BODY_BYTES = 4 << 10;
   private static final int TURN_BYTES = 256;
 
@@ -105,6 +106,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private boolean paused;
   private boolean ending;
   private boolean inputEnded;
+  private boolean lingering;
   private boolean flushing;
   private boolean answeredLately;
 
@@ -164,7 +166,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void begin(HttpRequest head) {
     request = head;
     body.reset();
-    if (fits(HttpUtil.getContentLength(head, 0L))
+    List<String> codings = head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
+    if (head.protocolVersion().majorVersion() != 1) {
+      abandon(Code.INVALID, "this port speaks HTTP/1.1; gRPC has a port of its own");
+    } else if (!codings.isEmpty() && !String.join(",", codings).equalsIgnoreCase("chunked")) {
+      abandon(Code.INVALID, "the only Transfer-Encoding is chunked");
+    } else if (fits(HttpUtil.getContentLength(head, 0L))
         && HttpUtil.is100ContinueExpected(head)
         && line.isEmpty()) {
       socket.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -238,6 +245,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** There is no telling where the next request starts, so this answer is the last. */
   private void abandon(Code code, String detail) {
     var turn = new Turn();
+    turn.headOnly = request != null && request.method().equals(HttpMethod.HEAD);
     turn.response = Router.problem(new Reply.Problem(code, detail)).response();
     enqueue(turn);
   }
@@ -251,7 +259,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   public void reply(long tag, Reply reply) {
     Turn turn = turnByTag[(int) tag];
-    turn.response = () -> Responses.of(reply, turn.purchase);
+    if (reply instanceof Reply.Problem problem && problem.code() == Code.NOT_FOUND) {
+      turn.response = () -> Problems.notCharged(lobby.view().lookupHorizonSeconds());
+    } else {
+      turn.response = () -> Responses.of(reply, turn.purchase);
+    }
   }
 
   @Override
@@ -268,9 +280,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } while (isAnswerDue());
     flushing = false;
     if (line.isEmpty() && (ending || (inputEnded && !paused))) {
-      socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> closeInStages());
     } else if (paused && line.size() <= MAX_PIPELINED / 2) {
       socket.eventLoop().execute(this::resume);
+    }
+  }
+
+  /**
+   * Closes the sending side first, and drops what still arrives. Closing a socket with unread bytes
+   * resets it, which can destroy the last answer on its way: RFC 9112, section 9.6.
+   */
+  private void closeInStages() {
+    if (inputEnded || !(socket instanceof DuplexChannel duplex)) {
+      socket.close();
+    } else if (!lingering) {
+      lingering = true;
+      SslHandler tls = socket.pipeline().get(SslHandler.class);
+      (tls == null ? socket.newSucceededFuture() : tls.closeOutbound())
+          .addListener(_ -> duplex.shutdownOutput());
+      var limit = socket.eventLoop().schedule(() -> socket.close(), LINGER_SECONDS, SECONDS);
+      socket.closeFuture().addListener(_ -> limit.cancel(false));
     }
   }
 
@@ -280,6 +309,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private void write(Turn turn) {
     FullHttpResponse response = requireNonNull(turn.response).get();
+    if (line.isEmpty() && lobby.isDraining()) {
+      // The caller then takes its next request elsewhere, and none is in flight when this node
+      // ends.
+      turn.keepAlive = false;
+      ending = true;
+    }
     HttpUtil.setKeepAlive(response.headers(), turn.version, turn.keepAlive);
     if (turn.reader != null) {
       response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, turn.reader);

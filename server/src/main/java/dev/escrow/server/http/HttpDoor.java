@@ -3,7 +3,7 @@ package dev.escrow.server.http;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.machine.Arrivals;
-import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.DescriptorBudget;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Tls;
 import io.netty.channel.Channel;
@@ -16,16 +16,19 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP port. It closes with its threads. */
+/** The HTTP port. Its connections close with its threads. */
 public final class HttpDoor {
   private static final Logger LOG = LoggerFactory.getLogger(HttpDoor.class);
-  private static final int MAX_CONNECTIONS = 10_240;
 
   private HttpDoor() {}
 
-  public static void open(Address address, Lobby lobby, @Nullable Tls tls, EventLoopGroup threads) {
-    var limit = new ConnectionLimit(MAX_CONNECTIONS, HttpConnection::objectBytes);
-    Sockets.listen(
+  /** Returns the listening socket. */
+  public static Channel open(
+      Address address, Lobby lobby, @Nullable Tls tls, EventLoopGroup threads) {
+    var limit =
+        DescriptorBudget.ofThisProcess(lobby.view().file())
+            .limitFor(DescriptorBudget.Port.HTTP, HttpConnection::objectBytes);
+    return Sockets.listen(
         address,
         threads,
         new ChannelInitializer<>() {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the values of the headers that shape a call. */
 public final class RequestHeaders {
@@ -31,22 +30,37 @@ public final class RequestHeaders {
     return 0;
   }
 
+  /** The ID in a request's {@code Idempotency-Key} headers, of which there must be one. */
+  static String onlyId(List<String> values) throws InvalidRequestException {
+    if (values.size() != 1) {
+      throw new InvalidRequestException("send the request's ID in one Idempotency-Key header");
+    }
+    return id(values.getFirst());
+  }
+
   /**
-   * The ID in an {@code Idempotency-Key}. A value in double quotes is a string of RFC 9651, and any
-   * other is the ID as it stands. Gives null for a malformed string, since a wrong guess at its
-   * meaning could charge one request under two IDs.
+   * The ID in an {@code Idempotency-Key}. A value that begins with something in double quotes must
+   * be one string of RFC 9651, and any other value is the ID as it stands.
+   *
+   * <p>A value such as {@code "job";v=1} is refused. The RFC reads it as {@code job}, but it may be
+   * stored as it stands, so either reading could charge one request under two IDs.
    */
-  public static @Nullable String id(String value) {
-    int end = value.length() - 1;
-    if (end < 1 || value.charAt(0) != '"' || value.charAt(end) != '"') {
+  public static String id(String value) throws InvalidRequestException {
+    int end = value.lastIndexOf('"');
+    if (end < 1 || value.charAt(0) != '"') {
       return value;
+    }
+    if (end < value.length() - 1) {
+      throw new InvalidRequestException(
+          "nothing may follow a quoted Idempotency-Key; if all of this is the ID, put it in quotes, and write each quote inside as \\\"");
     }
     var id = new StringBuilder();
     for (int i = 1; i < end; i++) {
       boolean escaped = value.charAt(i) == '\\' && i + 1 < end;
       char c = value.charAt(escaped ? ++i : i);
       if (escaped != (c == '"' || c == '\\')) {
-        return null;
+        throw new InvalidRequestException(
+            "in a quoted Idempotency-Key, write a quote as \\\" and a backslash as \\\\");
       }
       id.append(c);
     }

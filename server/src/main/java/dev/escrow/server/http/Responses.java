@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.core.Loss;
 import dev.escrow.core.Topology;
@@ -14,6 +13,7 @@ import dev.escrow.server.door.HotAccounts;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.View;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -26,23 +26,28 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.util.Date;
 import java.util.HexFormat;
 import java.util.Locale;
 
 /** Replies in their HTTP form. */
 final class Responses {
   private static final JsonMapper JSON = new JsonMapper();
-  private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
+
+  private record DateHeader(long second, AsciiString text) {}
+
+  private static volatile DateHeader lastDate = new DateHeader(0, AsciiString.EMPTY_STRING);
 
   private Responses() {}
 
-  private interface Members {
+  interface Members {
     void write(JsonGenerator out) throws IOException;
   }
 
   static FullHttpResponse of(Reply reply, boolean isPurchase) {
     return switch (reply) {
-      case Reply.Problem problem -> problem(problem);
+      case Reply.Problem problem -> Problems.of(problem);
       case Reply.Yes yes ->
           json(
               out -> {
@@ -96,7 +101,7 @@ final class Responses {
     return switch (problem.code()) {
       case EXPIRED -> purchaseState("blocked", 0);
       case NOT_FOUND -> purchaseState("unknown", 0);
-      default -> problem(problem);
+      default -> Problems.of(problem);
     };
   }
 
@@ -164,6 +169,9 @@ final class Responses {
     out.writeNumberField("term", view.status().term());
     var progress = view.status().progress();
     out.writeNumberField("applied_index", progress.appliedIndex());
+    if (view.newestEntry() != null) {
+      out.writeStringField("newest_entry", view.newestEntry().toString());
+    }
     out.writeObjectField("members", progress.members().stream().sorted().toList());
     out.writeObjectField("lag", progress.lagByMember());
     out.writeObjectFieldStart("reach");
@@ -232,30 +240,6 @@ final class Responses {
         });
   }
 
-  static FullHttpResponse problem(Reply.Problem problem) {
-    return problem(HttpResponseStatus.valueOf(problem.code().httpStatus()), problem);
-  }
-
-  /** RFC 9457. With no type of its own, a problem's title is the status's phrase. */
-  static FullHttpResponse problem(HttpResponseStatus status, Reply.Problem problem) {
-    byte[] body =
-        object(
-            out -> {
-              out.writeStringField("type", "about:blank");
-              out.writeStringField("title", status.reasonPhrase());
-              out.writeNumberField("status", status.code());
-              out.writeStringField("code", problem.code().text());
-              out.writeStringField("detail", problem.detail());
-            });
-    FullHttpResponse response = response(status, PROBLEM_JSON, body);
-    if (problem.code() == Code.OVERLOADED) {
-      response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
-    } else if (problem.code() == Code.UNAUTHENTICATED) {
-      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-    }
-    return response;
-  }
-
   static FullHttpResponse ok() {
     return ok(HttpHeaderValues.TEXT_PLAIN, "ok\n".getBytes(UTF_8));
   }
@@ -268,19 +252,32 @@ final class Responses {
     return ok(HttpHeaderValues.APPLICATION_JSON, object(members));
   }
 
-  private static FullHttpResponse response(
+  static FullHttpResponse response(
       HttpResponseStatus status, CharSequence contentType, byte[] body) {
     var response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
     response
         .headers()
+        .add(HttpHeaderNames.DATE, date())
         .add(HttpHeaderNames.CONTENT_TYPE, contentType)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
         .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     return response;
   }
 
-  private static byte[] object(Members members) {
+  private static AsciiString date() {
+    Instant now = Instant.now();
+    DateHeader date = lastDate;
+    if (date.second != now.getEpochSecond()) {
+      date =
+          new DateHeader(
+              now.getEpochSecond(), AsciiString.of(DateFormatter.format(Date.from(now))));
+      lastDate = date;
+    }
+    return date.text;
+  }
+
+  static byte[] object(Members members) {
     var bytes = new ByteArrayOutputStream(64);
     try (JsonGenerator out = JSON.createGenerator(bytes)) {
       out.writeStartObject();

@@ -1,43 +1,26 @@
 package dev.escrow.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.node.Orders;
 import dev.escrow.server.door.Lobby;
 import dev.escrow.server.door.Metrics;
+import dev.escrow.server.door.View;
 import dev.escrow.server.security.Access;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
-import java.io.IOException;
-import java.net.URLDecoder;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What each request means. docs/openapi.yaml says the same for callers. */
 final class Router {
-  private static final String ACCOUNTS = "/v1/accounts/";
-  private static final String SITES = "/v1/sites/";
-  private static final String NODES = "/v1/nodes/";
-  private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*");
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
-  private static final Reply.Problem UNREADY =
-      new Reply.Problem(
-          Code.UNAVAILABLE,
-          "this node is catching up, stuck or stopping, its site has no leader, or UDP has never reached another site");
-  private static final JsonFactory JSON = new JsonFactory();
+  private static final AsciiString REQUIRE_READY = AsciiString.cached("escrow-require-ready");
 
   /** Who answers a request. */
   sealed interface Route {}
@@ -67,165 +50,226 @@ final class Router {
     if (Console.isPreflight(request)) {
       return new Page(Console::preflight);
     }
-    String target = originForm(request.uri());
-    int mark = target.indexOf('?');
-    String path = mark < 0 ? target : target.substring(0, mark);
-    String query = mark < 0 ? "" : target.substring(mark + 1);
-    if (path.startsWith(ACCOUNTS)) {
-      return account(request, path.substring(ACCOUNTS.length()).split("/", 3), query, body, access);
+    if (request.headers().contains(REQUIRE_READY) && !lobby.view().ready()) {
+      // A proxy without health checks judges nodes by status, and healthy nodes send 503s too.
+      Reply.Problem unready = unready(lobby.view());
+      return new Page(() -> Problems.of(HttpResponseStatus.BAD_GATEWAY, unready));
     }
-    if (path.startsWith(SITES)) {
-      return site(request, path.substring(SITES.length()).split("/", 3), query, access);
+    Target target = Target.of(request.uri());
+    if (target.segment(0).equals("v1")) {
+      Page objection = HeaderChecks.objection(request);
+      return objection == null ? api(new Request(request, target, body, access)) : objection;
     }
-    if (path.startsWith(NODES)) {
-      String[] steps = path.substring(NODES.length()).split("/", 2);
-      return steps.length == 2 && steps[1].equals("lost")
-          ? order(request, query, access, Errands.declareLost(decoded(steps[0]), lobby.view()))
-          : noSuchPath();
-    }
+    String path = target.path();
     return switch (path) {
-      case "/v1/losses" -> get(request, survey(null, query, access));
-      case "/livez" -> get(request, new Page(Responses::ok));
+      case "/livez" -> get(request, new Page(this::liveness));
       case "/readyz" -> get(request, new Page(this::readiness));
       case "/metrics" -> get(request, new Page(this::metrics));
-      case "/v1/status" -> get(request, status(access));
-      case "/v1/cluster" -> get(request, watch(access, () -> Responses.cluster(lobby.view())));
-      case "/v1/activity" -> get(request, watch(access, () -> Responses.activity(lobby)));
       case "/console" -> get(request, new Page(Console::redirect));
       default ->
           Console.has(path) ? get(request, new Page(() -> Console.file(path))) : noSuchPath();
     };
   }
 
-  /** A server must also accept a target with a scheme and a host: RFC 9112, section 3.2.2. */
-  private static String originForm(String target) {
-    return target.startsWith("/") ? target : SCHEME_AND_HOST.matcher(target).replaceFirst("");
+  /** A request whose path is {@code /v1/COLLECTION/NAME/ACTION/ID}, or the start of that. */
+  private record Request(HttpRequest head, Target target, byte[] body, Access access) {
+    /** How many segments follow the collection. */
+    int depth() {
+      return target.segments().size() - 2;
+    }
+
+    String name() {
+      return target.segment(2);
+    }
+
+    String action() {
+      return target.segment(3);
+    }
+
+    boolean is(HttpMethod method) {
+      return head.method().equals(method);
+    }
   }
 
-  private Route site(HttpRequest request, String[] steps, String query, Access access) {
-    String site = decoded(steps[0]);
-    if (steps.length == 3 && steps[1].equals("nodes")) {
-      return order(
-          request, query, access, Errands.confirmNodes(site, decoded(steps[2]), lobby.view()));
+  /** Reads the rest of a request, once its caller is known to have a token. */
+  private interface Reader {
+    Route read() throws InvalidRequestException;
+  }
+
+  private Route api(Request request) {
+    String collection = request.target.segment(1);
+    if (request.depth() > 0) {
+      return switch (collection) {
+        case "accounts" -> account(request);
+        case "sites" -> site(request);
+        case "nodes" ->
+            request.depth() == 2 && request.action().equals("lost")
+                ? order(request, () -> Errands.declareLost(request.name(), lobby.view()))
+                : noSuchPath();
+        default -> noSuchPath();
+      };
     }
-    return switch (steps.length == 2 ? steps[1] : "") {
-      case "holdings" -> get(request, survey(site, query, access));
-      case "fence" -> order(request, query, access, Errands.fence(site, false));
-      case "fence-as-minority" -> order(request, query, access, Errands.fence(site, true));
-      case "reopen" -> order(request, query, access, Errands.reopen(site));
+    Access access = request.access;
+    return switch (collection) {
+      case "losses" -> survey(null, request);
+      case "status" -> get(request.head, status(access));
+      case "cluster" -> get(request.head, watch(access, () -> Responses.cluster(lobby.view())));
+      case "activity" -> get(request.head, watch(access, () -> Responses.activity(lobby)));
+      default -> noSuchPath();
+    };
+  }
+
+  private Route site(Request request) {
+    String site = request.name();
+    if (request.depth() == 3 && request.action().equals("nodes")) {
+      String names = request.target.segment(4);
+      return order(
+          request,
+          () ->
+              Errands.confirmNodes(
+                  site, names, RequestBodies.newestEntry(request.body), lobby.view()));
+    }
+    return switch (request.depth() == 2 ? request.action() : "") {
+      case "holdings" -> survey(site, request);
+      case "fence" -> order(request, () -> Errands.fence(site, false));
+      case "fence-as-minority" -> order(request, () -> Errands.fence(site, true));
+      case "reopen" -> order(request, () -> Errands.reopen(site));
       default -> noSuchPath();
     };
   }
 
   /** A node that is catching up would list too little. */
-  private Route survey(@Nullable String site, String query, Access access) {
-    Route route = lobby.view().ready() ? Errands.survey(site, query) : problem(UNREADY);
-    return unless(access.objectionToWatching(), route);
+  private Route survey(@Nullable String site, Request request) {
+    View view = lobby.view();
+    Route route =
+        view.ready() ? Errands.survey(site, request.target.parameters()) : problem(unready(view));
+    return get(request.head, unless(request.access.objectionToWatching(), route));
   }
 
-  /** A browser sends no PUT to another origin unasked. A query might have meant a dry run. */
-  private static Route order(HttpRequest request, String query, Access access, Errand errand) {
-    if (!request.method().equals(HttpMethod.PUT)) {
+  /** Orders are PUTs, because a browser sends none to another origin unasked. */
+  private static Route order(Request request, Reader errand) {
+    if (!request.is(HttpMethod.PUT)) {
       return wrongMethod("PUT");
     }
-    var queried = new Reply.Problem(Code.INVALID, "an order takes no query");
-    return unless(access.objectionToOrders(), query.isEmpty() ? errand : problem(queried));
+    return forAdmin(
+        request,
+        () -> {
+          refuseParameters(request);
+          return errand.read();
+        });
   }
 
-  private Route account(
-      HttpRequest request, String[] steps, String query, byte[] body, Access access) {
-    String account = decoded(steps[0]);
-    if (steps.length == 1) {
-      return get(
-          request,
-          switch (query) {
-            case "" -> new ToNode(Call.balance(account));
-            case "view=local" -> new ToNode(Call.localBalance(account));
-            default -> invalid(Call.Kind.BALANCE, access, "the only query is view=local");
-          });
-    }
-    if (steps.length == 2 && steps[1].equals("credit")) {
-      return order(request, query, access, Errands.credit(account, units(body)));
-    }
-    if (steps.length == 3 && steps[1].equals("blocked-purchases")) {
-      return blockedPurchase(request, account, decoded(steps[2]), access);
-    }
-    boolean redemptions = steps[1].equals("redemptions");
-    if (steps.length == 3 && redemptions) {
-      // Ignoring a query here would look up part of an ID, and wrongly say "not charged".
-      return get(
-          request,
-          request.uri().contains("?")
-              ? invalid(Call.Kind.LOOKUP, access, "percent-encode the ID; a lookup takes no query")
-              : new ToNode(Call.lookup(account, decoded(steps[2]))));
-    }
-    if (steps.length == 3 || !(redemptions || steps[1].equals("purchases"))) {
-      return noSuchPath();
-    }
-    if (!request.method().equals(HttpMethod.POST)) {
-      return wrongMethod("POST");
-    }
-    Call.Kind kind = redemptions ? Call.Kind.REDEEM : Call.Kind.PURCHASE;
-    List<String> ids = request.headers().getAll(IDEMPOTENCY_KEY);
-    if (ids.size() != 1) {
-      return invalid(kind, access, "send the request's ID in one Idempotency-Key header");
-    }
-    String id = RequestHeaders.id(ids.getFirst());
-    if (id == null) {
-      return invalid(
-          kind,
-          access,
-          "in a quoted Idempotency-Key, write a quote as \\\" and a backslash as \\\\");
-    }
-    long units = units(body);
-    return units > 0
-        ? new ToNode(new Call(kind, account, id, units))
-        : invalid(kind, access, "the body is {\"units\": N}, N from 1 to " + Call.MAX_UNITS);
-  }
-
-  /** A GET only asks what is known of the ID. A query could be a part of it, so none is taken. */
-  private static Route blockedPurchase(
-      HttpRequest request, String account, String id, Access access) {
-    boolean block = request.method().equals(HttpMethod.PUT);
-    if (!block && !request.method().equals(HttpMethod.GET)) {
-      return wrongMethod("GET, PUT");
-    }
-    var queried = new Reply.Problem(Code.INVALID, "percent-encode the ID; this takes no query");
-    return unless(
-        access.objectionToOrders(),
-        request.uri().contains("?") ? problem(queried) : Errands.reconcile(account, id, block));
-  }
-
-  /** The N of exactly <code>{"units": N}</code>, or 0. */
-  private static long units(byte[] body) {
-    try (JsonParser in = JSON.createParser(body)) {
-      if (in.nextToken() != JsonToken.START_OBJECT
-          || !"units".equals(in.nextFieldName())
-          || in.nextToken() != JsonToken.VALUE_NUMBER_INT) {
-        return 0;
-      }
-      long units = in.getLongValue();
-      return in.nextToken() == JsonToken.END_OBJECT && in.nextToken() == null ? units : 0;
-    } catch (IOException e) {
-      return 0;
-    }
-  }
-
-  /** A broken escape gives the empty string, which is neither an account nor an ID. */
-  private static String decoded(String step) {
+  private static Route forAdmin(Request request, Reader errand) {
+    Reply.Problem objection = request.access.objectionToOrders();
     try {
-      return step.indexOf('%') < 0 ? step : URLDecoder.decode(step.replace("+", "%2B"), UTF_8);
-    } catch (IllegalArgumentException e) {
-      return "";
+      return objection == null ? errand.read() : problem(objection);
+    } catch (InvalidRequestException mistake) {
+      return problem(mistake.problem());
     }
   }
 
-  /** A stranger learns only that it is one. */
-  private Route invalid(Call.Kind kind, Access access, String detail) {
-    Reply.Problem problem =
-        access instanceof Access.Denied denied
-            ? denied.problem()
-            : new Reply.Problem(Code.INVALID, detail);
+  private Route account(Request request) {
+    if (request.depth() == 1) {
+      return reads(request.head)
+          ? call(Call.Kind.BALANCE, request, () -> balance(request))
+          : wrongMethod("GET, HEAD");
+    }
+    boolean endsHere = request.depth() == 2;
+    return switch (request.action()) {
+      case "redemptions" -> redemptions(request);
+      case "blocked-purchases" -> blockedPurchase(request);
+      case String action when endsHere && action.equals("purchases") ->
+          request.is(HttpMethod.POST) ? write(Call.Kind.PURCHASE, request) : wrongMethod("POST");
+      case String action when endsHere && action.equals("credit") ->
+          order(request, () -> Errands.credit(request.name(), RequestBodies.units(request.body)));
+      // A proxy makes such a path of a lookup of the ID "../x", and a 404 would say "not charged".
+      default ->
+          problem(
+              new Reply.Problem(
+                  Code.INVALID,
+                  "an account has no such path; if this was a lookup, send its ID in an Idempotency-Key header"));
+    };
+  }
+
+  private static Route balance(Request request) throws InvalidRequestException {
+    return switch (request.target.parameters()) {
+      case "" -> new ToNode(Call.balance(request.name()));
+      case "view=local" -> new ToNode(Call.localBalance(request.name()));
+      default -> throw new InvalidRequestException("the only query is view=local");
+    };
+  }
+
+  private Route redemptions(Request request) {
+    if (reads(request.head)) {
+      return call(
+          Call.Kind.LOOKUP,
+          request,
+          () -> new ToNode(Call.lookup(request.name(), namedId(request))));
+    }
+    if (request.depth() > 2) {
+      return wrongMethod("GET, HEAD");
+    }
+    return request.is(HttpMethod.POST)
+        ? write(Call.Kind.REDEEM, request)
+        : wrongMethod("GET, HEAD, POST");
+  }
+
+  private Route write(Call.Kind kind, Request request) {
+    return call(
+        kind,
+        request,
+        () -> {
+          refuseParameters(request);
+          String id = RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY));
+          return new ToNode(new Call(kind, request.name(), id, RequestBodies.units(request.body)));
+        });
+  }
+
+  /** A GET only asks what is known of the ID. */
+  private static Route blockedPurchase(Request request) {
+    boolean block = request.is(HttpMethod.PUT);
+    return block || reads(request.head)
+        ? forAdmin(request, () -> Errands.reconcile(request.name(), namedId(request), block))
+        : wrongMethod("GET, HEAD, PUT");
+  }
+
+  /** A write takes no parameters, because one that it ignored might have asked for a dry run. */
+  private static void refuseParameters(Request request) throws InvalidRequestException {
+    if (request.target.hasParameters()) {
+      throw new InvalidRequestException("this call takes no query parameters, and has no dry run");
+    }
+  }
+
+  /**
+   * The ID that a request asks about, from its path or else its header. An ID in a path must be one
+   * segment with nothing after it. A bare slash shows that the caller did not encode the ID, or
+   * that a proxy decoded it and may have merged slashes, so the answer could be about another ID.
+   */
+  private static String namedId(Request request) throws InvalidRequestException {
+    if (request.depth() == 2) {
+      refuseParameters(request);
+      return RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY));
+    }
+    Target target = request.target;
+    if (request.depth() > 3 || target.query() != null || target.path().contains("#")) {
+      throw new InvalidRequestException(
+          "the ID in this path has a '/', '?' or '#' that is not percent-encoded, so a proxy may have altered it; leave it out of the path, and send it in an Idempotency-Key header");
+    }
+    return target.segment(4);
+  }
+
+  /** A stranger learns only that it is one, and its body is not parsed. */
+  private Route call(Call.Kind kind, Request request, Reader reader) {
+    Reply.Problem problem;
+    if (request.access instanceof Access.Denied denied) {
+      problem = denied.problem();
+    } else {
+      try {
+        return reader.read();
+      } catch (InvalidRequestException mistake) {
+        problem = mistake.problem();
+      }
+    }
     lobby.metrics().count(kind, problem);
     return problem(problem);
   }
@@ -244,8 +288,18 @@ final class Router {
     return objection == null ? route : problem(objection);
   }
 
+  private FullHttpResponse liveness() {
+    View view = lobby.view();
+    return view.state() == View.State.HUNG ? Problems.of(unready(view)) : Responses.ok();
+  }
+
   private FullHttpResponse readiness() {
-    return lobby.view().ready() ? Responses.ok() : Responses.problem(UNREADY);
+    View view = lobby.view();
+    return view.ready() ? Responses.ok() : Problems.of(unready(view));
+  }
+
+  private static Reply.Problem unready(View view) {
+    return new Reply.Problem(Code.UNAVAILABLE, view.whyUnready());
   }
 
   private FullHttpResponse metrics() {
@@ -253,29 +307,22 @@ final class Router {
   }
 
   private static Route get(HttpRequest request, Route route) {
-    HttpMethod method = request.method();
-    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)
-        ? route
-        : wrongMethod("GET, HEAD");
+    return reads(request) ? route : wrongMethod("GET, HEAD");
+  }
+
+  private static boolean reads(HttpRequest request) {
+    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
   }
 
   private static Route wrongMethod(String allowed) {
-    return new Page(
-        () -> {
-          var problem = new Reply.Problem(Code.INVALID, "this path takes " + allowed);
-          var response = Responses.problem(HttpResponseStatus.METHOD_NOT_ALLOWED, problem);
-          response.headers().set(HttpHeaderNames.ALLOW, allowed);
-          return response;
-        });
+    return new Page(() -> Problems.wrongMethod(allowed));
   }
 
-  /** Its code is not {@code not_found}, which would tell a caller that nothing was charged. */
   private static Route noSuchPath() {
-    var problem = new Reply.Problem(Code.INVALID, "there is no such path");
-    return new Page(() -> Responses.problem(HttpResponseStatus.NOT_FOUND, problem));
+    return new Page(Problems::noSuchPath);
   }
 
   static Page problem(Reply.Problem problem) {
-    return new Page(() -> Responses.problem(problem));
+    return new Page(() -> Problems.of(problem));
   }
 }

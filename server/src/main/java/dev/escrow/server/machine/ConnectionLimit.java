@@ -48,9 +48,10 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private static final int GRACE_SECONDS = 5;
 
   /** How many connections may be waiting for their threads to admit or to close them. */
-  private static final int MAX_IN_PASSING = 1_024;
+  static final int MAX_IN_PASSING = 1_024;
 
   private final int limit;
+  private final int mostInPassing;
   private final ToLongFunction<Channel> objectBytes;
   private final SequencedSet<Object> knownAddresses = new LinkedHashSet<>();
   private final Pool<Place> strangers = new Pool<>(knownAddresses::contains);
@@ -60,11 +61,11 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
   /** Callers with tokens leave some of the connections to strangers, as which all callers begin. */
   public ConnectionLimit(int limit) {
-    this(limit, _ -> 0);
+    this(limit, MAX_IN_PASSING, _ -> 0);
   }
 
-  /** Also takes an estimate of what a connection holds on the heap, apart from its buffers. */
-  public ConnectionLimit(int limit, ToLongFunction<Channel> objectBytes) {
+  ConnectionLimit(int limit, int mostInPassing, ToLongFunction<Channel> objectBytes) {
+    this.mostInPassing = mostInPassing;
     this.limit = limit;
     this.objectBytes = objectBytes;
   }
@@ -85,7 +86,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var connection = (Channel) accepted;
-    if (sockets.get() - MAX_IN_PASSING >= limit) {
+    if (sockets.get() - mostInPassing >= limit) {
       connection.unsafe().closeForcibly();
       return;
     }

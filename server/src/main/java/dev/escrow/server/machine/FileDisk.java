@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -49,7 +50,9 @@ public final class FileDisk implements Disk {
     run(() -> Files.createDirectories(this.root, OwnerOnly.FOLDER));
     // A process that was killed may have left names that can be seen but are not yet durable.
     changedFolders.add(this.root);
-    list("").forEach(path -> noteChanged(resolve(path)));
+    List<Path> files = list("").stream().map(this::resolve).toList();
+    files.forEach(this::noteChanged);
+    PageCache.evict(files);
   }
 
   /** Whether the thread is at work in some folder just now, or is waiting to be. */
@@ -171,6 +174,8 @@ public final class FileDisk implements Disk {
         channel.force(true);
       } catch (NoSuchFileException _) {
         // It went with its last file, which its parent records.
+      } catch (FileSystemException e) {
+        throw new UncheckedIOException("cannot open a folder to sync it: " + e.getMessage(), e);
       }
     }
   }
@@ -270,11 +275,17 @@ public final class FileDisk implements Disk {
         }
       } catch (IOException e) {
         // Never retried: the kernel may have dropped the pages, and would then report success.
-        loop.execute(
-            () -> {
-              throw new UncheckedIOException("a sync failed; check the disk under " + root, e);
-            });
+        stopLoop(new UncheckedIOException("a sync failed; check the disk under " + root, e));
+      } catch (UncheckedIOException e) {
+        stopLoop(e);
       }
+    }
+
+    private void stopLoop(UncheckedIOException failure) {
+      loop.execute(
+          () -> {
+            throw failure;
+          });
     }
   }
 

@@ -23,7 +23,7 @@ final class Pool<C> {
   private final class Holder {
     final Object name;
 
-    /** Oldest first. */
+    /** The one that was weighed longest ago comes first. A connection is weighed as it works. */
     final SequencedMap<C, Long> bytesByConnection = new LinkedHashMap<>();
 
     long bytes;
@@ -58,7 +58,7 @@ final class Pool<C> {
   void weigh(C connection, long bytes) {
     Holder holder = holderOf.get(connection);
     if (holder != null) {
-      Long before = holder.bytesByConnection.put(connection, bytes);
+      Long before = holder.bytesByConnection.putLast(connection, bytes);
       long more = before == null ? bytes : bytes - before;
       holder.bytes += more;
       totalBytes += more;
@@ -83,7 +83,7 @@ final class Pool<C> {
       surplus.add(
           totalBytes > mostBytes
               ? heaviestOfHeaviest(mostBytes)
-              : oldestOfMostNumerous(mostConnections));
+              : idlestOfMostNumerous(mostConnections));
       remove(surplus.getLast());
     }
     return surplus;
@@ -95,7 +95,7 @@ final class Pool<C> {
         .getKey();
   }
 
-  private C oldestOfMostNumerous(int mostConnections) {
+  private C idlestOfMostNumerous(int mostConnections) {
     return greediest(each -> each.bytesByConnection.size(), mostConnections)
         .bytesByConnection
         .firstEntry()

@@ -35,14 +35,14 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   private final AddressBook addresses;
 
   interface Receiver {
-    void receive(NodeId from, Channel channel, byte[] message);
+    void receive(NodeId from, InetSocketAddress source, Channel channel, byte[] message);
   }
 
-  Datagrams(NettyLoop loop, Seals seals, Receiver receiver) {
+  Datagrams(NettyLoop loop, Seals seals, AddressBook addresses, Receiver receiver) {
     this.seals = seals;
     this.loop = loop;
     this.receiver = receiver;
-    addresses = new AddressBook(loop, Address::resolve);
+    this.addresses = addresses;
     pulse = new Pulse(seals, Channel.PULSE, Network.PULSE_NANOS, () -> {});
     busyBeacon =
         new Pulse(
@@ -59,10 +59,6 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
     socket.bind(own.resolve());
     socket.closeFuture().addListener(_ -> pulse.close());
     socket.closeFuture().addListener(_ -> busyBeacon.close());
-  }
-
-  void learn(List<Address> peers) {
-    addresses.list(peers);
   }
 
   /** Returns how many bytes were sent. */
@@ -118,7 +114,9 @@ final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket> {
   protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
     Seals.Opened opened = seals.open(ByteBufUtil.getBytes(packet.content()));
     if (opened != null) {
-      loop.runNow(() -> receiver.receive(opened.from(), opened.channel(), opened.message()));
+      loop.runNow(
+          () ->
+              receiver.receive(opened.from(), packet.sender(), opened.channel(), opened.message()));
     }
   }
 

@@ -18,7 +18,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +39,7 @@ final class Dialer {
 
   private final NodeId self;
   private final @Nullable Tls tls;
+  private final AddressBook addresses;
   private final Seals seals;
   private final SiteSizes sizes;
   private final NettyLoop loop;
@@ -52,6 +53,7 @@ final class Dialer {
       ClusterFile file,
       NodeId self,
       @Nullable Tls tls,
+      AddressBook addresses,
       Seals seals,
       SiteSizes sizes,
       NettyLoop loop,
@@ -60,6 +62,7 @@ final class Dialer {
     this.file = file;
     this.self = self;
     this.tls = tls;
+    this.addresses = addresses;
     this.seals = seals;
     this.sizes = sizes;
     this.loop = loop;
@@ -90,13 +93,12 @@ final class Dialer {
             socket.close();
           }
         };
-    // A listener that another thread added afterwards could hear of the success after the close.
-    ChannelPromise promise = socket.newPromise().addListener(outcome);
-    Runnable connect = () -> socket.connect(address.resolve(), promise);
-    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
-      connect.run();
+    addresses.doubt(address);
+    InetSocketAddress found = addresses.find(address);
+    if (found == null) {
+      socket.close();
     } else {
-      Thread.startVirtualThread(connect); // Looking a name up may block.
+      socket.connect(found).addListener(outcome);
     }
     return socket;
   }

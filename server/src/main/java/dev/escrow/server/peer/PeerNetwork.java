@@ -8,8 +8,10 @@ import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Cluster;
 import dev.escrow.node.Formats;
+import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.DescriptorBudget;
 import dev.escrow.server.machine.NettyLoop;
 import dev.escrow.server.machine.Sockets;
 import dev.escrow.server.security.Tls;
@@ -18,6 +20,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.EnumMap;
@@ -40,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PeerNetwork implements Network {
-  private static final int MAX_CONNECTIONS = 4_096;
 
   /** Two machines that run as one peer, and a process whose end this node has not yet noticed. */
   private static final int MAX_RUNS_PER_PEER = 3;
@@ -60,7 +62,8 @@ public final class PeerNetwork implements Network {
   private final @Nullable Tls tls;
   private final NettyLoop loop;
   private final Complaints complaints = new Complaints();
-  private final ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
+  private final ConnectionLimit limit;
+  private final AddressBook addresses;
   private final Dialer dialer;
   private final SecretKey secretWithoutTls;
   private final PairKeys keys;
@@ -90,8 +93,11 @@ public final class PeerNetwork implements Network {
     this.keys = new PairKeys(self, Formats.FINGERPRINT, this::secretSharedWith);
     this.seals = new Seals(self, keys, Instant.now());
     this.sizes = new SiteSizes(self.site());
-    this.dialer = new Dialer(file, self, tls, seals, sizes, loop, complaints, this::hearSizes);
-    this.datagrams = new Datagrams(loop, seals, this::deliverDatagram);
+    this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
+    this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
+    this.dialer =
+        new Dialer(file, self, tls, addresses, seals, sizes, loop, complaints, this::hearSizes);
+    this.datagrams = new Datagrams(loop, seals, addresses, this::deliverDatagram);
   }
 
   /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
@@ -116,7 +122,7 @@ public final class PeerNetwork implements Network {
     file = changed;
     members = Set.copyOf(file.nodeIds());
     dialer.reconfigure(file);
-    datagrams.learn(members.stream().map(peer -> file.member(peer).peer()).toList());
+    addresses.list(members.stream().map(peer -> file.member(peer).peer()).toList());
     Cluster layout = file.cluster();
     for (int site = 0; site < file.sites().size(); site++) {
       // Retired nodes too, since one that was restored from an image must hear of the newer ones.
@@ -283,7 +289,18 @@ public final class PeerNetwork implements Network {
     loop.runNow(() -> deliver(note.from(), note.channel(), note.message()));
   }
 
-  private void deliverDatagram(NodeId from, Channel channel, byte[] message) {
+  private void dialNow(Address found) {
+    links.forEach(
+        (lane, link) -> {
+          if (file.member(lane.peer()).peer().equals(found)) {
+            link.dialNow();
+          }
+        });
+  }
+
+  private void deliverDatagram(
+      NodeId from, InetSocketAddress source, Channel channel, byte[] message) {
+    addresses.heard(file.member(from).peer(), source);
     if (mayCarry(from, channel)) {
       deliver(from, channel, message);
     }
@@ -371,6 +388,7 @@ public final class PeerNetwork implements Network {
       noteConnected(socket, from);
       hearSizes(from, claim.sizes());
       hello = claim;
+      addresses.doubt(file.member(from).peer());
       limit.trust(socket.remoteAddress());
 
       // The sender has given its older connection up, though we may never be told.

@@ -1,5 +1,7 @@
 package dev.escrow.server.security;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SecretFiles;
@@ -19,9 +21,11 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -30,6 +34,7 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -54,8 +59,9 @@ public final class Authority {
   private Authority() {}
 
   /**
-   * Gives a certificate to each node that has none, making the authority first if need be. A node
-   * whose key is still in the folder keeps it, so that a renewal concerns no other node.
+   * Gives a certificate to each node that has none, or whose own lacks one of its site's shared
+   * names, making the authority first if need be. A node whose key is still in the folder keeps it,
+   * so that a renewal concerns no other node.
    */
   public static void certify(Path folder, ClusterFile file) {
     try {
@@ -73,7 +79,10 @@ public final class Authority {
       for (NodeId node : file.nodeIds()) {
         Path certificate = folder.resolve(file.member(node).name() + ".pem");
         if (!Files.exists(certificate)) {
-          certify(folder, file, node, listed.get(Tls.uri(file, node)), validFrom);
+          boolean hasKey = Files.exists(folder.resolve(file.member(node).name() + ".key"));
+          certify(folder, file, node, hasKey ? listed.get(Tls.uri(file, node)) : null, validFrom);
+        } else if (lacksASharedName(certificate, file.sites().get(node.site()))) {
+          certify(folder, file, node, Pem.certificates(certificate)[0].getPublicKey(), validFrom);
         }
         certificates.append(
             Pem.text(Pem.CERTIFICATE, Pem.certificates(certificate)[0].getEncoded()));
@@ -82,6 +91,18 @@ public final class Authority {
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new SetupException("cannot make certificates in " + folder, e);
     }
+  }
+
+  private static boolean lacksASharedName(Path certificate, ClusterFile.Site site)
+      throws GeneralSecurityException {
+    if (site.sharedNames() == null) {
+      return false;
+    }
+    var extensions = new JcaX509CertificateHolder(Pem.certificates(certificate)[0]).getExtensions();
+    GeneralNames names = GeneralNames.fromExtensions(extensions, Extension.subjectAlternativeName);
+    return names == null
+        || !List.of(names.getNames())
+            .containsAll(site.sharedNames().stream().map(Authority::hostName).toList());
   }
 
   /** Gives the node a new key, so that the new {@link #NODES_FILE} shuts the old one out. */
@@ -128,18 +149,22 @@ public final class Authority {
       throws IOException, GeneralSecurityException, OperatorCreationException {
     X509Certificate authority = Pem.certificates(folder.resolve(CERTIFICATE_FILE))[0];
     PrivateKey authorityKey = Pem.privateKey(folder.resolve(KEY_FILE));
+    Pem.checkPair(authorityKey, folder.resolve(KEY_FILE), authority);
     ClusterFile.Member member = file.member(node);
+    List<String> shared =
+        requireNonNullElse(file.sites().get(node.site()).sharedNames(), List.of());
     GeneralName[] names =
         Stream.concat(
                 Stream.of(
                     new GeneralName(GeneralName.uniformResourceIdentifier, Tls.uri(file, node))),
-                Stream.of(member.http().host(), member.grpc().host())
+                Stream.concat(
+                        Stream.of(member.http().host(), member.grpc().host()), shared.stream())
                     .distinct()
                     .map(Authority::hostName))
             .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     Path keyFile = folder.resolve(member.name() + ".key");
-    PublicKey key = listedKey != null && Files.exists(keyFile) ? listedKey : makeKey(keyFile);
+    PublicKey key = listedKey != null ? listedKey : makeKey(keyFile);
     var subject = new X500Principal("CN=" + member.name());
     X509v3CertificateBuilder certificate =
         draft(authority.getSubjectX500Principal(), subject, key, validFrom, NODE_LIFE)
@@ -150,7 +175,10 @@ public final class Authority {
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
-                new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getPublicKey()));
+                new AuthorityKeyIdentifier(
+                    new JcaX509ExtensionUtils()
+                        .createAuthorityKeyIdentifier(authority)
+                        .getKeyIdentifierOctets()));
     sign(certificate, authorityKey, folder.resolve(member.name() + ".pem"));
   }
 
@@ -180,7 +208,7 @@ public final class Authority {
 
   private static void sign(X509v3CertificateBuilder draft, PrivateKey key, Path path)
       throws IOException, OperatorCreationException {
-    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(key);
+    var signer = new JcaContentSignerBuilder(Pem.signatureAlgorithm(key)).build(key);
     Pem.write(path, Pem.CERTIFICATE, draft.build(signer).getEncoded());
   }
 

@@ -18,7 +18,8 @@ public final class Guard {
   private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
   private static final String SCHEME = "Bearer ";
   private static final Duration NOTE_GAP = Duration.ofMinutes(1);
-  private static final Access MISSING = new Access.Denied("send 'Authorization: Bearer <token>'");
+  public static final Access.Denied MISSING =
+      new Access.Denied("send 'Authorization: Bearer <token>'");
   private static final Access EXPIRED = new Access.Denied("this token has expired");
   private static final Access EARLY = new Access.Denied("this token is not valid yet: see its nbf");
 
@@ -152,7 +153,7 @@ public final class Guard {
       if (now.isBefore(grant.start())) {
         return EARLY;
       }
-      return now.isAfter(grant.expiry()) ? EXPIRED : grant;
+      return now.isBefore(grant.expiry()) ? grant : EXPIRED;
     }
 
     /** In constant time, since a proxy may put two callers on one connection. */

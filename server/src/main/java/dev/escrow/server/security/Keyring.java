@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.JWTCreator;
 import com.auth0.jwt.algorithms.Algorithm;
+import com.auth0.jwt.exceptions.SignatureVerificationException;
 import com.auth0.jwt.interfaces.Claim;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import dev.escrow.server.config.JsonFiles;
@@ -24,12 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that sign and verify tokens, which are JWTs under HS256 with the claims {@code jti},
- * {@code roles}, {@code exp}, and perhaps {@code nbf} and {@code accounts}.
+ * {@code roles}, {@code exp}, and perhaps {@code nbf}, {@code aud} and {@code accounts}.
  *
  * @param keys any of them verifies, and the last signs
  * @param revoked the {@code jti} of each token that is no longer good
+ * @param audience what a token's {@code aud} must include, if it has one; by default {@code escrow}
  */
-public record Keyring(List<Key> keys, SortedSet<String> revoked) {
+public record Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable String audience) {
+  private static final String DEFAULT_AUDIENCE = "escrow";
   private static final int MIN_SECRET_LENGTH = 32;
   private static final String ISSUED_ID = "[0-9a-f]{16}";
 
@@ -69,7 +72,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
   }
 
   public static Keyring fresh() {
-    return new Keyring(List.of(Key.fresh()), new TreeSet<>());
+    return new Keyring(List.of(Key.fresh()), new TreeSet<>(), null);
   }
 
   public static Keyring read(Path path) {
@@ -83,13 +86,13 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
   public Keyring withNewKey() {
     var more = new ArrayList<>(keys);
     more.add(Key.fresh());
-    return new Keyring(more, revoked);
+    return new Keyring(more, revoked, audience);
   }
 
   /** Marks every key as exposed, and adds one that is not. */
   public Keyring afterExposure() {
     List<Key> exposed = keys.stream().map(key -> new Key(key.id(), key.secret(), true)).toList();
-    return new Keyring(exposed, revoked).withNewKey();
+    return new Keyring(exposed, revoked, audience).withNewKey();
   }
 
   public List<String> exposedIds() {
@@ -101,7 +104,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     if (rest.size() == keys.size()) {
       throw new SetupException("there is no key '" + id + "', only " + keys);
     }
-    return new Keyring(rest, revoked);
+    return new Keyring(rest, revoked, audience);
   }
 
   /** Takes a token that one of these keys has signed, or the {@code jti} of one issued here. */
@@ -109,7 +112,8 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
     if (token.matches(ISSUED_ID)) {
       return revokingId(token);
     }
-    if (new Keyring(keys, new TreeSet<>()).verify(token) instanceof Access.Granted grant) {
+    if (new Keyring(keys, new TreeSet<>(), audience).verify(token)
+        instanceof Access.Granted grant) {
       return revokingId(grant.id());
     }
     throw new SetupException(
@@ -120,7 +124,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
   public Keyring revokingId(String id) {
     var more = new TreeSet<>(revoked);
     more.add(id);
-    return new Keyring(keys, more);
+    return new Keyring(keys, more, audience);
   }
 
   public String issue(Access.Granted grant) {
@@ -144,25 +148,62 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
   Access verify(String text) {
     try {
       DecodedJWT token = JWT.decode(text);
+      if (!"HS256".equals(token.getAlgorithm())) {
+        return new Access.Denied("a token must be signed with HS256");
+      }
+      if (!token.getHeaderClaim("crit").isMissing()) {
+        return new Access.Denied(
+            "this token's crit header names an extension that is unknown here");
+      }
+      if (token.getKeyId() == null) {
+        return new Access.Denied("a token's header must name its key in kid");
+      }
       for (Key key : keys) {
         if (key.id().equals(token.getKeyId())) {
-          Algorithm.HMAC256(key.secret()).verify(token); // Whatever algorithm the token names.
-          return revoked.contains(token.getId())
-              ? new Access.Denied("this token has been revoked")
-              : grantOf(token, key);
+          Algorithm.HMAC256(key.secret()).verify(token);
+          String mistake = mistakeInClaims(token);
+          return mistake == null ? grantOf(token, key) : new Access.Denied(mistake);
         }
       }
       return new Access.Denied("this token's key is unknown here, or has been retired");
+    } catch (SignatureVerificationException e) {
+      return new Access.Denied("this token's signature is wrong");
     } catch (RuntimeException e) { // The library throws several kinds at malformed input.
-      return new Access.Denied("this token is malformed, or its signature is wrong");
+      return new Access.Denied(
+          "this token is malformed: it is no JWT, or its exp, nbf, iat or aud has the wrong type");
     }
   }
 
-  private static Access grantOf(DecodedJWT token, Key key) {
-    Instant expiry = token.getExpiresAtAsInstant();
-    if (expiry == null) {
-      return new Access.Denied("a token must have an expiry");
+  private @Nullable String mistakeInClaims(DecodedJWT token) {
+    String ownAudience = requireNonNullElse(audience, DEFAULT_AUDIENCE);
+    if (!token.getClaim("aud").isMissing()
+        && (token.getAudience() == null || !token.getAudience().contains(ownAudience))) {
+      return "this token is for another audience: its aud lacks '" + ownAudience + "'";
     }
+    if (token.getId() == null) {
+      return "a token must have a jti, by which it can be revoked";
+    }
+    if (revoked.contains(token.getId())) {
+      return "this token has been revoked";
+    }
+    if (token.getExpiresAtAsInstant() == null) {
+      return "a token must have an expiry in exp";
+    }
+    if (!isListOfStrings(token.getClaim("roles"))) {
+      return "a token must have roles, as an array of strings";
+    }
+    Claim accounts = token.getClaim("accounts");
+    return accounts.isMissing() || isListOfStrings(accounts)
+        ? null
+        : "a token's accounts must be an array of strings";
+  }
+
+  private static boolean isListOfStrings(Claim claim) {
+    List<Object> items = claim.asList(Object.class);
+    return items != null && items.stream().allMatch(String.class::isInstance);
+  }
+
+  private static Access grantOf(DecodedJWT token, Key key) {
     List<String> named = token.getClaim("roles").asList(String.class);
     Set<Role> roles = EnumSet.allOf(Role.class);
     roles.removeIf(role -> !named.contains(role.text()));
@@ -175,6 +216,6 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked) {
         roles,
         accounts.isMissing() ? null : Set.copyOf(accounts.asList(String.class)),
         requireNonNullElse(token.getNotBeforeAsInstant(), Instant.MIN),
-        expiry);
+        token.getExpiresAtAsInstant());
   }
 }

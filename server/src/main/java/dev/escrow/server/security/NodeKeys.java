@@ -59,6 +59,11 @@ final class NodeKeys {
     return byUri.get(uri);
   }
 
+  boolean lists(String uri, PublicKey key) {
+    Listed listed = find(uri);
+    return listed != null && Arrays.equals(listed.key().getEncoded(), key.getEncoded());
+  }
+
   /** Whether a certificate of that date was issued after the list was made. */
   boolean allPrecede(Instant validFrom) {
     return byUri.values().stream().allMatch(listed -> listed.validFrom.isBefore(validFrom));

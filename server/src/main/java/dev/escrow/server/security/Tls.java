@@ -20,7 +20,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -89,20 +88,42 @@ public final class Tls {
     X509Certificate[] authorities = Pem.certificates(folder.resolve(Authority.CERTIFICATE_FILE));
     X509Certificate[] chain = Pem.certificates(certificate);
     PrivateKey key = Pem.privateKey(folder.resolve(name + ".key"));
+    if (!key.getAlgorithm().equals("EC")) {
+      throw new SetupException(
+          "%s.key is an %s key, but nodes agree on their datagrams' keys by ECDH; issue an ECDSA P-256 key (in cert-manager, set privateKey.algorithm to ECDSA)"
+              .formatted(folder.resolve(name), key.getAlgorithm()));
+    }
     try {
       chain[0].checkValidity();
       if (!uriIn(chain[0]).equals(Optional.of(uri(file, self)))) {
         throw new SetupException(certificate + " does not name " + uri(file, self));
       }
-      var tls =
-          new Tls(authorities, chain, key, new NodeKeys(folder.resolve(Authority.NODES_FILE), key));
-      if (!tls.lists(tls.ownUri, tls.ownKey)) {
+      var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key);
+      if (!nodes.lists(uri(file, self), chain[0].getPublicKey())) {
         throw new SetupException(
             certificate + " is revoked, or newer than " + Authority.NODES_FILE);
       }
-      return tls;
+      Pem.checkPair(key, folder.resolve(name + ".key"), chain[0]);
+      checkPeersWouldTrust(chain, folder.resolve(Authority.CERTIFICATE_FILE));
+      return new Tls(authorities, chain, key, nodes);
     } catch (IOException | GeneralSecurityException e) {
       throw new SetupException("cannot use " + certificate, e);
+    }
+  }
+
+  /** A node is both a server and a client to its peers, so its certificate must serve for both. */
+  private static void checkPeersWouldTrust(X509Certificate[] chain, Path authorities)
+      throws IOException, GeneralSecurityException {
+    X509TrustManager peers = trustManager(List.of(authorities));
+    try {
+      peers.checkServerTrusted(chain, "ECDHE_ECDSA");
+      peers.checkClientTrusted(chain, "EC");
+    } catch (CertificateException e) {
+      throw new SetupException(
+          "peers would refuse this node's certificate, which must be signed by "
+              + authorities
+              + " for server auth and client auth",
+          e);
     }
   }
 
@@ -122,22 +143,27 @@ public final class Tls {
 
   private static SSLContext trusting(List<Path> files, UnaryOperator<X509TrustManager> narrow) {
     try {
-      var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Path file : files) {
-        for (X509Certificate anchor : Pem.certificates(file)) {
-          trusted.setCertificateEntry("authority-" + trusted.size(), anchor);
-        }
-      }
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(trusted);
-      var chains = (X509TrustManager) trust.getTrustManagers()[0];
+      X509TrustManager chains = trustManager(files);
       var context = SSLContext.getInstance("TLS");
       context.init(null, new TrustManager[] {narrow.apply(chains)}, null);
       return context;
     } catch (IOException | GeneralSecurityException e) {
       throw new SetupException("cannot trust " + files.getFirst(), e);
     }
+  }
+
+  private static X509TrustManager trustManager(List<Path> files)
+      throws IOException, GeneralSecurityException {
+    var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    for (Path file : files) {
+      for (X509Certificate anchor : Pem.certificates(file)) {
+        trusted.setCertificateEntry("authority-" + trusted.size(), anchor);
+      }
+    }
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(trusted);
+    return (X509TrustManager) trust.getTrustManagers()[0];
   }
 
   /** The JDK adds its check of the host name to a trust manager of this plain kind. */
@@ -190,7 +216,7 @@ public final class Tls {
   }
 
   public Optional<String> alarm() {
-    return lists(ownUri, ownKey)
+    return nodes.lists(ownUri, ownKey)
         ? nodes.alarm()
         : Optional.of("this node's certificate is revoked; restart it with its new one");
   }
@@ -201,7 +227,7 @@ public final class Tls {
   public boolean proves(SslHandler handler, ClusterFile file, NodeId peer) {
     try {
       Certificate certificate = handler.engine().getSession().getPeerCertificates()[0];
-      return lists(uri(file, peer), certificate.getPublicKey());
+      return nodes.lists(uri(file, peer), certificate.getPublicKey());
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }
@@ -221,7 +247,7 @@ public final class Tls {
           .filter(uri -> uri.startsWith(prefix) && !listed.contains(uri.substring(prefix.length())))
           .filter(
               uri ->
-                  lists(uri, certificate.getPublicKey())
+                  nodes.lists(uri, certificate.getPublicKey())
                       || nodes.allPrecede(certificate.getNotBefore().toInstant()))
           .isPresent();
     } catch (SSLPeerUnverifiedException e) {
@@ -254,11 +280,6 @@ public final class Tls {
   public @Nullable SecretKey secretSharedWith(ClusterFile file, NodeId peer) {
     NodeKeys.Listed listed = nodes.find(uri(file, peer));
     return listed == null ? null : listed.sharedSecret();
-  }
-
-  private boolean lists(String uri, PublicKey key) {
-    NodeKeys.Listed listed = nodes.find(uri);
-    return listed != null && Arrays.equals(listed.key().getEncoded(), key.getEncoded());
   }
 
   static String uri(ClusterFile file, NodeId node) {

@@ -8,6 +8,7 @@ import dev.escrow.host.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,7 @@ class ClusterFileTest {
           "retention_s"    | "retention"         | retention: unknown member
           : 60             | : 0                 | retention_s is from 1
           : 60             | : 1.5               | line 1: retention_s: a value is missing or of the wrong type
+          [90, 0]          | [90.5, 0]           | rtt_ms[1][0]: a value is missing or of the wrong type
           ["fra"]          | ["sin"]             | stewards are one or more of the sites [iad, fra]
           [90, 0]          | [90]                | a row and a column for each
           "name": "fra",   | "name": "iad",      | site 'iad' is listed twice
@@ -71,6 +73,42 @@ class ClusterFileTest {
         .isInstanceOf(SetupException.class)
         .hasMessageContainingAll(path.toString(), message)
         .hasMessageNotContaining("\n");
+  }
+
+  @Test
+  void commentsTrailingCommasAndWholeFractionsAreRead() throws Exception {
+    String edited =
+        "// ours\n# too\n"
+            + VALID.replace(": 60,", ": 6e1, /* a minute */").replace("[0, 90]", "[0.0, 90.0,]");
+
+    ClusterFile file = ClusterFile.read(Files.writeString(path, edited));
+
+    assertThat(file.retentionS()).isEqualTo(60);
+    assertThat(file.topology().rttMillis(0, 1)).isEqualTo(90);
+  }
+
+  @Test
+  void anAmendmentKeepsTheComments() throws Exception {
+    String commented =
+        "// top\n"
+            + VALID.replace("90, 0]]", "90 /* far */, 0]]").replace("}]}]}", "}]}, // last\n]}");
+    ClusterFile before = ClusterFile.read(Files.writeString(path, commented));
+    var node =
+        new ClusterFile.Member(
+            "sin-0", new Address("c", 1), new Address("c", 2), new Address("c", 3));
+    var sites =
+        List.of(
+            before.sites().getFirst().withSharedNames(List.of("iad.example")),
+            before.sites().getLast(),
+            new ClusterFile.Site("sin", List.of(node)));
+    var after =
+        new ClusterFile(
+            "s", 60L, before.stewards(), new int[][] {{0, 91, 5}, {91, 0, 6}, {5, 6, 0}}, 2, sites);
+
+    after.amend(path);
+
+    assertThat(ClusterFile.read(path)).usingRecursiveComparison().isEqualTo(after);
+    assertThat(path).content().contains("// top", "91 /* far */", "// last");
   }
 
   /** Some tools give every file that they deploy the same time. */

@@ -35,7 +35,7 @@ class HttpConnectionTest {
             });
     HttpConnection.serve(socket, lobby, new ConnectionLimit(1));
 
-    sendEachSecond("GET /livez HTTP/1.1\r\n\r\n", 3 * HttpConnection.PATIENCE_SECONDS);
+    sendEachSecond("GET /console HTTP/1.1\r\n\r\n", 3 * HttpConnection.PATIENCE_SECONDS);
     assertThat(socket.isOpen()).isTrue();
 
     sendEachSecond("G", 2 * HttpConnection.PATIENCE_SECONDS);

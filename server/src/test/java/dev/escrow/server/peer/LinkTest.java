@@ -30,7 +30,15 @@ class LinkTest {
       var seals = new Seals(SELF, new PairKeys(SELF, /* formats= */ 1, _ -> null), Instant.now());
       var dialer =
           new Dialer(
-              file, SELF, null, seals, new SiteSizes(0), loop, new Complaints(), (_, _) -> {});
+              file,
+              SELF,
+              null,
+              new AddressBook(loop, Address::resolve, _ -> {}),
+              seals,
+              new SiteSizes(0),
+              loop,
+              new Complaints(),
+              (_, _) -> {});
       var link = new Link(PEER, /* bulk= */ false, dialer, loop, _ -> {});
       peer.setSoTimeout(1);
 

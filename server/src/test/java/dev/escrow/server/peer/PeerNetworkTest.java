@@ -28,6 +28,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -471,8 +472,10 @@ class PeerNetworkTest {
     Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
     Path forged = folder.resolve("forged");
     Authority.certify(forged, file);
-    Files.copy(
-        folder.resolve("ca.pem"), forged.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
+    Files.write(
+        forged.resolve("ca.pem"),
+        Files.readAllBytes(folder.resolve("ca.pem")),
+        StandardOpenOption.APPEND);
     Peer forger = new Peer(file, FRA_0, Tls.load(forged, file, FRA_0));
 
     forger.send(IAD_0, Channel.SITES, "transfer");

@@ -1,0 +1,105 @@
+package dev.escrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.SetupException;
+import dev.escrow.server.security.Tls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Keys and certificates as the real OpenSSL writes them. cert-manager writes the same forms. */
+class KeyFormsTest {
+  private static final String NODE_KEY = "iad-0.key";
+
+  private final Path dir;
+
+  KeyFormsTest(@TempDir Path dir) {
+    this.dir = dir;
+    assertThat(init("--site=iad=127.0.0.1,127.0.0.1")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "openssl ec -in iad-0.key",
+        "openssl ec -in iad-0.key -no_public",
+        "openssl ecparam -name prime256v1; openssl ec -in iad-0.key",
+        "openssl pkey -in iad-0.key -text",
+        "openssl pkcs12 -export -in iad-0.pem -inkey iad-0.key -passout pass: | openssl pkcs12 -nodes -passin pass:",
+        "awk '{printf \"%s\\r\\n\", $0}' iad-0.key"
+      })
+  void aNodeStartsWithItsKeyInAnyUnencryptedForm(String script) throws Exception {
+    replace(NODE_KEY, script);
+    assertThat(load().alarm()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "openssl x509 -in iad-0.pem -text",
+        "cat iad-0.pem ca.pem",
+        "cat iad-0.key iad-0.pem",
+        "cat iad-0.pem iad-0.key",
+        "openssl x509 -in iad-0.pem -outform DER"
+      })
+  void aNodeStartsWithWhateverSurroundsItsCertificate(String script) throws Exception {
+    replace("iad-0.pem", script);
+    assertThat(load().alarm()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          iad-0.key | cat iad-1.key                                         | not the key of its certificate
+          iad-0.key | cat iad-0.pem                                         | holds no private key
+          iad-0.key | openssl pkey -in iad-0.key -aes128 -passout pass:abcd | is encrypted
+          iad-0.key | openssl ec -in iad-0.key -aes128 -passout pass:abcd   | is encrypted
+          iad-0.key | openssl genrsa -traditional 2048                      | issue an ECDSA P-256 key
+          ca.pem    | openssl req -x509 -key iad-1.key -subj /CN=other      | peers would refuse
+          """)
+  void aNodeThatCouldFinishNoHandshakeDoesNotStartAndSaysWhy(
+      String file, String script, String reason) throws Exception {
+    replace(file, script);
+    assertThatThrownBy(this::load).isInstanceOf(SetupException.class).hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"genrsa -traditional 2048", "genrsa 2048", "ecparam -genkey -name secp384r1"})
+  void initSignsWithAnAuthorityThatOpenSslHasMade(String generate) throws Exception {
+    replace("ca.key", "openssl " + generate);
+    replace("ca.pem", "rm iad-?.pem; openssl req -x509 -key ca.key -subj /CN=ours");
+
+    assertThat(init()).isZero();
+    assertThat(load().alarm()).isEmpty();
+  }
+
+  private Tls load() {
+    ClusterFile file = ClusterFile.read(dir.resolve("cluster.json"));
+    return Tls.load(dir.resolve("tls"), file, file.find("iad-0"));
+  }
+
+  /** Replaces a file with what the script prints. */
+  private void replace(String file, String script) throws IOException, InterruptedException {
+    var _ = Tools.program("openssl");
+    var shell = new ProcessBuilder("bash", "-ec", "(" + script + ") >new; mv new " + file);
+    Run run = Run.of(shell.directory(dir.resolve("tls").toFile()));
+    assertThat(run.exit()).as(run.err()).isZero();
+  }
+
+  private int init(String... options) {
+    return Main.lineOf(Main.COMMANDS)
+        .execute(
+            Stream.concat(Stream.of("init", dir.toString()), Stream.of(options))
+                .toArray(String[]::new));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.escrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class NginxIT extends BehindAProxy {
+  private static final String MAIN_FILE =
+      """
+      daemon off; master_process off; pid nginx.pid; events {}
+      http {
+        access_log off;
+        client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
+        uwsgi_temp_path temp; scgi_temp_path temp;
+        include escrow.conf;
+        server {
+          listen 127.0.0.1:PORT ssl; ssl_certificate proxy.pem; ssl_certificate_key proxy.pem.key;
+          location /v1/ { proxy_pass https://escrow/v1/; }
+        }
+      }
+      """;
+
+  /** A second port, on which nginx decodes and tidies paths. */
+  private int tidying;
+
+  @Override
+  ProcessBuilder proxy() throws IOException {
+    tidying = FreePorts.take(1).getFirst();
+    Files.writeString(cluster.dir.resolve("escrow.conf"), shipped("nginx.conf"));
+    Files.writeString(
+        cluster.dir.resolve("nginx.conf"), MAIN_FILE.replace("PORT", String.valueOf(tidying)));
+    return new ProcessBuilder(
+        Tools.program("nginx"), "-p", cluster.dir.toString(), "-e", "stderr", "-c", "nginx.conf");
+  }
+
+  @Test
+  void whereNginxTidiesPathsAChargedIdIsFoundByItsHeaderAndItsPathIsInvalid() throws Exception {
+    for (String id : List.of("x/y", "s3://x/y", "x//y==", "x/", "/x/y", ".", "..", "../x")) {
+      assertThat(cluster.redeem(tidying, "rich", id).status()).as(id).isEqualTo(200);
+      assertThat(lookUpByHeader(tidying, id).status()).as(id).isEqualTo(200);
+      assertThat(cluster.get(tidying, LOOKUPS + "/" + Operator.encoded(id)).outcome())
+          .as(id)
+          .isEqualTo("400 invalid");
+    }
+  }
+
+  /**
+   * The node gets the very request that a lookup of "alone" makes. See the README's known issues.
+   */
+  @Test
+  @ExpectedToFail
+  void whereNginxTidiesPathsAnIdWhoseOnlySlashComesFirstIsNotCalledUncharged() throws Exception {
+    cluster.redeem(tidying, "rich", "/alone");
+    assertThat(cluster.get(tidying, LOOKUPS + "/%2Falone").status()).isNotEqualTo(404);
+  }
+}
