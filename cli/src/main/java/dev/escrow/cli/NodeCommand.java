@@ -8,6 +8,7 @@ import dev.escrow.core.IdKind;
 import dev.escrow.core.Rules;
 import dev.escrow.host.Host;
 import dev.escrow.node.Node;
+import dev.escrow.server.Logging;
 import dev.escrow.server.NodeBackend;
 import dev.escrow.server.Server;
 import dev.escrow.server.Settings;

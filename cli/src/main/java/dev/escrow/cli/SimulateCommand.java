@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import dev.escrow.server.Logging;
 import dev.escrow.simulator.MachineKind;
 import dev.escrow.simulator.Outcome;
 import dev.escrow.simulator.Policies;

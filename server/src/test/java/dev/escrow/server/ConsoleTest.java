@@ -29,7 +29,7 @@ class ConsoleTest {
     assertThat(new File("src/main/resources/console").list())
         .isNotEmpty()
         .allMatch(name -> http.get("/console/" + name).status() == 200);
-    assertThat(http.get("/console/../simplelogger.properties").status()).isEqualTo(404);
+    assertThat(http.get("/console/../dev/escrow/server/Server.class").status()).isEqualTo(404);
   }
 
   @Test

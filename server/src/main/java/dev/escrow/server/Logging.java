@@ -1,4 +1,4 @@
-package dev.escrow.cli;
+package dev.escrow.server;
 
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
@@ -10,6 +10,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -22,7 +23,7 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
  */
 public final class Logging extends ContextAwareBase implements Configurator {
   /** The system property that sets the least level that is logged. */
-  static final String LEVEL_PROPERTY = "escrow.logLevel";
+  public static final String LEVEL_PROPERTY = "escrow.logLevel";
 
   private static final String PATTERN =
       "%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} %level %logger{0} - %msg%n";
@@ -56,9 +57,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
     Level level = Level.toLevel(System.getProperty(LEVEL_PROPERTY), Level.INFO);
     root(logs).setLevel(level);
     root(logs).addAppender(queue);
-    // MicroRaft warns of what is routine, such as each election.
-    logs.getLogger("io.microraft")
-        .setLevel(level.isGreaterOrEqual(Level.ERROR) ? level : Level.ERROR);
+    // These warn of what is routine: each election, and a container that has no MAC address.
+    for (String noisy :
+        List.of(
+            "io.microraft",
+            "io.netty.util.internal.MacAddressUtil",
+            "io.grpc.netty.shaded.io.netty.util.internal.MacAddressUtil")) {
+      logs.getLogger(noisy).setLevel(level.isGreaterOrEqual(Level.ERROR) ? level : Level.ERROR);
+    }
     // gRPC logs through java.util.logging, whose own handler writes to the console directly.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
@@ -67,7 +73,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   /** Runs the task, and discards whatever is logged meanwhile. */
-  static void silently(Runnable task) {
+  public static void silently(Runnable task) {
     Level before = root(context()).getLevel();
     root(context()).setLevel(Level.OFF);
     try {
@@ -78,13 +84,13 @@ public final class Logging extends ContextAwareBase implements Configurator {
   }
 
   /** For a process that still logs while it shuts down, and then calls {@link #close} itself. */
-  static void keepOpenAtExit() {
+  public static void keepOpenAtExit() {
     var _ = context();
     Runtime.getRuntime().removeShutdownHook(FLUSH_AT_EXIT);
   }
 
   /** Writes out the lines that are queued, and gives up on them after a second. */
-  static synchronized void close() {
+  public static synchronized void close() {
     context().stop();
   }
 
