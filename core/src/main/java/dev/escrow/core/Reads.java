@@ -216,8 +216,10 @@ final class Reads implements Component {
   void onAskMatch(int slot, AskMatch match) {
     Read read = byAsk.get(new AskPlace(slot, match.ask()));
     ChargeRecord charge = match.charge();
-    if (read != null && site.topology.roster().isFenced(charge.payer())) {
-      read.indexed = read.indexed.orLarger(new Cost(charge.units(), charge.payer(), false));
+    if (read != null) {
+      // A member's charge may have followed its poll. If not, its reply knows whether it has stood.
+      boolean mayBeVoided = site.topology.roster().has(charge.payer());
+      read.indexed = read.indexed.orLarger(new Cost(charge.units(), charge.payer(), mayBeVoided));
     }
   }
 

@@ -48,6 +48,22 @@ class BeyondTheFaultModelTest extends LossStories {
 
   @Test
   @ExpectedToFail(
+      value = "A site keeps a replayed charge for its own callers, and no index reads that note",
+      withExceptions = AssertionError.class)
+  void anIdThatALostStewardHadReplayedButNotYetCopiedIsNotToldInsufficientAtAThirdSite() {
+    sites = new Sites(4, 50, new NoLoans());
+    sites.settle(STEWARD, order("order", 100));
+    sites.send(STEWARD, redeem("job", 100));
+    Pending retry = sites.send(WEST, redeem("job", 100));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    Invariants.check(retry.isYes(), "the steward replays its charge");
+    loseAndFence(STEWARD);
+
+    assertThat(sites.settle(EAST, redeem("job", 100))).isNotEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "The heir cannot tell it from the retry of a purchase that was credited and spent",
       withExceptions = AssertionError.class)
   void aNewPurchaseUnderAnOwnIdIsCreditedBeforeTheAccountIsReopened() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.escrow.core.Configuration;
 import dev.escrow.core.Key;
 import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.dedup.IndexStorage;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link IndexStorage} on a node's disk: a log-structured merge tree that is no part of any
@@ -56,6 +58,7 @@ final class DiskIndexStorage implements IndexStorage {
   private List<RecordRun> published;
 
   private Positions cursors;
+  private @Nullable Configuration recoveredUnder;
   private long highestGeneration;
   private long highestTick;
   private long forgotten = -1;
@@ -84,6 +87,10 @@ final class DiskIndexStorage implements IndexStorage {
     timerIsSet = false;
     diskIsFull = false;
     cursors = Positions.fromList(saved.manifest().getCursorsList());
+    recoveredUnder =
+        saved.manifest().hasRecoveredUnder()
+            ? Configuration.of(saved.manifest().getRecoveredUnder())
+            : null;
     highestGeneration = saved.manifest().getHighestGeneration();
     highestTick = saved.manifest().getHighestTick();
     published = saved.runs();
@@ -172,6 +179,17 @@ final class DiskIndexStorage implements IndexStorage {
   }
 
   @Override
+  public @Nullable Configuration recoveredUnder() {
+    return recoveredUnder;
+  }
+
+  @Override
+  public void markRecovered(Configuration configuration) {
+    recoveredUnder = configuration;
+    noteChange();
+  }
+
+  @Override
   public void forgetThrough(long generation) {
     if (generation > forgotten) {
       forgotten = generation;
@@ -215,6 +233,9 @@ final class DiskIndexStorage implements IndexStorage {
             .addAllCursors(cursors.toList())
             .setHighestGeneration(highestGeneration)
             .setHighestTick(highestTick);
+    if (recoveredUnder != null) {
+      manifest.setRecoveredUnder(recoveredUnder.toProto());
+    }
     Map<Long, List<RecordTable>> byGeneration =
         tables.stream().collect(groupingBy(RecordTable::generation, TreeMap::new, toList()));
     writeEach(byGeneration.values().iterator(), () -> publish(manifest));

@@ -3,6 +3,7 @@ package dev.escrow.store;
 import static dev.escrow.store.Rig.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.core.Configuration;
 import dev.escrow.core.Key;
 import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.dedup.IndexStorage;
@@ -170,6 +171,23 @@ class DiskIndexStorageTest {
     rig.world.runFor(Duration.ofSeconds(2));
     rig.losePower();
     assertThat(index().cursors().of(0)).isEqualTo(Position.of(3, 100));
+    assertHoldsEverything();
+  }
+
+  @Test
+  void theMarkOfARecoveryOutlivesALossOfPowerOnlyWithItsRecords() {
+    var configuration = Configuration.founding(PAYERS, List.of(0));
+    chargeNew(3, 100);
+    index().markRecovered(configuration);
+    rig.losePower();
+    assertThat(index().recoveredUnder()).isNull();
+
+    fetchAgain();
+    rig.settle();
+    index().markRecovered(configuration);
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.losePower();
+    assertThat(index().recoveredUnder()).isEqualTo(configuration);
     assertHoldsEverything();
   }
 

@@ -1,8 +1,10 @@
 package dev.escrow.core.dedup;
 
+import dev.escrow.core.Configuration;
 import dev.escrow.core.Key;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records and cursors of one {@link DuplicateIndex}.
@@ -39,6 +41,15 @@ public interface IndexStorage {
 
   /** Raises a cursor. A lower position changes nothing. */
   void advance(int payer, long position);
+
+  /** The last configuration that was {@linkplain #markRecovered marked}, if any. */
+  @Nullable Configuration recoveredUnder();
+
+  /**
+   * Notes that it holds fenced payers' records as recovered under this configuration. Like a
+   * cursor, the mark never outlives the records before it.
+   */
+  void markRecovered(Configuration configuration);
 
   /** Allows the records of this generation and earlier ones to go. */
   void forgetThrough(long generation);

@@ -1,5 +1,6 @@
 package dev.escrow.core.dedup;
 
+import dev.escrow.core.Configuration;
 import dev.escrow.core.Key;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link IndexStorage} in plain collections. Tests use it, and hold the real one against it. */
 public final class MemoryIndexStorage implements IndexStorage {
@@ -21,6 +23,7 @@ public final class MemoryIndexStorage implements IndexStorage {
           Comparator.comparing(Key::high, Long::compareUnsigned).thenComparingLong(Key::low));
   private final Consumer<Runnable> completions;
   private Positions cursors = Positions.START;
+  private @Nullable Configuration recoveredUnder;
   private long highestGeneration;
   private long highestTick;
   private long forgotten = -1;
@@ -45,6 +48,7 @@ public final class MemoryIndexStorage implements IndexStorage {
   public void lose() {
     byId.clear();
     cursors = Positions.START;
+    recoveredUnder = null;
     losses++;
     lossListener.run();
   }
@@ -88,6 +92,16 @@ public final class MemoryIndexStorage implements IndexStorage {
   @Override
   public void advance(int payer, long position) {
     cursors = cursors.raised(payer, position);
+  }
+
+  @Override
+  public @Nullable Configuration recoveredUnder() {
+    return recoveredUnder;
+  }
+
+  @Override
+  public void markRecovered(Configuration configuration) {
+    recoveredUnder = configuration;
   }
 
   @Override

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A finished source's cursors become this replica's too. So a stream crosses the network in full
  * at most once, and later sources send only what lies beyond it.
+ *
+ * <p>The storage remembers a finished recovery. Otherwise every restart, however long after a
+ * fence, would need the nodes of every other site.
  */
 final class Recovery {
   private record Source(int member, int node) {}
@@ -38,7 +41,8 @@ final class Recovery {
   Recovery(Configuration configuration, IndexStorage storage) {
     this.configuration = configuration;
     this.storage = storage;
-    finished = configuration.roster().fenced() == 0;
+    finished =
+        configuration.roster().fenced() == 0 || configuration.equals(storage.recoveredUnder());
   }
 
   Configuration configuration() {
@@ -102,7 +106,10 @@ final class Recovery {
         unfinished &= ~(listedMembers & 1 << member);
       }
     }
-    finished |= unfinished == 0;
+    if (!finished && unfinished == 0) {
+      finished = true;
+      storage.markRecovered(configuration);
+    }
   }
 
   private Positions ofFenced(Positions all) {

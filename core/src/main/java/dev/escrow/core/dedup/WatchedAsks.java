@@ -3,6 +3,7 @@ package dev.escrow.core.dedup;
 import dev.escrow.core.Key;
 import dev.escrow.core.dedup.IndexReport.AskMatch;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * open ones, so an ask costs constant work however long it stays open.
  */
 final class WatchedAsks {
+  private static final Comparator<ChargeRecord> LARGEST_FIRST =
+      Comparator.comparingLong(ChargeRecord::units).reversed().thenComparing(ChargeRecord.ORDER);
+
   /** An ask, and the other asks for the same ID. */
   private record Watch(long position, @Nullable Watch earlier) {}
 
@@ -59,11 +63,11 @@ final class WatchedAsks {
     watched++;
   }
 
-  /** An ask is answered by its ID's earliest charge that would still replay. */
+  /** An ask is answered by its ID's largest charge that would still replay, which is its cost. */
   void compare(ChargeRecord charge) {
     for (Watch ask = byId.get(charge.id()); ask != null; ask = ask.earlier) {
       if (charge.generation() >= Position.generation(ask.position) - ChargeRecord.WINDOW) {
-        chargeByAsk.merge(ask.position, charge, BinaryOperator.minBy(ChargeRecord.ORDER));
+        chargeByAsk.merge(ask.position, charge, BinaryOperator.minBy(LARGEST_FIRST));
       }
     }
   }
