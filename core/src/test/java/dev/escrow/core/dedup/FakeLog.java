@@ -78,7 +78,8 @@ final class FakeLog implements IndexInput, ChargeSource {
             .filter(charge -> charge.payer() == payer && charge.position() > after)
             .limit(most)
             .toList();
-    long through = records.size() == most ? records.getLast().position() : endOf(payer);
+    long last = records.isEmpty() ? after : records.getLast().position();
+    long through = records.size() == most ? last : endOf(payer);
     return new StreamBatch(payer, 0, after, through, records);
   }
 
