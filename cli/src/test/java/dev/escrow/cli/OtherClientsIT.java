@@ -9,11 +9,13 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Callers that do not share our runtime. */
 @ExtendWith(SharedDemo.Provider.class)
+@Tag("online")
 class OtherClientsIT {
   private final SharedDemo demo;
 

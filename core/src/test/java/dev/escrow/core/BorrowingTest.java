@@ -90,6 +90,7 @@ class BorrowingTest {
 
   /** Nothing is bought, so a refusal is wrong if what is left in the end would have covered it. */
   @Test
+  @Tag("long")
   void inAnyOrderEachRequestGetsAVerdictAndOnlyOneForTooMuchIsRefused() {
     for (int seed = 0; seed < SEEDS; seed++) {
       var random = new SplittableRandom(seed);

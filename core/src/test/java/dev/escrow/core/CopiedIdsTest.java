@@ -8,6 +8,7 @@ import dev.escrow.core.Answer.Yes;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +99,7 @@ class CopiedIdsTest {
   }
 
   @Test
+  @Tag("long")
   void sitesAreLostOneOrTwoAtATimeUntilOneIsLeft() {
     for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
       try {

@@ -13,6 +13,7 @@ import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** How sites advance their generations together, and when they forget own IDs by them. */
@@ -33,6 +34,7 @@ class GenerationsTest {
   }
 
   @Test
+  @Tag("long")
   void inAnyOrderMembersStayOneGenerationApartAndAWindowSpansAPeriod() {
     for (int seed = 0; seed < 20; seed++) {
       var random = new SplittableRandom(seed);

@@ -8,6 +8,7 @@ import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,6 +134,7 @@ class HiddenGrantsTest {
 
   /** A fence may write units off, but must leave no more than the largest yes does. */
   @Test
+  @Tag("long")
   void inAnyOrderNothingIsOverspentAndOnlyAFenceLosesUnits() {
     for (int seed = 0; seed < 1500; seed++) {
       var random = new SplittableRandom(seed);

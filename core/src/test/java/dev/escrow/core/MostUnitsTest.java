@@ -8,6 +8,7 @@ import dev.escrow.core.Sites.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -106,6 +107,7 @@ class MostUnitsTest {
   }
 
   @Test
+  @Tag("long")
   void purchasesThatRaceStayWithinTheMostAndAreRefusedOnlyBeyondIt() {
     for (int seed = 0; seed < 2_000; seed++) {
       var random = new SplittableRandom(seed);

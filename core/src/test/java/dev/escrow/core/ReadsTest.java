@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -200,6 +201,7 @@ class ReadsTest {
   }
 
   @Test
+  @Tag("long")
   void inAnyOrder() {
     for (int seed = 0; seed < 3_000; seed++) {
       new Run(seed).play();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SuspensionsTest {
@@ -136,6 +137,7 @@ class SuspensionsTest {
   }
 
   @Test
+  @Tag("long")
   void noPurchaseIsCreditedTwiceWheneverTheOperatorReopens() {
     RosterGame.playSeeds(600, Game::new);
   }

@@ -8,6 +8,7 @@ import dev.escrow.log.ReplicatedLog.Obstacle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AbsentNodesTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 6, 20, 60})
+  @Tag("long")
   void anEvenSiteSparesOneNodeAlthoughOnlyOneOtherHasTheLastEntries(int size) {
     Site site = Site.running(1, size);
     List<Integer> holders = commitOnABareMajorityAndLosePower(site);

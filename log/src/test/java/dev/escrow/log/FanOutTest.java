@@ -7,6 +7,7 @@ import dev.escrow.world.Wires;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,6 +15,7 @@ class FanOutTest {
   /** Each failure hits a relay, until only a majority is left. */
   @ParameterizedTest
   @CsvSource({"8, 3, 4", "12, 3, 4", "20, 3, 4", "36, 4, 6", "60, 5, 7"})
+  @Tag("long")
   void theFollowersThatClientsCallNeverRelay(int size, int relayCount, int frontCount) {
     Site site = Site.running(size, size);
     for (int dead = 0; dead < size / 2; dead++) {

@@ -6,6 +6,7 @@ import dev.escrow.host.Network;
 import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +99,7 @@ class LargeStateTest {
 
   /** Long names stand in for the hundreds of thousands of files of a backlog of terabytes. */
   @Test
+  @Tag("long")
   void aCheckpointIsCopiedThoughTheListOfItsFilesIsLongerThanAMessage() {
     int files = 30;
     foundAndStopAFollower(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Random faults under load, watched by {@link History}; then all is mended and must recover. */
@@ -12,12 +13,14 @@ class RandomFaultsTest {
   private static final long SEEDS = Long.getLong("seeds", 300);
 
   @Test
+  @Tag("long")
   void everyPromiseHolds() {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(RandomFaultsTest::run);
   }
 
   /** These are applied one at a time, between other events: see {@link Applier}. */
   @Test
+  @Tag("long")
   void everyPromiseHoldsWithLargeEntries() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 10))
         .parallel()
@@ -39,6 +42,7 @@ class RandomFaultsTest {
   }
 
   @Test
+  @Tag("long")
   void everyPromiseHoldsWhileNodesStayAway() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()
@@ -46,6 +50,7 @@ class RandomFaultsTest {
   }
 
   @Test
+  @Tag("long")
   void everyPromiseHoldsThroughLargeEditsOfTheMembers() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()
@@ -53,6 +58,7 @@ class RandomFaultsTest {
   }
 
   @Test
+  @Tag("long")
   void everyPromiseHoldsWhileTwoMachinesRunAsOneNode() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()
@@ -60,6 +66,7 @@ class RandomFaultsTest {
   }
 
   @Test
+  @Tag("long")
   void everyPromiseHoldsWithTwinsWhileTheMembersChange() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
         .parallel()
@@ -67,6 +74,7 @@ class RandomFaultsTest {
   }
 
   @Test
+  @Tag("long")
   void aMajorityCommitsBesideLinksThatStayBroken() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
         .parallel()

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,7 @@ class ReplicationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 20})
+  @Tag("long")
   void nodesThatMissTheirLeaderAtOnceDoNotSplitTheVote(int size) {
     for (int seed = 0; seed < 100; seed++) {
       Site site = Site.running(seed, size);

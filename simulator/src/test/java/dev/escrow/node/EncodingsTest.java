@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,7 @@ class EncodingsTest {
     "node.Parcel, node.Parcel, decode, Formats.VERSION, baacab9f",
     "node.ReplicaSummary, node.ReplicaSummary, decode, Formats.VERSION, bf421848",
   })
+  @Tag("long")
   void anEncodingChangesOnlyWithItsVersion(
       String message, String owner, String method, String version, String pinned)
       throws ReflectiveOperationException {

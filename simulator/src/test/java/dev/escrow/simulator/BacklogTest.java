@@ -2,6 +2,7 @@ package dev.escrow.simulator;
 
 import dev.escrow.api.Call;
 import dev.escrow.world.Wires;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The IDs charged in a cut may hold a duplicate, so a refusal waits for the last of them. */
@@ -14,11 +15,13 @@ class BacklogTest {
   }
 
   @Test
+  @Tag("long")
   void norDoThoseOfABusySite() {
     refusesInTimeAfter(700_000, "ord", "fra");
   }
 
   @Test
+  @Tag("long")
   void aBacklogDoesNotFloodASlowLink() {
     var story = storyWithRightsAt("iad", "ord");
     story.world.wires().throttle((from, to) -> from.site() > to.site(), 500_000);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -45,6 +46,7 @@ class RecoveryTest {
 
   /** The followers take half a second to elect another. The old leader returns and catches up. */
   @Test
+  @Tag("long")
   void afterAFailover() throws IOException {
     String fault =
         """

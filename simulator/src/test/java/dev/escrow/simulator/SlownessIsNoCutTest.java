@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +41,7 @@ class SlownessIsNoCutTest {
 
   @ParameterizedTest
   @ValueSource(longs = {875, 900, 925, 950, 975, 1_000, 1_025})
+  @Tag("long")
   void aJumpInDelayIsNoCutThoughTheLeadPassesWhileRefusalsAreHeld(long afterMillis) {
     var story = new Story(3, "iad", "fra");
     story.delayOneWay("iad", "fra", 950);

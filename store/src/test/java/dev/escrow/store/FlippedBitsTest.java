@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -50,6 +51,7 @@ class FlippedBitsTest {
   }
 
   @Test
+  @Tag("long")
   void noBitOfAFilterHidesAnId() {
     Run run = runOf(150);
 

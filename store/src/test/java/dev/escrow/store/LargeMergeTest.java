@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Lookups while runs of two and three partitions are merged into one of four. */
@@ -47,6 +48,7 @@ class LargeMergeTest {
   }
 
   @Test
+  @Tag("long")
   void everyIdIsFoundThroughoutAndLookupsNeedNoMoreReadsThanBefore() {
     fillAGeneration();
     double readsBefore = rig.usage().readsPerNewId();

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a full retention period of IDs costs in reads, memory and disk. */
@@ -51,6 +52,7 @@ class ManyIdsTest {
   }
 
   @Test
+  @Tag("long")
   void theStoreIsCongestedWhileTooManyChargesWaitForTheDisk() {
     var rig = new Rig(1, new Store.Settings(1 << 20, 1 << 20, 64, 0));
     rig.disk.setCapacity(0);
@@ -69,6 +71,7 @@ class ManyIdsTest {
   }
 
   @Test
+  @Tag("long")
   void readsGrowGraduallyAsMemoryShrinksAndAreWhatTheStoreReports() {
     double[][] mostReadsByBits = {{12, 0.02}, {8, 0.2}, {6, 0.7}, {4, 2.5}};
     for (double[] row : mostReadsByBits) {
@@ -83,6 +86,7 @@ class ManyIdsTest {
   }
 
   @Test
+  @Tag("long")
   void theSizingModelErrsOnTheSafeSide() {
     var sizing = new Sizing(PER_SECOND, RETENTION_SECONDS);
     for (int bits : List.of(6, 8, 10)) {

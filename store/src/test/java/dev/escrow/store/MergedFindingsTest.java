@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Overlapping lookups are merged in any order and cached late, while charges come and expire. */
@@ -22,6 +23,7 @@ class MergedFindingsTest {
   private record Lookup(List<Key> keys, Findings findings) {}
 
   @Test
+  @Tag("long")
   void everyAnswerIsTheLatestCharge() {
     for (long seed = 1; seed <= 40; seed++) {
       play(seed);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -248,6 +249,7 @@ class StoreTest {
   }
 
   @Test
+  @Tag("long")
   void aRunOfManyFlushesAndPartitionsSurvivesALossOfPower() {
     int charges = 4_400_000;
     var large = new Rig(1, new Store.Settings(4_000_000, 1 << 30, 1024, 1L << 40));

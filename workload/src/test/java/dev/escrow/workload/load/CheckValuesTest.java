@@ -9,6 +9,7 @@ import dev.escrow.workload.model.Draws;
 import dev.escrow.workload.model.Stream;
 import dev.escrow.workload.model.Workload;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The check values of {@code FORMAT.md}. */
@@ -32,6 +33,7 @@ class CheckValuesTest {
   }
 
   @Test
+  @Tag("long")
   void theNumberOfRedemptions() {
     long redemptions =
         IntStream.range(0, peak.streams().size())
