@@ -20,9 +20,11 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What placement sends of its own accord stops when it is done, and never makes a caller late. */
+@Tag("long")
 class BackgroundTrafficTest implements Caller {
   private static final int STEWARD = 0;
   private static final int FAR = 1;

@@ -14,11 +14,13 @@ import dev.escrow.workload.model.WorkloadFile;
 import dev.escrow.world.Hardware;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs in which packets and work take time, and what their reports say of the machines. */
+@Tag("long")
 class ChargedMachinesTest {
   /** In other seeds a machine's stall makes an answer late: see {@link LateSeedsTest}. */
   @ParameterizedTest

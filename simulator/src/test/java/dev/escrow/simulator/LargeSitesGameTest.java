@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Random games on sites of 8 to 60 nodes, with faults inside the sites and large edits of their
  * members. Throughout, no right may be made or lost, and no refusal may be unfounded.
  */
+@Tag("long")
 class LargeSitesGameTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long SEEDS = Long.getLong("seeds", 8);

@@ -18,6 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * The waits of fresh calls in the third second after a busy site can commit again, on small
  * machines that never stall. Each run also passes the closing audit.
  */
+@Tag("long")
 class RecoveryTest {
   @TempDir static Path folder;
 
@@ -46,7 +47,6 @@ class RecoveryTest {
 
   /** The followers take half a second to elect another. The old leader returns and catches up. */
   @Test
-  @Tag("long")
   void afterAFailover() throws IOException {
     String fault =
         """

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class SimulationTest {
   private final Seeds seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false);
 

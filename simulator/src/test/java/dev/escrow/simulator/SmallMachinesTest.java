@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Twelve large sites, on machines that could handle only so many packets. */
+@Tag("long")
 class SmallMachinesTest {
   /** Twice what a packet and its acknowledgement cost the one-core machines of BENCHMARKS.md. */
   private static final Duration PACKET_COST = Duration.ofNanos(260_000);
