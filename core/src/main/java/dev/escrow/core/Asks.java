@@ -47,6 +47,9 @@ final class Asks implements Component {
 
     /** Those up to this one were open when a grant for the account was declined. */
     long doubtedTicket;
+
+    /** When an ask last found a third site out of reach. */
+    long excusedMillis;
   }
 
   final RemainderHints hints;
@@ -116,11 +119,17 @@ final class Asks implements Component {
    * its caller had gone. {@link Backpressure} cannot see that, since a steward may take asks at
    * once and yet be unable to decide them. More asks would only delay the replies that it waits
    * for.
+   *
+   * <p>A steward can refuse nothing while a third site is silent. That is no lack of capacity, and
+   * the verdicts all come once that site is back or is known to be cut off.
    */
   boolean areOverdue(Key account) {
     Open open = byAccount.get(account);
     if (open == null || open.count < MOST_OVERDUE) {
       return false;
+    }
+    if ((site.view.notUp() & ~(1 << site.topology.stewardOf(account))) != 0) {
+      open.excusedMillis = site.nowMillis;
     }
     // The steward's round of recalls may cross any link.
     long allowedMillis =
@@ -128,8 +137,9 @@ final class Asks implements Component {
             site.backpressure.allowedMillis(site.topology.stewardOf(account))
                 + site.view.addedMillis(),
             Backpressure.STUCK_MILLIS);
-    return open.count - open.recent.since(site.nowMillis - allowedMillis - DECIDING_MILLIS)
-        >= MOST_OVERDUE;
+    long dueMillis = site.nowMillis - allowedMillis - DECIDING_MILLIS;
+    return open.excusedMillis <= dueMillis
+        && open.count - open.recent.since(dueMillis) >= MOST_OVERDUE;
   }
 
   /** The ask is stale no longer. It may have missed the news of a race. */
@@ -308,6 +318,7 @@ final class Asks implements Component {
                 .addAccountsBuilder()
                 .setAccount(account.toProto())
                 .setCount(open.count)
+                .setExcusedMillis(open.excusedMillis)
                 .setRacedTicket(open.racedTicket)
                 .setDoubtedTicket(open.doubtedTicket)
                 .addAllUnbound(open.unbound)
@@ -326,6 +337,7 @@ final class Asks implements Component {
       Open open = new Open();
       byAccount.put(Key.of(each.getAccount()), open);
       open.count = each.getCount();
+      open.excusedMillis = each.getExcusedMillis();
       open.racedTicket = each.getRacedTicket();
       open.doubtedTicket = each.getDoubtedTicket();
       open.unbound.addAll(each.getUnboundList());

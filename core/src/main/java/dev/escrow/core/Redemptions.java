@@ -159,10 +159,6 @@ final class Redemptions {
     return answer != null ? answer : objectionToWaiting(attempt);
   }
 
-  /**
-   * A steward can refuse nothing while a third site is silent. Its verdicts are then overdue for no
-   * lack of capacity, and they all come once that site is back or is known to be cut off.
-   */
   private @Nullable No objectionToWaiting(Attempt attempt) {
     Key account = attempt.account();
     if (!parked.hasRoomFor(attempt)) {
@@ -170,8 +166,7 @@ final class Redemptions {
     }
     int steward = site.topology.stewardOf(account);
     Reach reach = site.view.of(steward);
-    boolean missesAThirdSite = (site.view.notUp() & ~(1 << steward)) != 0;
-    boolean inVain = reach != Reach.CUT && !missesAThirdSite && asks.areOverdue(account);
+    boolean inVain = reach != Reach.CUT && asks.areOverdue(account);
     int needed = reach == Reach.CUT ? site.upSites() : 1 << steward;
     if (!inVain && site.backpressure.admits(needed, parked.isModest(account))) {
       return null;

@@ -134,6 +134,19 @@ class BackpressureTest {
   }
 
   @Test
+  void overdueVerdictsTurnNobodyAwayJustAfterAThirdSiteIsBack() {
+    sites.see(EAST, 1 << WEST, 0);
+    redeem(HOT, 1_000);
+    sites.elapse(700);
+    redeem(HOT, 1);
+    sites.heal();
+    sites.elapse(100);
+    sites.reload(EAST);
+
+    assertThat(redeem(HOT, 100)).allMatch(call -> call.answer == null);
+  }
+
+  @Test
   void butAFewOverdueOnesTurnNobodyAway() {
     sites.see(STEWARD, 1 << WEST, 0);
     redeem(HOT, 200);
