@@ -1,5 +1,7 @@
 # A charged ID was told `insufficient`
 
+The fix that is described here has since been replaced by [read barriers](read-barriers.md).
+
 **How it showed.** An own ID was charged at one site, and at once sent to another for more units than the account had. The answer was `insufficient`, which says "not charged", where `id_reused` was owed. The checker had been taught to allow it.
 
 **The cause.** The steward refused anything above its ceiling at once. An unreported charge keeps the ceiling high enough for a retry of as many units, but not for more.

@@ -1,5 +1,7 @@
 # A busy account got no refusal while sites fell silent in turn
 
+The fix that is described here has since been replaced by [read barriers](read-barriers.md).
+
 **How it showed.** Busy sites fall briefly silent, each before the last has been heard again. A request for more than an account had then stayed `unavailable` for as long as the account was being spent.
 An independent attempt to break [the fix of a steward's collapse](bug-steward-collapse.md#an-independent-attempt-to-break-it) found it. Top-ups had the same effect.
 

@@ -1,5 +1,7 @@
 # An ID that was resubmitted with other units was told `cut_off` with enough in reach
 
+Grants are no longer shared or set aside: see [duplicate grants](duplicate-grants.md).
+
 **How it showed.** An independent tester sent an own ID to sin just as sin was cut off, on real processes. The steward had granted it, but sin withdrew its ask and said `cut_off`.
 The job was resubmitted at iad for fewer units, and was told `cut_off` for the whole cut. A new ID for the same units got a yes. That happened on 18 of 41 accounts, and breaks P23 and P26.
 

@@ -1,5 +1,7 @@
 # A steward that woke from a suspension said `insufficient`
 
+The fix that is described here has since been replaced by [read barriers](read-barriers.md).
+
 **How it showed.** An independent tester suspended a steward's only machine for 3.5 s, with its monotonic clock. Another site took it for cut off, and acknowledged minted purchases.
 For 20 to 140 ms after waking, the steward called those units `insufficient`, in 10 wakings of 10.
 

@@ -1,5 +1,7 @@
 # A steward said `insufficient` before it had noticed a cut
 
+The fix that is described here has since been replaced by [read barriers](read-barriers.md).
+
 **How it showed.** An independent tester cut a steward off, bought 1,000 units under a minted ID at another site, and only then asked the steward for 500. It said `insufficient` in two cases:
 - its leader was paused nine times for 150 ms as the cut began (8 runs of 8);
 - the way to it had a lasting delay of 1.5 s (4 of 4).

@@ -318,6 +318,9 @@ final class OracleGame {
   /** Any site can redeem all that is held, even while every index stands still. */
   private void auditBehindABacklog() {
     drain(/* withIndexes= */ false);
+    // Earlier asks for own IDs have the first claim, and wait this long for the index.
+    sites.elapse(2 * Ledger.TICK_MILLIS);
+    drain(/* withIndexes= */ false);
     int site = anyMember();
     if (held() > 0 && random.nextBoolean()) {
       var all = new Request.Redeem(account, mint(site), held());
