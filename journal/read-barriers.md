@@ -1,7 +1,7 @@
 # `insufficient` waits for a read barrier
 
 **The problem.** A steward refused as soon as its ceiling was too low, provided that every site seemed to be up. That was a lease read: it was right only if the steward noticed a cut
-before a seller acted on it. Four fixes had been added to keep that true, and a steward whose machines were suspended with their wall clocks still refused wrongly.
+before a seller acted on it. Several fixes had been added to keep that true, and a steward whose machines were suspended with their wall clocks still refused wrongly.
 
 | Option | Cost | Outcome |
 |---|---|---|
