@@ -61,4 +61,4 @@ No run had a wrong answer. `churn` had two late answers in 181,799 requests, and
 - **Restated reports started placement.** A new steward moved the rights of an idle account while its book still lacked other sites' figures: in `ReadsTest`, holdings of 225 and 225 were read as 75 and 300.
   Placement now leaves a book alone while sites restate, unless the account has had demand or a purchase at that steward.
 - **Totals can outlive their records.** They take the urgent lane, and the records take the stream. If a site is lost between the two, a duplicate among those charges counts as spent, where it used to be written off.
-  `BooksInAnyOrderTest` found this at its third seed. It now allows exactly the lost sites' charges of which no survivor has a copy.
+  `BooksInAnyOrderTest` found this at its third seed. [A recount](recounting-a-lost-site.md) has since cured it.

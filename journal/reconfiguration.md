@@ -59,7 +59,6 @@ It is now `unavailable`, which `escrow fence` retries (`FenceAfterFailoverTest`)
 1. **A steward was lost soon after another site.** It alone knew what that site had spent, until its next sweep. Seed 121 wrote off 285 units where the lost sites held 258. A steward now copies its books to its heir after every fence.
 2. **A steward's spending in a cut did not reach its heir with its next sale.** The copy was sent only if the report raised a total, and the sale had raised it already. That is fixed.
 3. **A new steward writes off a duplicate that the lost site had taken back.** It compares all unsettled generations again, and the lost site's `returned` does not say which charges it covers.
-   Seed 6 wrote off 126 units for 110. This remains, as a test that is expected to fail. The games now allow what the lost sites had taken back, once for each change of steward.
-   An exact figure needs `returned` by generation, or the lost steward's watermarks beside its totals.
+   Seed 6 wrote off 126 units for 110. [A recount](recounting-a-lost-site.md) has since made the figure exact.
 
 `escrow fence` also relied on the census ending everywhere at once. It now waits for each steward, since each recovers its own index.

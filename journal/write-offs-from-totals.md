@@ -1,8 +1,9 @@
 # Write-offs from totals
 
 **Decision.** A write-off is computed from the book, and is not stored (`Book.lost`, `Losses`). It is what the fenced sites sold,
-less their known net spending and what the members have had from them. Two things are added: each duplicate that a fenced payer can no
-longer take back, and the spending whose own IDs were lost with it. Where a figure is in doubt, the write-off errs upwards.
+less their known net spending and what the members have had from them. Where a figure is in doubt, the write-off errs upwards.
+At first two things were added: each duplicate that a fenced payer could no longer take back, and the spending whose own IDs were lost with it.
+[A recount](recounting-a-lost-site.md) has since replaced both, and has cured what this entry lists as remaining.
 
 **The problem.** The census found a write-off by flushing every link with markers, and taking the difference between a ceiling and what was held.
 That needed a strict mode, marked gifts and a recount of payments. With cumulative totals the same figure is a sum, which is final
@@ -50,7 +51,7 @@ So after each fence the steward visits its books, and adds any surplus to a fenc
 
 ## Two ways in which a write-off is too large
 
-Each has a test in `WriteOffsTest` that is expected to fail. A credit of the whole write-off pays for these units twice, at the operator's cost.
+Each had a test in `WriteOffsTest` that was expected to fail. A credit of the whole write-off pays for these units twice, at the operator's cost.
 
 - Own-ID spending that was copied but not reported is written off. A scan of the fenced site's records would cure that.
 - A duplicate that a lost payer had taken back is added again if its steward is lost too, or was that payer, and its generation was not settled.

@@ -38,12 +38,13 @@ public final class Book {
   /** See {@link Report#fromFenced}. */
   private static final int FROM_FENCED = 14;
 
-  private static final int COLUMNS_PER_SITE = 7;
+  private static final int UNSETTLED = 15;
+
+  private static final int COLUMNS_PER_SITE = 7 + UnsettledColumns.COLUMNS;
 
   // The columns of the rare figures, which are repeated likewise.
   private static final int GRANTED = 0;
-  private static final int WRITTEN_OFF = 1;
-  private static final int RARE_COLUMNS_PER_SITE = 2;
+  private static final int RARE_COLUMNS_PER_SITE = 1;
 
   final Key account;
   final Table.Row row;
@@ -202,11 +203,12 @@ public final class Book {
   /** The latest that are known here. */
   Totals totals(int holder) {
     return new Totals(
-        get(SOLD, holder),
-        get(SPENT, holder),
-        get(RETURNED, holder),
-        get(POSITION, holder),
-        site.topology.roster().isFenced(holder) ? getRare(WRITTEN_OFF, holder) : 0);
+            get(SOLD, holder),
+            get(SPENT, holder),
+            get(RETURNED, holder),
+            get(POSITION, holder),
+            books.unsettled.read(account, row, UNSETTLED + COLUMNS_PER_SITE * holder))
+        .settledThrough(site.generations.settled(site.topology.slotOf(account)));
   }
 
   /**
@@ -222,17 +224,19 @@ public final class Book {
     if (after.spent() > before.spent() && site.topology.stewardOf(account) == site.self) {
       books.checked.onSpent(account, holder, before, after);
     }
-    set(SOLD, holder, after.sold());
-    set(SPENT, holder, after.spent());
-    set(RETURNED, holder, after.returned());
-    set(POSITION, holder, after.position());
-    if (after.writtenOff() > before.writtenOff()) {
-      setRare(WRITTEN_OFF, holder, after.writtenOff());
-    }
+    replace(holder, after);
     return true;
   }
 
-  /** The same for its sales alone. */
+  void replace(int holder, Totals totals) {
+    set(SOLD, holder, totals.sold());
+    set(SPENT, holder, totals.spent());
+    set(RETURNED, holder, totals.returned());
+    set(POSITION, holder, totals.position());
+    books.unsettled.write(account, row, UNSETTLED + COLUMNS_PER_SITE * holder, totals.unsettled());
+  }
+
+  /** Merges in a site's sales alone. */
   void learnSold(int seller, long sold) {
     if (sold > get(SOLD, seller)) {
       row.set(SOLD + COLUMNS_PER_SITE * seller, sold);
@@ -288,10 +292,7 @@ public final class Book {
     if (fenced == 0 || !site.reconfiguration.isComplete(slot)) {
       return 0;
     }
-    long mayBeDuplicates =
-        site.comparisons.isRecovered(slot)
-            ? books.voids.dueTo(fenced, account)
-            : sum(fenced, at -> Long.signum(get(POSITION, at)) * get(SPENT, at));
+    long mayBeDuplicates = sum(fenced, at -> totals(at).unsettledUnits());
     return Math.max(0, -lost() - mayBeDuplicates);
   }
 
@@ -300,9 +301,7 @@ public final class Book {
    * passed on more than they are known to have had.
    */
   long lost() {
-    return sum(
-            site.topology.roster().fenced(), at -> totals(at).unspent() + totals(at).writtenOff())
-        - netFromFenced();
+    return sum(site.topology.roster().fenced(), at -> totals(at).unspent()) - netFromFenced();
   }
 
   private long netFromFenced() {

@@ -28,6 +28,7 @@ final class Books implements Component {
   /** The figures that most books never have. */
   final Table rareFigures = new Table();
 
+  final UnsettledColumns unsettled = new UnsettledColumns();
   final Notes notes;
   final CheckedSpending checked;
   final Voids voids;
@@ -186,7 +187,7 @@ final class Books implements Component {
 
   @Override
   public List<Table> tables() {
-    return List.of(table, rareFigures, notes.young, notes.old);
+    return List.of(table, rareFigures, unsettled.older, notes.young, notes.old);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.escrow.core.dedup.IndexReport.AskMatch;
 import dev.escrow.core.dedup.IndexReport.Match;
 import dev.escrow.core.dedup.Position;
 import dev.escrow.core.dedup.Positions;
+import dev.escrow.core.dedup.RecountPage;
 import dev.escrow.core.dedup.Watermarks;
 import dev.escrow.core.proto.ComparisonsProto;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ final class Comparisons implements Component {
     void onMatch(Match match);
 
     void onAskMatch(int slot, AskMatch match);
+
+    void onRecount(int slot, RecountPage page);
 
     /** Follows the matches of a report that has advanced some of the slot's watermarks. */
     void onCompared(int slot);
@@ -78,6 +81,9 @@ final class Comparisons implements Component {
       }
     }
     report.askMatches().forEach(match -> listener.onAskMatch(slot, match));
+    if (report.recount() != null) {
+      listener.onRecount(slot, report.recount());
+    }
     Watermarks marks = report.watermarks();
     int ranges =
         report.ranges()

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.BookCopy;
 import dev.escrow.core.Message.PassedOn;
 import dev.escrow.core.Message.Sale;
+import dev.escrow.core.Message.Settled;
 import dev.escrow.core.proto.HandoverState;
 import dev.escrow.core.proto.HandoverState.Stage;
 import java.util.Arrays;
@@ -16,9 +17,9 @@ import java.util.function.LongConsumer;
  *
  * <ol>
  *   <li>Every member passes on the lost sites' latest sales, which some member may lack.
- *   <li>It sends each steward the lost sites' totals as it knows them, and then {@link PassedOn}.
- *   <li>A steward that has had all that, and every restatement, enters the sales that no member
- *       heard of, as far as their rights survive.
+ *   <li>It sends each steward the lost sites' totals as it knows them, the generations that it
+ *       knows to be settled, and then {@link PassedOn}.
+ *   <li>A steward that has had all that, and every restatement, starts a {@link Recount}.
  *   <li>It copies its books to the sites that may lack them: new members, its heir, and all members
  *       if it has inherited a slot.
  *   <li>It sends the members that are not founders the IDs of its accounts' purchases.
@@ -41,6 +42,7 @@ final class Handover implements Component {
   private final PurchaseList purchases;
   private final Suspensions suspensions;
   private final Deferrals deferrals;
+  private final Recount recount;
 
   /** By site, this one included, the fenced sites whose sales and totals it has passed on. */
   private final int[] passedOn = new int[Topology.MAX_SITES];
@@ -64,7 +66,8 @@ final class Handover implements Component {
       SaleCopies copies,
       PurchaseList purchases,
       Suspensions suspensions,
-      Deferrals deferrals) {
+      Deferrals deferrals,
+      Recount recount) {
     this.site = site;
     this.books = books;
     this.names = names;
@@ -72,6 +75,7 @@ final class Handover implements Component {
     this.purchases = purchases;
     this.suspensions = suspensions;
     this.deferrals = deferrals;
+    this.recount = recount;
   }
 
   @Override
@@ -142,11 +146,13 @@ final class Handover implements Component {
     }
     // A witness's copies that a cut has held back must be ahead of the marker.
     if (stage == Stage.LOST_TOTALS && passOnLostTotals() && deferrals.isEmpty()) {
+      passOnSettled();
       passedOn[site.self] = fenced();
       site.sendInBulk(fenced() == 0 ? 0 : site.others(), new PassedOn(fenced(), 0));
-      enter(Stage.FORGOTTEN_SALES);
+      enter(Stage.REWIND);
     }
-    if (stage == Stage.FORGOTTEN_SALES && enterForgottenSales()) {
+    if (stage == Stage.REWIND && rewindBooks()) {
+      recount.askIndexes();
       enter(Stage.BOOKS);
     }
     if (stage == Stage.BOOKS && (owedBooks == 0 || copyBooks())) {
@@ -191,7 +197,17 @@ final class Handover implements Component {
     }
   }
 
-  private boolean enterForgottenSales() {
+  /** A steward that has missed a {@link Settled} would recount charges that the members forgot. */
+  private void passOnSettled() {
+    for (int slot = 0; slot < site.topology.slots() && fenced() != 0; slot++) {
+      if (site.generations.settled(slot) >= 0) {
+        int steward = site.others() & 1 << site.topology.stewardOfSlot(slot);
+        site.sendInBulk(steward, new Settled(slot, site.generations.settled(slot)));
+      }
+    }
+  }
+
+  private boolean rewindBooks() {
     int slots = site.topology.slotsOf(site.self);
     int complete = site.topology.slotsWhere(site.reconfiguration::isComplete);
     return slots == 0
@@ -199,21 +215,7 @@ final class Handover implements Component {
             && isReceived()
             && visit(
                 fenced() == 0 ? 0 : books.table.size(),
-                row -> enterForgottenSales(books.table.key((int) row))));
-  }
-
-  /** Otherwise those units would be taken off the write-off of the next site to be lost. */
-  private void enterForgottenSales(Key account) {
-    if (site.topology.stewardOf(account) != site.self) {
-      return;
-    }
-    Book book = books.read(account);
-    long units = book.forgottenSales();
-    if (units > 0) {
-      int seller = Integer.numberOfTrailingZeros(fenced()); // Only the fenced sites' sum matters.
-      book.learn(seller, Totals.ofSold(book.totals(seller).sold() + units));
-      site.sendInBulk(site.others(), BookCopy.of(book, fenced(), ""));
-    }
+                row -> recount.rewind(books.table.key((int) row))));
   }
 
   private boolean copyBooks() {

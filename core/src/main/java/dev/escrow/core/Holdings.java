@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * is, which costs a recall and never an answer.
  */
 final class Holdings implements Component {
-  // A local redemption touches only the first five columns.
+  // A local redemption touches only the first five columns, and UNSETTLED for an own ID.
   private static final int HELD = 0;
   private static final int SPENT = 1;
   private static final int POSITION = 2;
@@ -64,6 +64,9 @@ final class Holdings implements Component {
   /** One more than the steward that the holding answers to, or 0 for the account's first. */
   private static final int STEWARD = 11;
 
+  /** The first of the {@link UnsettledColumns}. */
+  private static final int UNSETTLED = 12;
+
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
 
@@ -78,6 +81,8 @@ final class Holdings implements Component {
 
   /** A column for each site: its grants, and what was borrowed from it while it was the steward. */
   private final Table fromStewards = new Table();
+
+  private final UnsettledColumns unsettled = new UnsettledColumns();
 
   private final Site site;
   private final Placement placement;
@@ -180,10 +185,22 @@ final class Holdings implements Component {
 
   private void charge(Row row, Request.Redeem request) {
     row.add(HELD, -request.units());
-    row.add(SPENT, request.units());
     long position = ids.charge(request);
     if (position != Position.START) {
+      addUnsettled(request, row, position);
       row.set(POSITION, position);
+    }
+    row.add(SPENT, request.units());
+  }
+
+  /** Only the account's first charge in a generation has to move the earlier figures. */
+  private void addUnsettled(Request.Redeem request, Row row, long position) {
+    if (row.get(UNSETTLED) > 0
+        && Position.generation(row.get(POSITION)) == Position.generation(position)) {
+      row.add(UNSETTLED + UnsettledColumns.LATEST, request.units());
+    } else {
+      Totals after = totalsIn(request.account(), row).plusCharges(request.units(), position);
+      unsettled.write(request.account(), row, UNSETTLED, after.unsettled());
     }
   }
 
@@ -229,7 +246,10 @@ final class Holdings implements Component {
     long units = ids.applyVoid(charge, order.upTo());
     if (units > 0) {
       credit(charge.account(), units);
-      open(charge.account()).add(RETURNED, units);
+      Row row = open(charge.account());
+      Totals after = totalsIn(charge.account(), row).plusReturned(units, charge.generation());
+      row.set(RETURNED, after.returned());
+      unsettled.write(charge.account(), row, UNSETTLED, after.unsettled());
       site.observer.returned(charge, units);
       site.noteGivenBack(charge.account(), units);
     }
@@ -238,11 +258,17 @@ final class Holdings implements Component {
   }
 
   Totals totals(Key account) {
-    return totalsIn(table.findOrBlank(account));
+    return totalsIn(account, table.findOrBlank(account));
   }
 
-  private static Totals totalsIn(Row row) {
-    return new Totals(row.get(SOLD), row.get(SPENT), row.get(RETURNED), row.get(POSITION), 0);
+  private Totals totalsIn(Key account, Row row) {
+    return new Totals(
+            row.get(SOLD),
+            row.get(SPENT),
+            row.get(RETURNED),
+            row.get(POSITION),
+            unsettled.read(account, row, UNSETTLED))
+        .settledThrough(site.generations.settled(site.topology.slotOf(account)));
   }
 
   /** What this holder has had from those other sites, less what it has sent them. */
@@ -325,7 +351,7 @@ final class Holdings implements Component {
   }
 
   private Report takeReport(Key account, Row row) {
-    Totals totals = totalsIn(row);
+    Totals totals = totalsIn(account, row);
     var report =
         new Report(
             account,
@@ -551,7 +577,7 @@ final class Holdings implements Component {
 
   @Override
   public List<Table> tables() {
-    return List.of(table, gifts.table, fromStewards);
+    return List.of(table, gifts.table, fromStewards, unsettled.older);
   }
 
   @Override

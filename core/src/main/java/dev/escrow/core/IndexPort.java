@@ -5,8 +5,11 @@ import dev.escrow.core.dedup.IndexInput;
 import dev.escrow.core.dedup.IndexReport.AskMatch;
 import dev.escrow.core.dedup.IndexReport.Match;
 import dev.escrow.core.dedup.OpenAsk;
+import dev.escrow.core.dedup.RecountInput;
+import dev.escrow.core.dedup.RecountPage;
 import dev.escrow.core.dedup.Watermarks;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects a ledger's parts with its duplicate indexes: what an index reads, and who hears its
@@ -18,13 +21,15 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   private final Steward steward;
   private final Reads reads;
   private final Voids voids;
+  private final Recount recount;
 
-  IndexPort(Site site, Claims claims, Steward steward, Reads reads, Voids voids) {
+  IndexPort(Site site, Claims claims, Steward steward, Reads reads, Voids voids, Recount recount) {
     this.site = site;
     this.claims = claims;
     this.steward = steward;
     this.reads = reads;
     this.voids = voids;
+    this.recount = recount;
   }
 
   @Override
@@ -37,6 +42,11 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   public void onAskMatch(int slot, AskMatch match) {
     steward.onAskMatch(slot, match);
     reads.onAskMatch(slot, match);
+  }
+
+  @Override
+  public void onRecount(int slot, RecountPage page) {
+    recount.onPage(slot, page);
   }
 
   @Override
@@ -67,6 +77,11 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   @Override
   public List<Match> lastLoggedMatches() {
     return site.comparisons.lastLoggedMatches();
+  }
+
+  @Override
+  public @Nullable RecountInput awaitedRecount(int slot) {
+    return recount.awaitsIndex(slot) ? recount : null;
   }
 
   @Override

@@ -47,7 +47,7 @@ public final class Ledger {
   private final Reads reads;
   private final SaleCopies saleCopies;
   private final PurchaseList purchaseList;
-  private final UncopiedSpending uncopied;
+  private final Recount recount;
   private final Sales sales;
   private final TotalsSweep totalsSweep;
   private final Settlement settlement;
@@ -96,17 +96,17 @@ public final class Ledger {
     purchaseList =
         components.add(
             "purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(shelf)));
-    uncopied = components.add("uncopied spending", new UncopiedSpending(site, shelf));
-    sales =
-        new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals, uncopied);
+    sales = new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals);
     suspensions = components.add("suspensions", new Suspensions(site, purchaseIds));
+    totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
+    recount = components.add("recount", new Recount(site, books, totalsSweep));
     handover =
         components.add(
             "handover",
-            new Handover(site, books, names, saleCopies, purchaseList, suspensions, deferrals));
-    totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
+            new Handover(
+                site, books, names, saleCopies, purchaseList, suspensions, deferrals, recount));
     books.onReported(totalsSweep::onReported);
-    settlement = new Settlement(site, voids, totalsSweep);
+    settlement = new Settlement(site, voids, totalsSweep, recount);
     barriers = components.add("barriers", new Barriers(site, holdings, deferrals));
     claims = components.add("claims", new Claims(site, books, barriers));
     var hints = components.add("remainder hints", new RemainderHints(site));
@@ -124,9 +124,7 @@ public final class Ledger {
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
-    losses =
-        components.add(
-            "losses", new Losses(site, holdings, books, names, handover, totalsSweep, uncopied));
+    losses = new Losses(site, holdings, books, names, handover, recount);
     purchases =
         new Purchases(
             site,
@@ -165,7 +163,7 @@ public final class Ledger {
     components.add("subscriptions", subscriptions);
     components.add("digest", site.digest);
     components.add("comparisons", site.comparisons);
-    indexPort = new IndexPort(site, claims, steward, reads, voids);
+    indexPort = new IndexPort(site, claims, steward, reads, voids, recount);
   }
 
   private Holdings holdings() {
@@ -250,7 +248,7 @@ public final class Ledger {
     reads.flush();
     redemptions.endEntry();
     saleCopies.flush();
-    losses.advance();
+    recount.advance();
     settlement.advance();
     handover.advance();
     totalsSweep.advance(handover.hasSentTotals());
@@ -448,10 +446,7 @@ public final class Ledger {
         books.onVoided(from, m);
         reads.onVoided(from, m);
       }
-      case Message.Report m -> {
-        uncopied.note(books.read(m.account()), from, m.totals());
-        books.onReport(from, m);
-      }
+      case Message.Report m -> books.onReport(from, m);
       case Message.Ask m -> steward.onAsk(from, m);
       case Message.Confirm m -> steward.onConfirm(from, m);
       case Message.Bound m -> steward.onBound(from, m);

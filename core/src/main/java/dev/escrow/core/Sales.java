@@ -20,7 +20,6 @@ final class Sales {
   private final PurchaseList list;
   private final SaleCopies copies;
   private final Deferrals deferrals;
-  private final UncopiedSpending uncopied;
 
   Sales(
       Site site,
@@ -29,8 +28,7 @@ final class Sales {
       PurchaseIds ids,
       PurchaseList list,
       SaleCopies copies,
-      Deferrals deferrals,
-      UncopiedSpending uncopied) {
+      Deferrals deferrals) {
     this.site = site;
     this.books = books;
     this.names = names;
@@ -38,7 +36,6 @@ final class Sales {
     this.list = list;
     this.copies = copies;
     this.deferrals = deferrals;
-    this.uncopied = uncopied;
   }
 
   void onOwnSale(Sale sale) {
@@ -96,10 +93,6 @@ final class Sales {
   void onBookCopy(int from, BookCopy copy) {
     Book book = books.open(copy.account());
     boolean isSteward = site.topology.stewardOf(copy.account()) == site.self;
-    int slot = site.topology.slotOf(copy.account());
-    if (site.topology.configuration().heirOf(slot) == site.self && from < copy.totals().size()) {
-      uncopied.note(book, from, copy.totals().get(from));
-    }
     for (int holder = 0; holder < copy.totals().size(); holder++) {
       if (!isSteward || site.topology.roster().isFenced(holder)) {
         book.learn(holder, copy.totals().get(holder));

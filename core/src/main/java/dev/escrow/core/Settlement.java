@@ -8,11 +8,13 @@ final class Settlement {
   private final Site site;
   private final Voids voids;
   private final TotalsSweep sweep;
+  private final Recount recount;
 
-  Settlement(Site site, Voids voids, TotalsSweep sweep) {
+  Settlement(Site site, Voids voids, TotalsSweep sweep, Recount recount) {
     this.site = site;
     this.voids = voids;
     this.sweep = sweep;
+    this.recount = recount;
   }
 
   void advance() {
@@ -32,6 +34,7 @@ final class Settlement {
   private boolean knowsAllPayers(int slot) {
     return site.topology.stewardOfSlot(slot) == site.self
         && site.reconfiguration.isComplete(slot)
-        && site.comparisons.isRecovered(slot);
+        && site.comparisons.isRecovered(slot)
+        && recount.isFinished(slot);
   }
 }

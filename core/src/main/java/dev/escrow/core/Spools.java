@@ -13,8 +13,6 @@ enum Spools {
   /** One for each seller. */
   SALE_COPIES(8),
   PURCHASE_LIST(9),
-  /** One for each slot and payer. */
-  UNCOPIED_SPENDING(10),
   /** One for each peer. */
   DEFERRALS(2),
   /** One for each slot. */

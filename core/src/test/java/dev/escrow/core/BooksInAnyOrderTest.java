@@ -2,7 +2,6 @@ package dev.escrow.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.core.dedup.ChargeRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -126,36 +125,12 @@ class BooksInAnyOrderTest {
           .isLessThanOrEqualTo(bought);
       assertThat(charged)
           .as("what is neither held nor written off, given " + payments.values())
-          .isBetween(cost - total(this::mayBeWrittenOff), cost + mayBePaidTwice());
+          .isBetween(cost - total(this::mayBeWrittenOff), cost);
     }
 
     /** What a lost site spent may not have been reported. */
     private long mayBeWrittenOff(List<Payment> paid) {
       return paid.stream().filter(p -> isLost(p.site)).mapToLong(Payment::units).sum();
-    }
-
-    /** Nobody can find the duplicate of a lost site's charge that no survivor has a copy of. */
-    private long mayBePaidTwice() {
-      List<ChargeRecord> copies =
-          survivors()
-              .boxed()
-              .flatMap(
-                  site -> sites.index(site, sites.topology.slotOf(ACME)).storage.records().stream())
-              .toList();
-      long units = 0;
-      for (var ofId : payments.entrySet()) {
-        List<Payment> paid = ofId.getValue();
-        Predicate<Payment> known =
-            p ->
-                !isLost(p.site)
-                    || copies.stream()
-                        .anyMatch(c -> c.payer() == p.site && c.id().equals(ofId.getKey()));
-        units +=
-            paid.stream().filter(known.negate()).mapToLong(Payment::units).sum()
-                + most(paid, known)
-                - most(paid, _ -> true);
-      }
-      return units;
     }
 
     private long total(ToLongFunction<List<Payment>> ofOneId) {

@@ -72,6 +72,7 @@ final class FaultyIndexes {
       }
       lost.forEach(owed::remove);
       node.storage.lose();
+      hasLostADisk = true;
     }
   }
 
@@ -80,6 +81,8 @@ final class FaultyIndexes {
   private final SplittableRandom random;
   private final List<Replica> replicas = new ArrayList<>();
   private final List<List<IndexReport>> unlogged = new ArrayList<>();
+
+  boolean hasLostADisk;
 
   FaultyIndexes(Sites sites, int slot, SplittableRandom random) {
     this.sites = sites;

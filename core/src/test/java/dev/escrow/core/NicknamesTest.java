@@ -25,8 +25,8 @@ class NicknamesTest {
     sites.send(STEWARD, new Request.Balance(acme));
     sites.deliver(STEWARD, EAST, Lane.URGENT);
     Outbox outbox = sites.ledger(EAST).streams().outbox(STEWARD, Lane.URGENT);
-    int reportBytes = 6;
-    int polledBytes = 10;
+    int reportBytes = 8;
+    int polledBytes = 12;
     assertThat(outbox.frame(outbox.end() - 1, 1).bytes()).isEqualTo(3 + reportBytes + polledBytes);
   }
 

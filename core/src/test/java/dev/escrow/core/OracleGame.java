@@ -360,10 +360,15 @@ final class OracleGame {
         "books: the balance that is read is not the true one");
     for (int site = 0; site < sites.count(); site++) {
       Totals known = book.totals(site);
-      long kept = known.spent() - known.returned() - known.writtenOff();
+      long kept = known.spent() - known.returned();
       check(
           runs(site) || kept <= oracle.books.mostSpentBy(site, destroyed, copies),
           "books: the write-off is too small");
+      check(
+          runs(site)
+              || indexes.hasLostADisk
+              || kept >= oracle.books.copiedCostOf(site, destroyed, copies),
+          "books: the write-off is too large");
       check(!runs(site) || !sites.ledger(site).isCounting(), "stall: losses are not final");
     }
     long generation = sites.ledger(steward).site.generations.current();

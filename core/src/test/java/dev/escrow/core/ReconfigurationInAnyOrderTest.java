@@ -3,7 +3,6 @@ package dev.escrow.core;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.core.dedup.ChargeRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,17 +10,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Sites join at any moment and are fenced, while callers send the same IDs to several sites. Cuts
  * strike at every stage of a reconfiguration, and some outlast the retention period. A site is lost
  * only when it has reported everything, so the books must be exact: the purchases are those that
- * were made, and the write-off is what the lost sites held. Only a duplicate that a lost site had
- * taken back may be written off again, by each new steward.
+ * were made, and the write-off is what the lost sites held.
  */
 @Tag("long")
 class ReconfigurationInAnyOrderTest {
@@ -48,18 +44,6 @@ class ReconfigurationInAnyOrderTest {
     new Game(new SplittableRandom(seed), false).play();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a new steward cannot tell which of a lost site's duplicates it had taken back",
-      withExceptions = AssertionError.class)
-  void aDuplicateThatALostSiteHadTakenBackIsNotWrittenOffAgain() {
-    for (int seed = 0; seed < 100; seed++) {
-      var game = new Game(new SplittableRandom(seed), true);
-      game.play();
-      assertThat(game.writtenOff()).isEqualTo(game.heldByLostSites);
-    }
-  }
-
   private record Redemption(Request.Redeem request, Sites.Pending pending) {}
 
   private static final class Game {
@@ -72,8 +56,6 @@ class ReconfigurationInAnyOrderTest {
     private int newestId;
     private long bought;
     private long heldByLostSites;
-    private long mayBeWrittenOffAgain;
-    private final long[] returnedBySite = new long[MAX_SITES];
 
     Game(SplittableRandom random, boolean repeatsBeforeAFence) {
       this.repeatsBeforeAFence = repeatsBeforeAFence;
@@ -90,14 +72,6 @@ class ReconfigurationInAnyOrderTest {
           };
       List<Integer> stewards = List.of(0, 1, 2).subList(0, 1 + random.nextInt(3));
       sites = new Sites(3, stewards, random.nextBoolean() ? 250 : 50, lendingInReach);
-      var returns =
-          new Observer() {
-            @Override
-            public void returned(ChargeRecord charge, long units) {
-              returnedBySite[charge.payer()] += units;
-            }
-          };
-      IntStream.range(0, MAX_SITES).forEach(site -> sites.observers.put(site, returns));
     }
 
     void play() {
@@ -123,11 +97,7 @@ class ReconfigurationInAnyOrderTest {
       settle();
       read();
       heldByLostSites += sites.ledger(doomed).held(ACME);
-      boolean wasSteward = sites.ledger(doomed).topology().stewardOf(ACME) == doomed;
       lost |= 1 << doomed;
-      for (int site = 0; wasSteward && site < MAX_SITES; site++) {
-        mayBeWrittenOffAgain += (lost >> site & 1) * returnedBySite[site];
-      }
       sites.cutOff(lost);
       calm = false;
       newestId++;
@@ -216,9 +186,7 @@ class ReconfigurationInAnyOrderTest {
       assertThat(balance.purchased()).as("purchased").isEqualTo(bought);
       assertThat(balance.heldBySite().stream().mapToLong(units -> units).sum()).isEqualTo(held);
       assertThat(chargedTwice).as("charged twice").isZero();
-      assertThat(writtenOff())
-          .as("written off")
-          .isBetween(heldByLostSites, heldByLostSites + mayBeWrittenOffAgain);
+      assertThat(writtenOff()).as("written off").isEqualTo(heldByLostSites);
       if (held > 0) {
         assertThat(sites.settle(survivor(), new Request.Redeem(ACME, Sites.own("rest"), held)))
             .isInstanceOf(Answer.Yes.class);
@@ -227,7 +195,7 @@ class ReconfigurationInAnyOrderTest {
           .isEqualTo(Answer.No.INSUFFICIENT);
     }
 
-    long writtenOff() {
+    private long writtenOff() {
       return sites.ledger(steward()).writtenOff(0).losses().stream().mapToLong(Loss::units).sum();
     }
 

@@ -341,7 +341,7 @@ final class Sites {
   }
 
   /** Lets the site's indexes follow its log until they have nothing to add to it. */
-  private boolean runIndexes(int site) {
+  boolean runIndexes(int site) {
     List<IndexReport> last = List.of();
     while (runsIndexes(site)) {
       List<IndexReport> reports =

@@ -164,6 +164,22 @@ final class TrueBooks {
     }
   }
 
+  /**
+   * What a lost site's charges of own IDs cost, as far as the members have copies of them and its
+   * totals can tell their generations apart.
+   */
+  long copiedCostOf(int site, int lost, Set<ChargeRecord> copies) {
+    List<Fact> own = facts.stream().filter(fact -> fact.charge.payer() == site).toList();
+    return own.stream()
+        .filter(fact -> copies.contains(fact.charge))
+        .filter(
+            fact ->
+                own.getLast().charge.generation() - fact.charge.generation() < Totals.MAX_UNSETTLED)
+        .mapToLong(
+            fact -> fact.charge.units() - Math.max(fact.returned, covered(fact, lost, copies)))
+        .sum();
+  }
+
   /** The most that a lost site can be held to have spent. */
   long mostSpentBy(int site, int lost, Set<ChargeRecord> copies) {
     long spent = minted[site];

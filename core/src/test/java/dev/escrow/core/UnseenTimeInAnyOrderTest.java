@@ -6,10 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A steward and a payer are cut off from each other and from all other sites, and each loses time
@@ -42,19 +40,6 @@ class UnseenTimeInAnyOrderTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "A write-off goes by the lost site's last known totals, and not by its copied charges",
-      withExceptions = AssertionError.class)
-  void aLostPayersWriteOffLeavesOutTheChargesThatWereCopied() {
-    for (int seed = 0; seed < 100; seed++) {
-      var game = new Game(new SplittableRandom(seed), Fault.SUSPENSIONS);
-      game.writeOffsMayBeLarger = 1 << STEWARD;
-      game.play();
-    }
-  }
-
   private static final class Job {
     final String name;
     final IdHistory history;
@@ -77,9 +62,6 @@ class UnseenTimeInAnyOrderTest {
     private final Sites sites = new Sites(4, 50, new EvenSplit());
     private final List<Job> jobs = IntStream.range(0, 6).mapToObj(n -> new Job("job" + n)).toList();
     private int hour;
-
-    /** The sites whose write-off may include units that they have spent, a bit each. */
-    private int writeOffsMayBeLarger = 1 << STEWARD | 1 << PAYER;
 
     Game(SplittableRandom random, Fault fault) {
       this.random = random;
@@ -176,7 +158,7 @@ class UnseenTimeInAnyOrderTest {
                 .sum();
       }
       // What a lost site had spent and told nobody of is in its write-off.
-      long least = (writeOffsMayBeLarger >> lost & 1) != 0 ? 0 : largest;
+      long least = lost == STEWARD ? 0 : largest;
       assertThat(BOUGHT - left)
           .as("cost of %s with site %d lost", job.uses, lost)
           .isBetween(least, largest);

@@ -11,9 +11,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Duplicates in write-offs. Each story begins with 100 units: 20 at each site and in the pool. */
+/** Own IDs in write-offs. Each story begins with 100 units: 20 at each site and in the pool. */
 class WriteOffsTest extends LossStories {
   @BeforeEach
   void buy() {
@@ -51,7 +50,7 @@ class WriteOffsTest extends LossStories {
   }
 
   @Test
-  void aLargerMatchThatComesAfterTheWriteOffAddsOnlyTheDifference() {
+  void aLargerMatchThatComesAfterTheFenceAddsOnlyTheDifference() {
     assertThat(sites.send(HEIR, redeem("job", 4)).isYes()).isTrue();
     sites.elapse(10_000);
     assertThat(sites.send(EAST, redeem("job", 3)).isYes()).isTrue();
@@ -62,8 +61,7 @@ class WriteOffsTest extends LossStories {
     List.of(EAST, WEST).forEach(payer -> sites.deliver(payer, STEWARD, Lane.BULK));
     sites.stoppedIndexes = 1 << STEWARD;
     fence(WEST);
-    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", 18, 0));
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses()).isEmpty();
     assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 19))).isEqualTo(No.UNDECIDED);
     sites.reload(STEWARD);
     sites.stoppedIndexes = 0;
@@ -166,11 +164,7 @@ class WriteOffsTest extends LossStories {
     assertThat(heldBySurvivors()).isEqualTo(101);
   }
 
-  /** See journal/write-offs-from-totals.md. */
   @Test
-  @ExpectedToFail(
-      value = "A lost site's totals do not say which of its duplicates it had taken back",
-      withExceptions = AssertionError.class)
   void aDuplicateThatALostStewardHadLatelyTakenBackIsWrittenOffOnce() {
     sites.settle(EAST, redeem("job", 5));
     pass(10_000);
@@ -181,16 +175,125 @@ class WriteOffsTest extends LossStories {
     assertThat(heldBySurvivors() + writtenOff()).isEqualTo(95);
   }
 
-  /** See journal/write-offs-from-totals.md. */
   @Test
-  @ExpectedToFail(
-      value = "A write-off goes by the lost site's reported totals, and not by its copied charges",
-      withExceptions = AssertionError.class)
   void aChargeThatWasCopiedButNotReportedIsNotWrittenOff() {
     sites.settle(WEST, redeem("job", 5));
     loseAndFence(WEST);
 
     assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
         .containsExactly(new Loss("acme", 15, 0));
+  }
+
+  @Test
+  void aCopiedChargeIsNotWrittenOffThoughItsGenerationWasSettledBeforeItsReport() {
+    pass(88 * 60_000);
+    sites.settle(WEST, redeem("job", 1));
+    pass(4 * 60_000);
+    assertThat(sites.ledger(STEWARD).indexInput().settled(0)).isZero();
+    assertThat(sites.ledger(STEWARD).books.read(ACME).totals(WEST).spent()).isZero();
+    fence(WEST);
+
+    assertThat(writtenOffAt(STEWARD)).isEqualTo(19);
+  }
+
+  @Test
+  void mintedSpendingThatWasReportedWithALostIdIsNotWrittenOff() {
+    sites.send(WEST, new Request.Redeem(ACME, sites.minted("job", WEST), 2));
+    sites.send(WEST, redeem("job", 5));
+    sites.send(STEWARD, new Request.Balance(ACME));
+    reach(STEWARD, WEST);
+    fence(WEST);
+
+    assertThat(writtenOffAt(STEWARD)).isEqualTo(18);
+  }
+
+  /** Time passes and the lanes move, but no site fetches another's charges. */
+  private void passWithoutCharges(long millis) {
+    for (long left = millis; left > 0; left -= STEP_MILLIS) {
+      sites.elapse(STEP_MILLIS);
+      moveLanes();
+    }
+  }
+
+  private void moveLanes() {
+    for (int link = 0; link < 3 * 16; link++) {
+      for (Lane lane : Lane.ALL) {
+        sites.deliverMessages(link / 4 % 4, link % 4, lane, Integer.MAX_VALUE);
+        sites.confirm(link / 4 % 4, link % 4, lane);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aChargeWhoseIdIsLostWithItsPayerAndStewardIsWrittenOffThoughASweepToldOfIt(int hours) {
+    assertThat(sites.send(WEST, redeem("job", 5)).isYes()).isTrue();
+    passWithoutCharges(hours * HOUR);
+    assertThat(sites.ledger(HEIR).books.read(ACME).totals(WEST).spent()).isEqualTo(5);
+    loseAndFence(STEWARD, WEST);
+    assertThat(sites.settle(EAST, redeem("job", 5))).isEqualTo(new Yes(5, EAST, false));
+
+    assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(95);
+  }
+
+  /** WEST spends 2 units on a copied ID and then 5 on a lost one, while the index stands still. */
+  private long writtenOffAfterAStallOf(int hours) {
+    sites.settle(WEST, redeem("copied", 2));
+    sites.stoppedIndexes = 1 << STEWARD;
+    pass(hours * HOUR);
+    sites.send(WEST, redeem("lost", 5));
+    passWithoutCharges(HOUR);
+    sites.reload(STEWARD);
+    sites.stoppedIndexes = 0;
+    fence(WEST);
+    return writtenOffAt(STEWARD);
+  }
+
+  @Test
+  void aWriteOffIsExactAfterTheIndexHasStoodStillForADay() {
+    assertThat(writtenOffAfterAStallOf(24)).isEqualTo(18);
+  }
+
+  @Test
+  void spendingThatHasStayedUnsettledForLongerThanTotalsCanTellIsWrittenOff() {
+    assertThat(writtenOffAfterAStallOf(40)).isEqualTo(20);
+  }
+
+  @Test
+  void aWriteOffIsNotFinalUntilTheIndexHasTheMembersReportedCharges() {
+    assertThat(sites.send(EAST, redeem("job", 1)).isYes()).isTrue();
+    sites.elapse(10_000);
+    assertThat(sites.send(WEST, redeem("job", 1)).isYes()).isTrue();
+    sites.deliverCharges(WEST, STEWARD, 1);
+    beginToFence(WEST);
+    for (int round = 0; round < 10; round++) {
+      sites.elapse(1_000);
+      moveLanes();
+      for (int member : List.of(HEIR, EAST)) {
+        sites.index(member, 0).catchUp(sites.ledger(member).indexInput());
+        sites.index(STEWARD, 0).recoverFrom(sites.index(member, 0), 1);
+      }
+      sites.runIndexes(STEWARD);
+    }
+    assertThat(sites.ledger(STEWARD).site.comparisons.isRecovered(0)).isTrue();
+    assertThat(sites.ledger(STEWARD).indexInput().awaitedRecount(0)).isNotNull();
+    sites.runUntilSettled();
+
+    assertThat(writtenOffAt(STEWARD)).isEqualTo(20);
+  }
+
+  @Test
+  void moreDuplicatesThanFitInAPageAreEachWrittenOffOnce() {
+    sites.settle(STEWARD, order("more", 9_900));
+    pass(10_000);
+    List<Request> jobs = IntStream.range(0, 700).mapToObj(n -> redeem("job" + n, 1)).toList();
+    sites.sendAll(EAST, jobs);
+    sites.elapse(10_000);
+    sites.sendAll(STEWARD, jobs);
+    sites.runUntilSettled();
+    assertThat(sites.ledger(STEWARD).books.read(ACME).totals(STEWARD).returned()).isEqualTo(700);
+    fence(STEWARD);
+
+    assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(9_300);
   }
 }

@@ -23,6 +23,7 @@ public final class DuplicateIndex {
   private IndexInput input;
   private Recovery recovery;
   private @Nullable Matcher matcher;
+  private @Nullable Recounter recounter;
 
   /**
    * @param wake asks the host to call {@link #advance} and {@link #report} soon. It may be run
@@ -40,6 +41,7 @@ public final class DuplicateIndex {
   private void startAgain() {
     recovery = new Recovery(recovery.configuration(), storage);
     matcher = null;
+    recounter = null;
     wake.run();
   }
 
@@ -62,6 +64,21 @@ public final class DuplicateIndex {
         wake.run();
       }
     }
+    recount();
+  }
+
+  private void recount() {
+    RecountInput books = input.awaitedRecount(slot);
+    if (books == null) {
+      recounter = null;
+    } else if (recovery.isFinished()
+        && storage.cursors().reach(books.leastCursors(slot), roster().members())) {
+      if (recounter == null) {
+        recounter =
+            new Recounter(storage, recovery.configuration(), input.settled(slot), books, wake);
+      }
+      recounter.advance(books);
+    }
   }
 
   /**
@@ -71,6 +88,7 @@ public final class DuplicateIndex {
   public void standBy(IndexInput latest) {
     follow(latest);
     matcher = null;
+    recounter = null;
   }
 
   private void follow(IndexInput latest) {
@@ -78,6 +96,7 @@ public final class DuplicateIndex {
     Configuration configuration = input.topology().configuration();
     if (!configuration.equals(recovery.configuration())) {
       recovery = new Recovery(configuration, storage);
+      recounter = null;
     }
     storage.forgetThrough(input.settled(slot) - ChargeRecord.WINDOW);
   }
@@ -139,7 +158,12 @@ public final class DuplicateIndex {
    * applied a report that covers it, so the host need not remember a report in order to resend it.
    */
   public @Nullable IndexReport report() {
-    return matcher == null ? null : matcher.report();
+    IndexReport compared = matcher == null ? null : matcher.report();
+    RecountPage page = recounter == null ? null : recounter.page();
+    if (page == null) {
+      return compared;
+    }
+    return (compared == null ? IndexReport.empty(slot) : compared).with(page);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.escrow.core.dedup;
 
 import dev.escrow.core.Topology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What an index replica reads from the ledger on its own node, which may lag behind the log. */
 public interface IndexInput {
@@ -16,6 +17,9 @@ public interface IndexInput {
 
   /** The matches in the last entry that had any. A replica need not report these again. */
   List<IndexReport.Match> lastLoggedMatches();
+
+  /** It is null unless the ledger waits for the slot's {@link RecountPage}s. */
+  @Nullable RecountInput awaitedRecount(int slot);
 
   /** No charge of this generation or an earlier one is voided again. It starts at -1. */
   long settled(int slot);

@@ -5,6 +5,7 @@ import dev.escrow.core.bytes.Decoder;
 import dev.escrow.core.bytes.Encoder;
 import dev.escrow.core.bytes.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an index replica tells its site's log. Reports may be lost, repeated and reordered.
@@ -22,9 +23,29 @@ public record IndexReport(
     long tick,
     Watermarks watermarks,
     List<Match> matches,
-    List<AskMatch> askMatches) {
-  /** The most of each kind in one report, which keeps it under 50 KB. */
+    List<AskMatch> askMatches,
+    @Nullable RecountPage recount) {
+  /** The most of each kind in one report, which keeps it under 80 KB. */
   public static final int MAX_MATCHES = 256;
+
+  public IndexReport(
+      int slot,
+      int ranges,
+      long generation,
+      long tick,
+      Watermarks watermarks,
+      List<Match> matches,
+      List<AskMatch> askMatches) {
+    this(slot, ranges, generation, tick, watermarks, matches, askMatches, null);
+  }
+
+  static IndexReport empty(int slot) {
+    return new IndexReport(slot, 0, 0, 0, Watermarks.NONE, List.of(), List.of());
+  }
+
+  IndexReport with(RecountPage page) {
+    return new IndexReport(slot, ranges, generation, tick, watermarks, matches, askMatches, page);
+  }
 
   /** Two duplicates, in {@link ChargeRecord#ORDER}. */
   public record Match(ChargeRecord earlier, ChargeRecord later) {
@@ -43,12 +64,12 @@ public record IndexReport(
       return later.generation() > settled && !(logged.cover(earlier) && logged.cover(later));
     }
 
-    private void encode(Encoder out) {
+    void encode(Encoder out) {
       earlier.encode(out);
       later.encode(out);
     }
 
-    private static Match decode(Decoder in) {
+    static Match decode(Decoder in) {
       ChargeRecord earlier = ChargeRecord.decode(in);
       ChargeRecord later = ChargeRecord.decode(in);
       if (!earlier.duplicates(later) || ChargeRecord.ORDER.compare(earlier, later) >= 0) {
@@ -64,7 +85,9 @@ public record IndexReport(
   public Encoder encode(Encoder out) {
     watermarks.encode(out.count(slot).count(ranges).count(generation).count(tick));
     out.all(matches, match -> match.encode(out));
-    return out.all(askMatches, match -> match.charge.encode(out.count(match.ask)));
+    out.all(askMatches, match -> match.charge.encode(out.count(match.ask)));
+    out.flag(recount != null);
+    return recount == null ? out : recount.encode(out);
   }
 
   public static IndexReport decode(Decoder in) {
@@ -75,6 +98,7 @@ public record IndexReport(
         in.count(),
         Watermarks.decode(in),
         in.all(() -> Match.decode(in)),
-        in.all(() -> new AskMatch(in.count(), ChargeRecord.decode(in))));
+        in.all(() -> new AskMatch(in.count(), ChargeRecord.decode(in))),
+        in.flag() ? RecountPage.decode(in) : null);
   }
 }

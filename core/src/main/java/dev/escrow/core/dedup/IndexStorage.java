@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The records and cursors of one {@link DuplicateIndex}.
  *
  * <p>A crash may lose the latest additions, but a cursor never outlives the records before it. A
- * read sees every record that was added before it began, and may give a record twice. It hands its
- * result over on the caller's thread, either at once or later.
+ * read sees every record that was added before it began, and may give a record twice, though not in
+ * two pages of one scan. It hands its result over on the caller's thread, either at once or later.
  */
 public interface IndexStorage {
   /** A scan goes from 0 up to this. Only the storage knows what the numbers between them mean. */

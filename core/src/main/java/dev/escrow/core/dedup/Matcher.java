@@ -113,7 +113,7 @@ final class Matcher {
   }
 
   private void takePage(IndexStorage.Page page) {
-    pairUp(page.records());
+    pairUp(page.records(), this::keep);
     scanPoint = page.next();
     awaitsPage = false;
     wake.run();
@@ -122,20 +122,22 @@ final class Matcher {
   /** Compares records that are about to be stored. */
   void compare(List<ChargeRecord> records) {
     records.forEach(asks::compare);
-    Map<Key, List<ChargeRecord>> byId = pairUp(records);
+    Map<Key, List<ChargeRecord>> byId = pairUp(records, this::keep);
     lookUp(
         arrived(),
         records.stream().map(ChargeRecord::id).toList(),
-        found -> found.forEach(stored -> pair(stored, byId.getOrDefault(stored.id(), List.of()))));
+        found ->
+            found.forEach(
+                stored -> pair(stored, byId.getOrDefault(stored.id(), List.of()), this::keep)));
   }
 
   /** Compares the records with each other, and returns them by ID. */
-  private Map<Key, List<ChargeRecord>> pairUp(List<ChargeRecord> records) {
+  static Map<Key, List<ChargeRecord>> pairUp(List<ChargeRecord> records, Consumer<Match> found) {
     Map<Key, List<ChargeRecord>> byId = HashMap.newHashMap(records.size());
     for (ChargeRecord record : records) {
       List<ChargeRecord> others = byId.putIfAbsent(record.id(), List.of(record));
       if (others != null) {
-        pair(record, others);
+        pair(record, others, found);
         List<ChargeRecord> all = new ArrayList<>(others);
         all.add(record);
         byId.put(record.id(), all);
@@ -144,14 +146,17 @@ final class Matcher {
     return byId;
   }
 
-  private void pair(ChargeRecord record, List<ChargeRecord> others) {
+  private static void pair(ChargeRecord record, List<ChargeRecord> others, Consumer<Match> found) {
     for (ChargeRecord other : others) {
       if (record.duplicates(other) && !record.equals(other)) {
-        Match match = Match.of(record, other);
-        if (isNeeded(match)) {
-          matches.add(match);
-        }
+        found.accept(Match.of(record, other));
       }
+    }
+  }
+
+  private void keep(Match match) {
+    if (isNeeded(match)) {
+      matches.add(match);
     }
   }
 

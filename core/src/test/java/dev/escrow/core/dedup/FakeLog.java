@@ -136,6 +136,11 @@ final class FakeLog implements IndexInput, ChargeSource {
   }
 
   @Override
+  public @Nullable RecountInput awaitedRecount(int slot) {
+    return null;
+  }
+
+  @Override
   public long settled(int slot) {
     return settled;
   }

@@ -269,6 +269,7 @@ final class IndexReplica {
       }
     }
     return report.matches().isEmpty()
+        && report.recount() == null
         && input.openAskCount(slot) == 0
         && input.ownStreams().awaited(slot) <= logged.of(self)
         && Position.generation(next.of(self)) == Position.generation(logged.of(self));

@@ -53,8 +53,8 @@ final class PendingReports {
   }
 
   private boolean isNews(IndexReport report) {
-    if (report.ranges() == 0) {
-      return !proposed.contains(report); // It has only matches, which it sends ahead.
+    if (report.ranges() == 0 || report.recount() != null) {
+      return !proposed.contains(report); // No watermarks stand for what it brings.
     }
     int advanced =
         report

@@ -134,9 +134,9 @@ final class Bugs {
           new Bug(
               "write-off-omits-due",
               "A duplicate that a lost payer never took back is left out of the write-off",
-              "core/Losses",
-              "add(book, charge.payer(), more);",
-              "",
+              "core/Recount",
+              "sum.units() - paidBefore",
+              "sum.units()",
               "after the fence"),
           new Bug(
               "past-deadline",
