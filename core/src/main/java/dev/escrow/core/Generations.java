@@ -5,7 +5,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.core.Message.Ready;
 import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.proto.GenerationsState;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The logical time by which callers' own IDs expire, and by which their duplicates are ordered.
@@ -33,6 +35,9 @@ final class Generations implements Component {
   private long current;
   private long tick;
   private long enteredMillis;
+
+  /** When this site entered each of the last period's generations before the current one. */
+  private final List<Long> earlierEnteredMillis = new ArrayList<>();
 
   Generations(Site site) {
     this.site = site;
@@ -118,10 +123,28 @@ final class Generations implements Component {
   }
 
   private void enter(long generation) {
-    if (generation > current) {
-      current = generation;
+    for (long steps = Math.min(generation - current, ChargeRecord.WINDOW); steps > 0; steps--) {
+      if (earlierEnteredMillis.size() == PER_RETENTION) {
+        earlierEnteredMillis.removeFirst();
+      }
+      earlierEnteredMillis.add(enteredMillis);
       enteredMillis = site.nowMillis;
     }
+    current = Math.max(current, generation);
+  }
+
+  /**
+   * How far back every member still knows its own IDs' charges, up to this site's retention period.
+   * It is less while the generations of a shorter period are still leaving the window.
+   */
+  long rememberedSeconds() {
+    long periodSeconds = site.topology.retentionSeconds();
+    // Another site may be a generation ahead once this one is ready. It may also have been one
+    // behind when it charged, so the window's oldest generation does not count.
+    int lead = readyBySite[site.self] < current ? 0 : 1;
+    return current + lead <= ChargeRecord.WINDOW
+        ? periodSeconds
+        : Math.min(periodSeconds, (site.nowMillis - earlierEnteredMillis.get(lead)) / 1000);
   }
 
   /** None of the slot's charges up to this generation will be voided again. It starts at -1. */
@@ -153,7 +176,8 @@ final class Generations implements Component {
         GenerationsState.newBuilder()
             .setCurrent(current)
             .setTick(tick)
-            .setEnteredMillis(enteredMillis);
+            .setEnteredMillis(enteredMillis)
+            .addAllEarlierEnteredMillis(earlierEnteredMillis);
     Arrays.stream(readyBySite).forEach(state::addReadyBySite);
     Arrays.stream(settledBySlot).forEach(state::addSettledBySlot);
     return state.build();
@@ -165,6 +189,7 @@ final class Generations implements Component {
     current = state.getCurrent();
     tick = state.getTick();
     enteredMillis = state.getEnteredMillis();
+    earlierEnteredMillis.addAll(state.getEarlierEnteredMillisList());
     Arrays.setAll(readyBySite, state::getReadyBySite);
     Arrays.setAll(settledBySlot, state::getSettledBySlot);
   }

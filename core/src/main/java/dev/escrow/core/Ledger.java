@@ -594,6 +594,11 @@ public final class Ledger {
     return recentRefusals.takeNews();
   }
 
+  /** How far back it holds when a lookup finds no charge of a caller's own ID. */
+  public long lookupHorizonSeconds() {
+    return site.generations.rememberedSeconds();
+  }
+
   /** Whether only a {@link Confirmation} keeps the redemption from being charged. */
   public boolean holdsGrantFor(long ticket) {
     return redemptions.holdsGrantFor(ticket);

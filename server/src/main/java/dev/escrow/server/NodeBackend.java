@@ -59,8 +59,8 @@ public record NodeBackend(Node node) implements Backend {
   }
 
   @Override
-  public long retentionSeconds() {
-    return node.ledger().topology().retentionSeconds();
+  public long lookupHorizonSeconds() {
+    return node.ledger().lookupHorizonSeconds();
   }
 
   @Override

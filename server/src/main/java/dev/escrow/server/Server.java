@@ -9,7 +9,6 @@ import dev.escrow.node.NodeStatus;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.door.Backend;
 import dev.escrow.server.door.Lobby;
-import dev.escrow.server.door.LookupHorizon;
 import dev.escrow.server.door.Metrics;
 import dev.escrow.server.door.View;
 import dev.escrow.server.grpc.DoorRehearsal;
@@ -76,7 +75,6 @@ public final class Server {
   private final Channel httpPort;
   private final List<String> libraryAlarms;
   private final Instant started = Instant.now();
-  private final LookupHorizon lookupHorizon = new LookupHorizon();
   private final StaleFileCheck fileCheck = new StaleFileCheck();
   private ClusterFile file;
 
@@ -246,7 +244,7 @@ public final class Server {
         alarms,
         counters,
         newestEntry,
-        lookupHorizon.advance(node.retentionSeconds(), status.ready(), loop.nanos()));
+        node.lookupHorizonSeconds());
   }
 
   private void watchProcess(Host host) {

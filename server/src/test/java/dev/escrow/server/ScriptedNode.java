@@ -234,7 +234,7 @@ public final class ScriptedNode implements Backend, Orders {
   }
 
   @Override
-  public long retentionSeconds() {
+  public long lookupHorizonSeconds() {
     return 86_400;
   }
 

@@ -31,8 +31,8 @@ public interface Backend {
   /** When the newest entry of this node's log was made, to the second. Null if none. */
   @Nullable Instant newestEntry();
 
-  /** The period that the site keeps to, which the node's own cluster file may not have. */
-  long retentionSeconds();
+  /** See {@link LookupHorizon}. */
+  long lookupHorizonSeconds();
 
   boolean leads();
 
