@@ -1,12 +1,19 @@
 package dev.escrow.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.server.security.Tls;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -110,6 +117,62 @@ abstract class BehindAProxy {
       cluster.startAndAwait("fra-0");
       SharedDemo.await("the cut has healed", () -> lookUpByHeader(front, "none").status() == 404);
     }
+  }
+
+  /** The pause outlasts the proxy's timeout for connecting. */
+  @Test
+  void aCallThatIsGivenUpWhileANodeIsPausedIsNotChargedAfterA404() throws Exception {
+    int awake = cluster.port("iad-0");
+    List<String> ids = IntStream.range(0, 60).mapToObj(n -> "given-up-" + n).toList();
+    List<String> uncharged;
+    signal("STOP", "iad-2");
+    try {
+      uncharged =
+          ids.stream()
+              .gather(Gatherers.mapConcurrent(ids.size(), id -> giveUpAndLookUp(id, awake)))
+              .flatMap(Optional::stream)
+              .toList();
+      Thread.sleep(2_000);
+    } finally {
+      signal("CONT", "iad-2");
+    }
+    Thread.sleep(3_000);
+    cluster.awaitReady("iad-2");
+
+    assertThat(uncharged).isNotEmpty();
+    for (String id : uncharged) {
+      assertThat(lookUpPatiently(awake, id)).as(id).isEqualTo(404);
+    }
+  }
+
+  /** Returns the ID if it was called uncharged. */
+  private Optional<String> giveUpAndLookUp(String id, int node) {
+    String request =
+        "POST %s HTTP/1.1\r\nHost: escrow\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: 12\r\n\r\n"
+            .formatted(LOOKUPS, cluster.token.strip(), id);
+    try {
+      var sockets = Tls.trusting(cluster.dir.resolve("tls/ca.pem")).getSocketFactory();
+      try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), front)) {
+        socket.getOutputStream().write(request.getBytes(US_ASCII));
+        Thread.sleep(100); // HAProxy 2.6 misses a hang-up only if the body came apart.
+        socket.getOutputStream().write("{\"units\": 1}".getBytes(US_ASCII));
+        Thread.sleep(200);
+      }
+      return lookUpPatiently(node, id) == 404 ? Optional.of(id) : Optional.empty();
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private int lookUpPatiently(int port, String id) throws InterruptedException {
+    return cluster
+        .send(cluster.request(port, LOOKUPS).headers("Idempotency-Key", id, "Prefer", "wait=10"))
+        .status();
+  }
+
+  private void signal(String name, String node) throws IOException, InterruptedException {
+    String command = "kill -" + name + " " + cluster.process(node).pid();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
   Http.Response lookUpByHeader(int port, String id) throws InterruptedException {

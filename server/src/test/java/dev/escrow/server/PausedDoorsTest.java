@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,23 @@ class PausedDoorsTest {
     for (RawHttp caller : callers) {
       caller.close();
     }
+  }
+
+  /** A proxy holds a call while it shakes hands, and may not see its caller go meanwhile. */
+  @Test
+  void aCallThatWaitedForAHandshakeIsDatedEarlyInThePauseAndTheNextCallIsNot() throws Exception {
+    Runnable resume = server.pauseDoors();
+    long middleNanos = System.nanoTime() + SECONDS.toNanos(2);
+    CompletableFuture.delayedExecutor(4, SECONDS).execute(resume);
+    try (RawHttp http = server.http()) {
+      http.post("/v1/accounts/acme/redemptions", "job", "{\"units\": 1}");
+      Thread.sleep(PAUSE_MILLIS);
+      http.post("/v1/accounts/acme/redemptions", "job", "{\"units\": 1}");
+    }
+
+    assertThat(awaitCalls(2))
+        .map(seen -> seen.earliestNanos() - middleNanos < 0)
+        .containsExactly(true, false);
   }
 
   @Test

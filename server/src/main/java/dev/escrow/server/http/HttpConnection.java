@@ -38,6 +38,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
@@ -99,6 +100,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** The request that is being decoded reached this machine no sooner. */
   private long earliestNanos;
 
+  /**
+   * How long the TLS handshake took, until the first request is taken. That request is dated so
+   * much earlier, because a proxy holds it meanwhile and may send it after its caller has given up.
+   */
+  private long handshakeNanos;
+
+  private long openedNanos;
   private @Nullable HttpRequest request;
   private int nextTag;
   private long unfinishedBytes;
@@ -188,6 +196,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private void take(HttpRequest head) {
     request = null;
     unfinishedBytes = 0;
+    long heldNanos = handshakeNanos;
+    handshakeNanos = 0;
     var turn = new Turn();
     turn.version = head.protocolVersion();
     turn.keepAlive = HttpUtil.isKeepAlive(head);
@@ -217,7 +227,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         turnByTag[tag] = turn;
         long now = lobby.nanos();
         earliestNanos = age.earliestOfTaken(earliestNanos, now);
-        session.noteArrival(earliestNanos);
+        session.noteArrival(earliestNanos - Math.clamp(earliestNanos - openedNanos, 0, heldNanos));
         long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
         if (waitNanos > 0) {
           if (place != null && access instanceof Access.Granted) {
@@ -395,7 +405,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     /** Netty's decoder drops what it holds at the end of the input, so a paused one is not told. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-      if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        openedNanos = Arrivals.openedNanos(socket);
+        handshakeNanos = lobby.nanos() - openedNanos;
+      } else if (event instanceof ChannelInputShutdownEvent
+          || event instanceof SslCloseCompletionEvent) {
         session.hangUp(); // A caller that has closed its socket looks the same.
         if (!paused) {
           super.userEventTriggered(context, event);

@@ -46,6 +46,7 @@ public final class Arrivals extends ChannelDuplexHandler {
     }
   }
 
+  private final long openedNanos;
   private long earliestNanos;
 
   /** Whether anything may have been left in the socket, and as of when. */
@@ -59,6 +60,7 @@ public final class Arrivals extends ChannelDuplexHandler {
   private boolean expectsRequest;
 
   private Arrivals(long earliestNanos) {
+    this.openedNanos = earliestNanos;
     this.earliestNanos = earliestNanos;
   }
 
@@ -75,6 +77,11 @@ public final class Arrivals extends ChannelDuplexHandler {
   /** The earliest that the bytes can have arrived which this thread is now reading, if any. */
   public static OptionalLong earliestNanos() {
     return SWEEPS.get().reading;
+  }
+
+  /** The earliest that a connection to a watched port can have been opened. */
+  public static long openedNanos(Channel connection) {
+    return connection.pipeline().get(Arrivals.class).openedNanos;
   }
 
   /** Runs the task on the thread once that has been round all of its sockets. */
