@@ -24,4 +24,4 @@ So this is a known issue with a test that is expected to fail. The header form a
 ## How far back a 404 holds
 
 With a period of 20 s, a lookup 50 s after a charge said "this ID was not charged". It now states a number of seconds. We chose that over a date because nodes' clocks may be wrong by an hour.
-After the period is lengthened, forgotten IDs do not return, so `LookupHorizon` lets the figure grow only as time passes. It is kept in memory, so a node that restarts in that time overstates it. Curing that needs the time of the change in the ledger.
+After the period is lengthened, forgotten IDs do not return, so the figure grows slowly. It was first kept in memory, and was overstated. [The ledger now derives it](bug-calls-held-by-a-proxy.md#within_s-after-a-longer-retention-period).
