@@ -1,7 +1,7 @@
 # Some right answers are late near faults
 
 **After a fence, far from the heir** (fixed). For a retention period the heir [asks every member about an own ID](bug-ids-after-a-stewards-fence.md) before it says `insufficient`.
-A far site's refusal then took two round trips: 678 ms between gru and sin in the simulator, and 500 to 721 ms in [an independent check](../check/RESULTS.md).
+A far site's refusal then took two round trips: 678 ms between gru and sin in the simulator, and 500 to 721 ms in [an independent check](checks-before-the-new-ledger.md).
 That check saw late refusals of minted IDs too. Every refusal waited for all of the heir's inquiries so far, whatever their account.
 
 A refusal now waits only for the inquiries about its own ID and about its account's payments. And the asker sends the far members, itself among them, a `Probe`, which one that knows of no payment answers to the heir. That makes three hops.

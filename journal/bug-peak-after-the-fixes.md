@@ -48,7 +48,7 @@ The second comparison removed each run's data, and all of its runs finished. Tha
 
 ## After a steward's leader was killed
 
-[An independent check](../check/RESULTS.md) saw answers of up to 1.8 s for 6 s after that, in its run 42005. Its record shows that calls which the site decided alone were prompt throughout. All the late ones needed another site, and the slowest were that site's purchases. The site had been cut off four times in the six seconds before.
+[An independent check](checks-before-the-new-ledger.md) saw answers of up to 1.8 s for 6 s after that, in its run 42005. Its record shows that calls which the site decided alone were prompt throughout. All the late ones needed another site, and the slowest were that site's purchases. The site had been cut off four times in the six seconds before.
 
 We ran that seed again at `f10f16a6`, and another with more short cuts. After five such kills no call that was sent after the kill took over 725 ms, so **it was not reproduced.**
 Short cuts did leave some idle connections with a slow-start threshold of two segments, which a new leader could inherit. Our attempt to force that failed, so it is only a guess. [A simulated slow connection](bug-traced-late-answers.md#a-slow-connection-after-a-failover) gives like answers.

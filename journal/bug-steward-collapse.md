@@ -32,7 +32,7 @@ A flood of 44,000 balance reads a second also crowds out those redemptions, but 
     tools/overload pause
 
 This is the first case on real processes: twelve one-node sites on six cores, beside one process that makes the calls through the library and also plays the wide-area network.
-[An independent check](../check/RESULTS.md#overload) ran it at `ac4fefd`, on idle cores. Before the pause there were 601,021 verdicts in 10 s, and after it no call was told `insufficient` until 8 s after the load had stopped.
+[An independent check](checks-before-the-new-ledger.md#overload) ran it at `ac4fefd`, on idle cores. Before the pause there were 601,021 verdicts in 10 s, and after it no call was told `insufficient` until 8 s after the load had stopped.
 
 We traced it with a build that printed, four times a second, each ledger's view, claims and unanswered pings, and each second the library's attempts and every process's CPU. It had three causes, which fed each other.
 
@@ -90,7 +90,7 @@ Calls that can only fail used up the spare tokens too, once they were over a thi
 
 ## The relapses
 
-**How it showed.** `tools/overload pause` both passed and [failed](../check/RESULTS.md#overload) in independent checks, and where it passed, verdicts stopped again and again for half a minute.
+**How it showed.** `tools/overload pause` both passed and [failed](checks-before-the-new-ledger.md#overload) in independent checks, and where it passed, verdicts stopped again and again for half a minute.
 At `a842324b`, on six cores of a busy machine, it failed in both of two runs, and before the pause: 16,742 and 31,161 of 600,000 calls got a verdict.
 
 **The causes.** We traced it with a build that printed each leader's entries, stalls, pings and verdicts every second, and with a profile of the callers' process.

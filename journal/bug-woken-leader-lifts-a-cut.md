@@ -1,6 +1,6 @@
 # A former leader that woke lifted its site's cut
 
-**How it showed.** In [an independent check](../check/RESULTS.md), a site was cut off as its leader was paused. Its new leader had begun to say `cut_off`, and went back to `unavailable` for 0.55 s when the old one woke.
+**How it showed.** In [an independent check](checks-before-the-new-ledger.md), a site was cut off as its leader was paused. Its new leader had begun to say `cut_off`, and went back to `unavailable` for 0.55 s when the old one woke.
 
 **The causes.** The woken node's sockets held packets from before the cut, and one such packet ends a proof for 700 ms. We found two ways for one to reach the leader, and the record does not show which it took.
 - The node passed on whatever had come on a connection. If that got there before a datagram, it looked as if UDP had just been blocked.
@@ -15,7 +15,7 @@ It paused four nodes in a cut, one of them a leader. We did not show that it wou
 
 ## It came back
 
-**Open.** In run 64104 of [a later check](../check/RESULTS.md#a-leader-that-wakes-in-a-cut), both connected sites lost their proof of a cut as the former leader of one woke. It had been paused as the cut began, so the last datagrams from beyond the cut lay in its socket.
+**Open.** In run 64104 of [a later check](checks-before-the-new-ledger.md#a-leader-that-wakes-in-a-cut), both connected sites lost their proof of a cut as the former leader of one woke. It had been paused as the cut began, so the last datagrams from beyond the cut lay in its socket.
 
 The fix assumes that a node reads its sockets between two ticks. But Netty reads at most 16 datagrams before it looks at its timers, so a node that is short of processor time can read an old one after its second tick, and take it for new.
 `TracedLateAnswersTest.soItDoesIfThatTakesIt50Millis` has that happen, and both sites then say `unavailable` for about 0.6 s. It is expected to fail. With the datagrams read at once, 42 simulated timings of the pause and the cut showed nothing.
