@@ -92,6 +92,12 @@ class BarriersTest {
   }
 
   @Test
+  void aReplyToAnEarlierBarrierDoesNotCoverALaterAsk() {
+    assertThat(sites.settle(EAST, new Redeem(ACME, own("early"), 10))).isEqualTo(No.INSUFFICIENT);
+    aPurchaseThatTheStewardHasMissedIsWaitedFor(/* minted= */ false);
+  }
+
+  @Test
   void aLaterBarrierForAnotherAccountDoesNotCoverAnAskThatHadNone() {
     buy(WEST, ACME, 1);
     buyAtWestWithoutTheSteward(ACME);
@@ -226,6 +232,44 @@ class BarriersTest {
   }
 
   @Test
+  void aGrantThatTurnsOutToBeADuplicateDoesNotCountAgainstAnotherRequest() {
+    buy(STEWARD, ACME, 30);
+    buy(WEST, ACME, 30);
+    assertThat(sites.send(WEST, new Redeem(ACME, own("job"), 30)).isYes()).isTrue();
+    Pending duplicate = sites.send(EAST, new Redeem(ACME, own("job"), 30));
+    deliver(EAST, STEWARD);
+    sites.deliver(WEST, STEWARD, Lane.BULK);
+
+    Pending other = sites.send(EAST, new Redeem(ACME, sites.minted("other", EAST), 30));
+    deliver(EAST, WEST, STEWARD);
+    deliver(EAST, STEWARD);
+    sites.runUntilQuiet();
+
+    assertThat(duplicate.answer).isEqualTo(new Yes(30, EAST, false));
+    assertThat(other.answer).isEqualTo(new Yes(30, EAST, false));
+  }
+
+  @Test
+  void aWinnerIsChargedInFullThoughLocalRightsCouldPayASmallerRetry() {
+    buy(STEWARD, ACME, 30);
+    RequestId id = sites.minted("job", EAST);
+    Pending winner = sites.send(EAST, new Redeem(ACME, id, 30));
+    Pending loser = sites.send(WEST, new Redeem(ACME, sites.minted("other", WEST), 30));
+    deliver(WEST, EAST, STEWARD);
+    deliver(WEST, STEWARD, WEST);
+    assertThat(loser.answer).isEqualTo(No.INSUFFICIENT);
+
+    sites.see(EAST, 1 << STEWARD, 0); // A purchase is not offered to a silent steward.
+    sites.send(EAST, new Request.Purchase(ACME, "name", sites.minted("top-up", EAST), 1, EAST));
+    Pending retry = sites.send(EAST, new Redeem(ACME, id, 1));
+    sites.heal();
+    sites.runUntilQuiet();
+
+    assertThat(winner.answer).isEqualTo(new Yes(30, EAST, false));
+    assertThat(retry.answer).isEqualTo(No.ID_REUSED);
+  }
+
+  @Test
   void aStoppedIndexDelaysAGrantOnlyBriefly() {
     buy(STEWARD, ACME, 100);
     sites.stoppedIndexes = 1 << STEWARD;
@@ -253,5 +297,26 @@ class BarriersTest {
     assertThat(retry.answer).isEqualTo(new Yes(30, EAST, true));
     assertThat(rival.answer).isEqualTo(No.ID_REUSED);
     assertThat(held(STEWARD)).isEqualTo(70);
+  }
+
+  @Test
+  void aFencedSitesGiftIsNotRefusedWhileItsReceiverHasYetToRestate() {
+    buy(EAST, ACME, 10);
+    sites.isolate(STEWARD);
+    sites.settle(WEST, new Redeem(ACME, sites.minted("too much", WEST), 11));
+    sites.heal();
+    sites.runUntilQuiet();
+    assertThat(held(WEST)).isEqualTo(10);
+
+    sites.isolate(EAST);
+    sites.see(WEST, 0, 1 << STEWARD | 1 << EAST); // It passes barriers, but puts off restating.
+    assertThat(sites.send(STEWARD, new Request.Fence(EAST, true)).isYes()).isTrue();
+    Pending call = sites.send(STEWARD, new Redeem(ACME, sites.minted("job", STEWARD), 10));
+    deliver(STEWARD, WEST);
+    for (int record = 0; record < 10; record++) {
+      sites.deliverOneRecord(WEST, STEWARD, Lane.URGENT);
+    }
+
+    assertThat(call.answer).isEqualTo(new Yes(10, STEWARD, false));
   }
 }

@@ -8,6 +8,7 @@ import dev.escrow.core.Sites.Pending;
 import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.dedup.IndexReport;
 import dev.escrow.core.dedup.IndexReport.Match;
+import dev.escrow.core.dedup.Position;
 import dev.escrow.core.dedup.Positions;
 import dev.escrow.core.dedup.Watermarks;
 import java.util.List;
@@ -75,6 +76,21 @@ class ComparisonsTest {
   }
 
   @Test
+  void spendingCountsOnlyOnceEveryMembersWatermarkHasReachedItsGeneration() {
+    sites.elapse(sites.ledger(EAST).site.generations.millisUntilReady());
+    sites.runUntilSettled();
+    long position = charge(EAST, 5).position();
+    Pending tooMuch = sites.send(WEST, new Request.Redeem(ACME, sites.minted("b", WEST), 86));
+    log(ALL_RANGES, marks(position, 0));
+    assertThat(tooMuch.answer).isNull();
+    log(
+        ALL_RANGES,
+        new Watermarks(
+            Positions.byPayer(payer -> payer == EAST ? position : position - 1), 0, null));
+    assertThat(tooMuch.answer).isEqualTo(Answer.No.INSUFFICIENT);
+  }
+
+  @Test
   void aMatchThatIsLoggedEarlyAndThenAgainReturnsItsUnitsOnce() {
     Match match = Match.of(charge(EAST, 5), charge(WEST, 5));
     log(0, Watermarks.NONE, match);
@@ -82,5 +98,51 @@ class ComparisonsTest {
     assertThat(sites.ledger(STEWARD).indexInput().lastLoggedMatches()).containsExactly(match);
     log(ALL_RANGES, marks(1, 1), match);
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(85);
+  }
+
+  @Test
+  void aStewardsChargeIsOrderedAfterEveryChargeThatItsIndexHasReported() {
+    long tick = 1_000_000;
+    sites.log(
+        STEWARD, List.of(new IndexReport(0, 0, 0, tick, Watermarks.NONE, List.of(), List.of())));
+    assertThat(charge(STEWARD, 5).tick()).isGreaterThan(tick);
+  }
+
+  @Test
+  void afterASecondFenceARefusalWaitsForASecondRecovery() {
+    fence(WEST);
+    logRecovery();
+    fence(EAST);
+    Pending tooMuch = sites.send(STEWARD, new Request.Redeem(ACME, own("b"), 91));
+    assertThat(tooMuch.answer).isNull();
+    logRecovery();
+    assertThat(tooMuch.answer).isEqualTo(Answer.No.INSUFFICIENT);
+  }
+
+  @Test
+  void afterAFenceAGenerationIsSettledOnlyOnceTheIndexHasRecovered() {
+    sites.elapse(sites.ledger(EAST).site.generations.millisUntilReady());
+    sites.runUntilSettled();
+    fence(WEST);
+    Ledger steward = sites.ledger(STEWARD);
+    Positions ends = Positions.byPayer(_ -> Position.of(1, 0));
+    log(ALL_RANGES, new Watermarks(ends, 0, null));
+    assertThat(steward.indexInput().settled(0)).isEqualTo(-1);
+    sites.stoppedIndexes = 0;
+    sites.runUntilSettled();
+    assertThat(steward.indexInput().settled(0)).isZero();
+  }
+
+  private void fence(int lost) {
+    sites.isolate(lost);
+    assertThat(sites.send(STEWARD, new Request.Fence(lost, true)).isYes()).isTrue();
+    sites.runUntilSettled();
+  }
+
+  /** The report also covers the first ask. */
+  private void logRecovery() {
+    log(
+        ALL_RANGES,
+        new Watermarks(Positions.START, 1, sites.ledger(STEWARD).topology().configuration()));
   }
 }

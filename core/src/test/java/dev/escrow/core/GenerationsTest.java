@@ -137,6 +137,25 @@ class GenerationsTest {
     assertThat(sites.ledger(EAST).maxIdleMillis()).isEqualTo(7);
   }
 
+  @Test
+  void aNewSiteThatHasHadOnlyHeadersOrdersItsChargesAfterTheMembers() {
+    sites.settle(EAST, JOB);
+    pass(GENERATION_MILLIS / 2);
+    int newcomer = sites.join();
+    for (int member = 0; member < newcomer; member++) {
+      for (int from = 0; from <= newcomer; from++) {
+        sites.deliver(from, member, Lane.URGENT);
+      }
+      Frame first = sites.ledger(member).streams().outbox(newcomer, Lane.URGENT).frame(0, 0);
+      sites.apply(newcomer, 0, List.of(), List.of(first.headerOnly()), List.of());
+    }
+
+    Site site = sites.ledger(newcomer).site;
+    assertThat(site.reconfiguration.isActive()).isTrue();
+    assertThat(site.generations.nextTick())
+        .isGreaterThan(streamAt(EAST).read(0, 0, 1).records().getFirst().tick());
+  }
+
   private ChargeSource streamAt(int site) {
     return sites.ledger(site).indexInput().ownStreams();
   }

@@ -11,19 +11,20 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Plays {@link OracleGame}s. The properties {@code seeds} and {@code firstSeed} choose which, and
- * {@code trace} prints every entry.
+ * {@code trace} prints every entry. With {@code failFast} the games run in order, until one fails.
  */
 @Tag("long")
 class OracleTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 2_000);
+  private static final boolean FAIL_FAST = Boolean.getBoolean("failFast");
 
   @Test
   void noGameOfCutsFencesJoinsAndLostIndexesGivesAWrongAnswer() {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
-    IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-        .parallel()
+    IntStream seeds = IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
+    (FAIL_FAST ? seeds.takeWhile(_ -> failures.isEmpty()) : seeds.parallel())
         .forEach(
             seed -> {
               try {

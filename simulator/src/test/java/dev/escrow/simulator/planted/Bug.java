@@ -3,20 +3,20 @@ package dev.escrow.simulator.planted;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import javax.tools.ToolProvider;
 
 /**
  * One mistake in the shipped classes.
  *
  * @param edits several if the code guards against that mistake in several places
- * @param symptom a pattern for the failures that count. Any edit changes the course of a run, and
- *     could lead it to some other fault
+ * @param hunter the check that must fail once the bug is planted
  */
-record Bug(String name, String mistake, List<Edit> edits, String symptom) {
+record Bug(String name, String mistake, List<Edit> edits, Hunter hunter) {
   /**
    * @param victim the module and the class, such as {@code core/Ledger}
    * @param right code that occurs once in that class, however it is laid out
@@ -24,22 +24,22 @@ record Bug(String name, String mistake, List<Edit> edits, String symptom) {
    */
   record Edit(String victim, String right, String wrong) {}
 
-  Bug(String name, String mistake, String victim, String right, String wrong, String symptom) {
-    this(name, mistake, List.of(new Edit(victim, right, wrong)), symptom);
+  Bug(String name, String mistake, String victim, String right, String wrong, Hunter hunter) {
+    this(name, mistake, List.of(new Edit(victim, right, wrong)), hunter);
   }
 
   /** Compiles the victims, with the bug in them, against this program's own class path. */
   void compile(Path project, Path classes) throws IOException {
+    Set<Path> copies = new LinkedHashSet<>();
     for (Edit edit : edits) {
-      String module = edit.victim.substring(0, edit.victim.indexOf('/'));
       Path original =
-          project.resolve(module + "/src/main/java/dev/escrow/" + edit.victim + ".java");
+          project.resolve(
+              Jdk.moduleOf(edit.victim) + "/src/main/java/dev/escrow/" + edit.victim + ".java");
       Path copy = Files.createDirectories(classes).resolve(original.getFileName());
-      Files.writeString(copy, plant(edit, Files.readString(original)));
-      String[] arguments = {"-proc:none", "-d", classes.toString(), copy.toString()};
-      if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
-        throw new IllegalStateException("cannot plant " + name + ": it does not compile");
-      }
+      Files.writeString(copy, plant(edit, Files.readString(copies.add(copy) ? original : copy)));
+    }
+    if (!Jdk.compile(classes, copies.stream().map(Path::toString).toList())) {
+      throw new IllegalStateException("cannot plant " + name + ": it does not compile");
     }
   }
 
@@ -48,7 +48,7 @@ record Bug(String name, String mistake, List<Edit> edits, String symptom) {
     long places = matcher.results().count();
     if (places != 1) {
       throw new IllegalStateException(
-          "cannot plant %s: `%s` occurs %d times in %s, so its entry in Bugs.java must be updated"
+          "cannot plant %s: `%s` occurs %d times in %s, so its entry must be updated"
               .formatted(name, edit.right, places, edit.victim));
     }
     return matcher.replaceFirst(Matcher.quoteReplacement(edit.wrong));

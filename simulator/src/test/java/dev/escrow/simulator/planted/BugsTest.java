@@ -19,4 +19,13 @@ class BugsTest {
       }
     }
   }
+
+  @Test
+  void everyTestThatHuntsABugExists() {
+    for (Bug bug : Bugs.ALL) {
+      if (bug.hunter() instanceof TestClass test) {
+        assertThat(test.source(Path.of(".."))).as(bug.name()).exists();
+      }
+    }
+  }
 }
