@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The pool is rights that the steward holds. The rest follows from each site's {@link Totals},
  * which come late: the true balance is at most the ceiling, and a site holds at most what is out.
+ *
+ * <p>Every site has a book for every account, and most of those hold nothing but sales. So the
+ * sites' other figures lie in a second, wide row, which a book gets only when it needs one.
  */
 public final class Book {
   static final int POOL = 0;
@@ -24,23 +27,28 @@ public final class Book {
   static final int UNTOLD = 6;
   static final int CREDITED = 7;
 
-  // From here on, the columns are repeated for each site.
-  private static final int OUT = 8;
+  /** 1 if the book has a wide row. It spares the others a search for one. */
+  private static final int IS_WIDE = 8;
+
+  /** From here on, one column for each site. */
+  private static final int SOLD = 9;
+
+  // The columns of the wide row, which are repeated for each site.
+  private static final int OUT = 0;
 
   /** What the pool has lent the site, less what it has taken back. It may wrap round. */
-  private static final int LENT = 9;
+  private static final int LENT = 1;
 
-  private static final int SOLD = 10;
-  private static final int SPENT = 11;
-  private static final int RETURNED = 12;
-  private static final int POSITION = 13;
+  private static final int SPENT = 2;
+  private static final int RETURNED = 3;
+  private static final int POSITION = 4;
 
   /** See {@link Report#fromFenced}. */
-  private static final int FROM_FENCED = 14;
+  private static final int FROM_FENCED = 5;
 
-  private static final int UNSETTLED = 15;
+  private static final int UNSETTLED = 6;
 
-  private static final int COLUMNS_PER_SITE = 7 + UnsettledColumns.COLUMNS;
+  private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
 
   // The columns of the rare figures, which are repeated likewise.
   private static final int GRANTED = 0;
@@ -50,6 +58,7 @@ public final class Book {
   final Table.Row row;
   private final Site site;
   private final Books books;
+  private Table.@Nullable Row wideRow;
   private long reserved;
 
   Book(Site site, Books books, Key account, Table.Row row) {
@@ -203,11 +212,11 @@ public final class Book {
   /** The latest that are known here. */
   Totals totals(int holder) {
     return new Totals(
-            get(SOLD, holder),
+            sold(holder),
             get(SPENT, holder),
             get(RETURNED, holder),
             get(POSITION, holder),
-            books.unsettled.read(account, row, UNSETTLED + COLUMNS_PER_SITE * holder))
+            books.unsettled.read(account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder))
         .settledThrough(site.generations.settled(site.topology.slotOf(account)));
   }
 
@@ -229,17 +238,20 @@ public final class Book {
   }
 
   void replace(int holder, Totals totals) {
-    set(SOLD, holder, totals.sold());
+    row.set(SOLD + holder, totals.sold());
     set(SPENT, holder, totals.spent());
     set(RETURNED, holder, totals.returned());
     set(POSITION, holder, totals.position());
-    books.unsettled.write(account, row, UNSETTLED + COLUMNS_PER_SITE * holder, totals.unsettled());
+    if (!totals.unsettled().isEmpty()) {
+      row.set(IS_WIDE, 1);
+    }
+    books.unsettled.write(account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder, totals.unsettled());
   }
 
   /** Merges in a site's sales alone. */
   void learnSold(int seller, long sold) {
-    if (sold > get(SOLD, seller)) {
-      row.set(SOLD + COLUMNS_PER_SITE * seller, sold);
+    if (sold > sold(seller)) {
+      row.set(SOLD + seller, sold);
     }
   }
 
@@ -253,7 +265,7 @@ public final class Book {
     return poolsNetFromFenced()
         + sum(
             members(),
-            at -> get(SOLD, at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
+            at -> sold(at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
   }
 
   /** The remainder and all that duplicates could add to it. Claims are yet to be taken off. */
@@ -280,7 +292,7 @@ public final class Book {
   long purchased() {
     long units = forgottenSales();
     for (int seller = sites() - 1; seller >= 0; seller--) {
-      units += get(SOLD, seller);
+      units += sold(seller);
     }
     return units;
   }
@@ -324,14 +336,29 @@ public final class Book {
     return sum;
   }
 
-  private long get(int column, int holder) {
-    return row.get(column + COLUMNS_PER_SITE * holder);
+  private long sold(int seller) {
+    return row.get(SOLD + seller);
   }
 
-  /** Writing even a zero would add the column to a thousand rows. */
+  private Table.Row wideRow() {
+    if (wideRow == null) {
+      if (row.get(IS_WIDE) == 0) {
+        return Table.Blank.ZEROS;
+      }
+      wideRow = books.wideRows.findOrAdd(account);
+    }
+    return wideRow;
+  }
+
+  private long get(int column, int holder) {
+    return wideRow().get(column + COLUMNS_PER_SITE * holder);
+  }
+
+  /** Writing even a zero would give the book a wide row. */
   private void set(int column, int holder, long value) {
     if (value != get(column, holder)) {
-      row.set(column + COLUMNS_PER_SITE * holder, value);
+      row.set(IS_WIDE, 1);
+      wideRow().set(column + COLUMNS_PER_SITE * holder, value);
     }
   }
 

@@ -25,6 +25,9 @@ final class Books implements Component {
 
   final Table table;
 
+  /** Each site's rights and spending, for the books that hold more than sales. */
+  final Table wideRows = new Table();
+
   /** The figures that most books never have. */
   final Table rareFigures = new Table();
 
@@ -177,6 +180,7 @@ final class Books implements Component {
   /** A hint that the book and the notes of an account with this prefix will soon be needed. */
   void expect(int prefix) {
     table.expect(prefix);
+    wideRows.expect(prefix);
     notes.expect(prefix);
   }
 
@@ -187,7 +191,7 @@ final class Books implements Component {
 
   @Override
   public List<Table> tables() {
-    return List.of(table, rareFigures, unsettled.older, notes.young, notes.old);
+    return List.of(table, wideRows, rareFigures, unsettled.older, notes.young, notes.old);
   }
 
   @Override

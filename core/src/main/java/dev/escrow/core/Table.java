@@ -34,7 +34,8 @@ final class Table {
     }
   }
 
-  private enum Blank implements Row {
+  /** A row of zeros, which stay zeros. */
+  enum Blank implements Row {
     ZEROS;
 
     @Override
