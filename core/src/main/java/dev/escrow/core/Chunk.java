@@ -11,7 +11,7 @@ import java.util.Arrays;
  *
  * <p>A row is its key and then its columns, up to the last that has been set. Each column takes as
  * many bytes as the largest value that it has had in this chunk, so a few large accounts do not
- * widen millions of small ones. The array begins with the layout: where in it the first row starts,
+ * widen millions of small ones, and a column of zeros takes none. The array begins with the layout: where in it the first row starts,
  * how long a row is, and where in a row each column starts and ends. An object for that would be
  * one more wait for memory.
  */
@@ -72,18 +72,22 @@ final class Chunk {
   }
 
   static long get(byte[] chunk, int row, int column) {
-    if (column >= columns(chunk)) {
+    if (isAbsent(chunk, column)) {
       return 0;
     }
     return (long) LONGS.get(chunk, wordOf(chunk, row, column)) >> spareBits(chunk, column);
   }
 
   static boolean fits(byte[] chunk, int column, long value) {
-    return column < columns(chunk)
-        && value << spareBits(chunk, column) >> spareBits(chunk, column) == value;
+    return isAbsent(chunk, column)
+        ? value == 0
+        : value << spareBits(chunk, column) >> spareBits(chunk, column) == value;
   }
 
   static void set(byte[] chunk, int row, int column, long value) {
+    if (isAbsent(chunk, column)) {
+      return; // Only zero fits.
+    }
     int at = wordOf(chunk, row, column);
     int spare = spareBits(chunk, column);
     LONGS.set(chunk, at, value << spare | ((long) LONGS.get(chunk, at) & ((1L << spare) - 1)));
@@ -91,7 +95,7 @@ final class Chunk {
 
   /** A get and a set, for one reading of the layout. */
   static boolean addIfItFits(byte[] chunk, int row, int column, long change) {
-    if (column >= columns(chunk)) {
+    if (isAbsent(chunk, column)) {
       return false;
     }
     int at = wordOf(chunk, row, column);
@@ -108,21 +112,18 @@ final class Chunk {
   /** A copy in which the value {@link #fits}. */
   static byte[] fitted(byte[] chunk, int column, long value) {
     byte[] wide = column < columns(chunk) ? chunk : withColumns(chunk, column + 1);
-    return fits(wide, column, value) ? wide : widened(wide, column, value);
+    return widened(wide, column, value);
   }
 
   private static byte[] withColumns(byte[] chunk, int columns) {
-    int rowBytes = rowBytes(chunk) + columns - columns(chunk);
+    int rowBytes = rowBytes(chunk);
     byte[] wide = new byte[layoutBytes(columns) + rows(chunk) * rowBytes];
     System.arraycopy(chunk, 0, wide, 0, start(chunk, 0));
     setLayout(wide, FIRST_ROW, layoutBytes(columns));
-    setLayout(wide, ROW_BYTES, rowBytes);
     for (int edge = EDGES + columns(chunk); edge < EDGES + columns; edge++) {
-      setLayout(wide, edge + 1, layout(wide, edge) + 1);
+      setLayout(wide, edge + 1, rowBytes);
     }
-    for (int row = rows(chunk) - 1; row >= 0; row--) {
-      System.arraycopy(chunk, start(chunk, row), wide, start(wide, row), rowBytes(chunk));
-    }
+    System.arraycopy(chunk, start(chunk, 0), wide, start(wide, 0), rows(chunk) * rowBytes);
     return wide;
   }
 
@@ -162,11 +163,16 @@ final class Chunk {
             && layout(chunk, EDGES) == KEY_BYTES
             && layout(chunk, EDGES + columns(chunk)) == rowBytes(chunk);
     for (int column = 0; sound && column < columns(chunk); column++) {
-      sound = spareBits(chunk, column) >= 0 && spareBits(chunk, column) < Long.SIZE;
+      sound = spareBits(chunk, column) >= 0 && spareBits(chunk, column) <= Long.SIZE;
     }
     if (!sound || rows(chunk) > ROWS || start(chunk, rows(chunk)) != chunk.length) {
       throw new MalformedException("rows of an impossible shape");
     }
+  }
+
+  /** Whether the column takes no bytes, since it has held only zeros. */
+  private static boolean isAbsent(byte[] chunk, int column) {
+    return column >= columns(chunk) || spareBits(chunk, column) == Long.SIZE;
   }
 
   /** The eight bytes that end with the value. The key keeps them inside the row. */
