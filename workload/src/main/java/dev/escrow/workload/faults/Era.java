@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 /**
  * The cluster from one change in its faults to the next, and what follows from that: who is down,
  * who can reach whom, and how much longer packets take. Immutable. Sets of sites are bits.
+ *
+ * <p>What the checks ask about every late attempt is worked out once, here. Otherwise judging the
+ * late attempts of one stall would make a driver late with the next ones.
  */
 public final class Era {
   private static final long NO_ROUTE = Long.MAX_VALUE / 8;
@@ -24,7 +27,11 @@ public final class Era {
   private final long[] outOfReach;
   private final long[] audible;
   private final long[] addedTravelNanos;
+  private final long[] syncDelayNanos;
+  private final long withoutMajority;
   private final boolean hasCut;
+  private final boolean hasLoss;
+  private final boolean hasFault;
 
   Era(Wan wan, long fromNanos, Link[][] links, Health[][] health, long leadersFailed) {
     this.wan = wan;
@@ -47,6 +54,13 @@ public final class Era {
     addedTravelNanos = new long[sites];
     Arrays.setAll(addedTravelNanos, this::findAddedTravel);
     hasCut = where(a -> where(b -> !links[a][b].delivers()) != 0) != 0;
+    hasLoss = endsAmong(~0L, this::isLossy) != 0;
+    hasFault =
+        !Arrays.stream(links).flatMap(Arrays::stream).allMatch(Link.HEALTHY::equals)
+            || !Arrays.stream(health).flatMap(Arrays::stream).allMatch(Health.WELL::equals);
+    withoutMajority = where(site -> !isMajority(site, members(site).filter(h -> !h.excused()).count()));
+    syncDelayNanos = new long[sites];
+    Arrays.setAll(syncDelayNanos, this::findSyncDelay);
   }
 
   public long fromNanos() {
@@ -60,8 +74,7 @@ public final class Era {
 
   /** Whether anything but a clock is wrong with any node or link. */
   public boolean hasFault() {
-    return !Arrays.stream(links).flatMap(Arrays::stream).allMatch(Link.HEALTHY::equals)
-        || !Arrays.stream(health).flatMap(Arrays::stream).allMatch(Health.WELL::equals);
+    return hasFault;
   }
 
   /** The sites whose leader failed as this era began. */
@@ -81,7 +94,7 @@ public final class Era {
 
   /** The sites at either end of a link between two of these that loses some of its packets. */
   public long lossyAmong(long sites) {
-    return endsAmong(sites, this::isLossy);
+    return hasLoss ? endsAmong(sites, this::isLossy) : 0;
   }
 
   public boolean isFaulty(int site, int node) {
@@ -90,11 +103,15 @@ public final class Era {
 
   /** Whether the nodes that are not faulty are too few to decide anything. */
   public boolean lacksMajority(int site) {
-    return !isMajority(site, members(site).filter(h -> !h.excused()).count());
+    return (withoutMajority >>> site & 1) != 0;
   }
 
   /** What slow disks add to a sync by the fastest majority of a site that is not down. */
   public long syncDelayNanos(int site) {
+    return syncDelayNanos[site];
+  }
+
+  private long findSyncDelay(int site) {
     return members(site)
         .filter(Health::serves)
         .mapToLong(Health::syncDelayNanos)
