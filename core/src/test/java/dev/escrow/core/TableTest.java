@@ -30,6 +30,19 @@ class TableTest {
   }
 
   @Test
+  void aColumnThatHasHeldOnlyZerosTakesNoRoomInTheRows() {
+    Table table = new Table();
+    for (int i = 0; i < Chunk.ROWS; i++) {
+      Table.Row row = table.findOrAdd(Sites.key("a" + i));
+      row.set(100, 1);
+      row.set(50, 0);
+      row.add(60, 0);
+    }
+
+    assertThat(table.rowBytes() / Chunk.ROWS).isEqualTo(2 * Long.BYTES + 1);
+  }
+
+  @Test
   void anImageShowsOneMomentThoughTheTableGoesOnChanging() {
     SplittableRandom random = new SplittableRandom(1);
     List<Key> keys =
