@@ -245,7 +245,8 @@ public final class Book {
     if (!totals.unsettled().isEmpty()) {
       row.set(IS_WIDE, 1);
     }
-    books.unsettled.write(account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder, totals.unsettled());
+    books.unsettled.write(
+        account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder, totals.unsettled());
   }
 
   /** Merges in a site's sales alone. */
@@ -264,8 +265,7 @@ public final class Book {
   long remainder() {
     return poolsNetFromFenced()
         + sum(
-            members(),
-            at -> sold(at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
+            members(), at -> sold(at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
   }
 
   /** The remainder and all that duplicates could add to it. Claims are yet to be taken off. */

@@ -11,9 +11,9 @@ import java.util.Arrays;
  *
  * <p>A row is its key and then its columns, up to the last that has been set. Each column takes as
  * many bytes as the largest value that it has had in this chunk, so a few large accounts do not
- * widen millions of small ones, and a column of zeros takes none. The array begins with the layout: where in it the first row starts,
- * how long a row is, and where in a row each column starts and ends. An object for that would be
- * one more wait for memory.
+ * widen millions of small ones, and a column of zeros takes none. The array begins with the layout:
+ * where in it the first row starts, how long a row is, and where in a row each column starts and
+ * ends. An object for that would be one more wait for memory.
  */
 final class Chunk {
   static final int ROWS = 1 << 10;

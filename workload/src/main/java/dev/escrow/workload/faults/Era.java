@@ -58,7 +58,8 @@ public final class Era {
     hasFault =
         !Arrays.stream(links).flatMap(Arrays::stream).allMatch(Link.HEALTHY::equals)
             || !Arrays.stream(health).flatMap(Arrays::stream).allMatch(Health.WELL::equals);
-    withoutMajority = where(site -> !isMajority(site, members(site).filter(h -> !h.excused()).count()));
+    withoutMajority =
+        where(site -> !isMajority(site, members(site).filter(h -> !h.excused()).count()));
     syncDelayNanos = new long[sites];
     Arrays.setAll(syncDelayNanos, this::findSyncDelay);
   }
