@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
  * checksum.
  */
 class RulesTest {
-  private static final String PINNED = "rules 10: f48766e5";
+  private static final String PINNED = "rules 10: e78b18ca";
 
   private static final int HISTORIES = 100;
   private static final int STEPS = 1_500;
