@@ -50,6 +50,9 @@ final class RemoteCalls implements Attempt.Origin {
   private static final long REMEMBER_NANOS = 2 * LONGEST_DEADLINE_NANOS;
   private static final long RESEND_SLACK_NANOS = Millis.toNanos(100);
 
+  /** Two longer round trips leave too little of the promised 500 ms to wait for packets. */
+  private static final long FAR_READ_NANOS = Millis.toNanos(210);
+
   /** What a call and an answer take on the wire, but for the rare answer that is a balance. */
   private static final int CALL_BYTES = 80;
 
@@ -155,11 +158,16 @@ final class RemoteCalls implements Attempt.Origin {
     attempt.passOn();
     sent.put(attempt.number, new Sent(attempt, nowNanos, 0));
     unsent.add(attempt);
-    if (attempt.patient) {
+    if (attempt.patient || isFarRead(attempt)) {
       pacer.rush();
     } else {
       pacer.hurry();
     }
+  }
+
+  /** A read crosses this link four times, since the steward polls its caller's site too. */
+  private boolean isFarRead(Attempt attempt) {
+    return attempt.isRead() && roundTripNanos() > FAR_READ_NANOS;
   }
 
   private void release(long nowNanos) {
@@ -368,7 +376,7 @@ final class RemoteCalls implements Attempt.Origin {
       call.answer = answer;
       call.attempt = null;
       news.add(new Answered(tag, answer));
-      if (answer == Answer.No.CUT_OFF) {
+      if (answer == Answer.No.CUT_OFF || isFarRead(attempt)) {
         pacer.rush();
       }
     }
