@@ -326,7 +326,7 @@ class FoundBySeedsTest {
     var story = new Story(3, "iad", "syd");
     NodeRef follower = story.follower("syd", 1);
     Story.Asked asked = story.ask(follower, Call.redeem(ACCOUNT, story.mintedId("iad"), 1));
-    story.pass(130);
+    story.pass(330); // The barrier has been to syd and back, and the refusal is on its way.
     story.handOver("syd");
     story.buy("iad", story.ownId(), 1).gets("yes", 250); // Its witness is 201 ms away and back.
     asked.gets("insufficient", 500);

@@ -76,8 +76,9 @@ class FoundByTheCheckTest {
     story.pass(50);
     String id = story.ownId();
 
-    story.redeem("ord", id, 101).gets("insufficient", 50);
+    Asked tooMuch = story.redeem("ord", story.ownId(), 101);
     story.redeem("ord", id, 100).gets("unavailable", 260);
+    tooMuch.gets("unavailable", 200); // No barrier can pass syd, which may have sold more.
     story.pass(1000);
     story.redeem("ord", id, 100).gets("cut_off", 200);
     assertThat(winner.answer()).isEqualTo("unavailable");
