@@ -46,6 +46,9 @@ final class Claims implements Component {
    */
   private static final int MAX_CONFIRMED = 16_384;
 
+  /** A working index compares an ask within an entry or two. */
+  private static final long COMPARING_MILLIS = 50;
+
   /** Any order will do that a replica has too after loading a snapshot. */
   private static final Comparator<AskBatch> BATCH_ORDER =
       Comparator.<AskBatch>comparingLong(batch -> batch.account.high())
@@ -102,6 +105,15 @@ final class Claims implements Component {
   void closeAsk(int slot, long position) {
     bySlot.get(slot).forIndex.remove(position);
     bySlot.get(slot).claims.remove(position);
+  }
+
+  /** Whether the index may be about to find a charge of the claim's ID. */
+  boolean isBeingCompared(Claim claim) {
+    long cameMillis = claim.dueMillis + site.topology.rttMillis(claim.site(), site.self);
+    return !claim.minted()
+        && site.nowMillis - cameMillis < COMPARING_MILLIS
+        && claim.position
+            > site.comparisons.of(site.topology.slotOf(claim.account), claim.id).asks();
   }
 
   void noteCeiling(Line line, int asker, long ceiling) {

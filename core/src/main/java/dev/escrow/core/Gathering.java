@@ -25,9 +25,6 @@ final class Gathering {
   /** The promised 500 ms, less the commits on a refusal's way. */
   private static final long LOSERS_PATIENCE_MILLIS = 460;
 
-  /** A working index compares an ask within an entry or two. */
-  private static final long COMPARING_MILLIS = 50;
-
   /** What an attempt has in common with its retries at the same site. */
   private record Retried(Key id, int site, long units) {}
 
@@ -121,12 +118,7 @@ final class Gathering {
 
   /** The pool is local rights for this site's own callers, so they never wait for the index. */
   private boolean isBeingCompared(Claim claim) {
-    long cameMillis = claim.dueMillis + site.topology.rttMillis(claim.site(), site.self);
-    return !claim.minted()
-        && claim.site() != site.self
-        && site.nowMillis - cameMillis < COMPARING_MILLIS
-        && claim.position
-            > site.comparisons.of(site.topology.slotOf(claim.account), claim.id).asks();
+    return claim.site() != site.self && claims.isBeingCompared(claim);
   }
 
   /**

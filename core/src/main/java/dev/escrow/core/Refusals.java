@@ -69,18 +69,21 @@ final class Refusals implements Component {
     }
   }
 
+  /** An own ID is first compared, since a site in reach may have charged it already. */
   private void refuseAsCutOff(Book book, Line line, BooleanSupplier hasTime) {
     long inReach = book.within(site.uncutSites());
     if (line.mostUnits <= inReach) {
       return;
     }
     int catchingUp = catchingUp();
+    boolean refusedAll = true;
     for (AskBatch batch : List.copyOf(line.batches.values())) {
       if ((catchingUp & ~batch.passed()) == 0) {
-        refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach));
+        refusedAll &= refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach));
       }
     }
-    if (catchingUp == 0 && hasTime.getAsBoolean()) {
+    line.awaitsIndex |= !refusedAll;
+    if (catchingUp == 0 && refusedAll && hasTime.getAsBoolean()) {
       line.mostUnits = inReach;
     }
   }
@@ -185,15 +188,21 @@ final class Refusals implements Component {
     return sites & site.uncutSites();
   }
 
-  private void refuseAbove(
+  /** Returns false if it stops at a claim that the index is still comparing. */
+  private boolean refuseAbove(
       long units, AskBatch batch, BooleanSupplier hasTime, Function<Claim, Refuse> verdict) {
     for (NavigableSet<Claim> largestFirst : List.of(batch.minted, batch.own)) {
       while (!largestFirst.isEmpty()
           && largestFirst.first().units > units
           && hasTime.getAsBoolean()) {
-        claims.decide(largestFirst.first(), verdict.apply(largestFirst.first()));
+        Claim claim = largestFirst.first();
+        if (claims.isBeingCompared(claim)) {
+          return false;
+        }
+        claims.decide(claim, verdict.apply(claim));
       }
     }
+    return true;
   }
 
   /** An {@link Errand} must first be told which reports the verdict rests on. */
