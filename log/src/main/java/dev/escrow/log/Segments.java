@@ -83,7 +83,24 @@ final class Segments {
     if (!stretch.isEmpty()) {
       note(stretch.previous().index() + 1, stretch.last().index(), offset);
     }
-    target.sync(nameSynced ? synced : () -> disk.syncNames(synced));
+    sync(target, synced);
+  }
+
+  /** A new file's name is synced beside its data. One after the other, they would stall the log. */
+  private void sync(Disk.File target, Runnable synced) {
+    if (nameSynced) {
+      target.sync(synced);
+      return;
+    }
+    int[] pending = {2};
+    Runnable afterBoth =
+        () -> {
+          if (--pending[0] == 0) {
+            synced.run();
+          }
+        };
+    target.sync(afterBoth);
+    disk.syncNames(afterBoth);
     nameSynced = true;
   }
 
