@@ -240,8 +240,8 @@ final class Holdings implements Component {
     }
   }
 
-  /** Takes back whatever part of a duplicate has not come back before. */
-  void onVoid(int steward, VoidCharge order) {
+  /** Takes back whatever part of a duplicate has not come back before, and returns that. */
+  long onVoid(int steward, VoidCharge order) {
     ChargeRecord charge = order.charge();
     long units = ids.applyVoid(charge, order.upTo());
     if (units > 0) {
@@ -255,6 +255,7 @@ final class Holdings implements Component {
     }
     report(charge.account());
     site.send(steward, new Voided(charge.account(), charge.position(), order.upTo(), units));
+    return units;
   }
 
   Totals totals(Key account) {
@@ -487,7 +488,7 @@ final class Holdings implements Component {
     site.rushIfFar(steward, site.topology.helpMillis(asker, steward, site.self));
   }
 
-  /** Sends units that have just been bought after their news, to save the steward a recall. */
+  /** Sends units that have just come here after their news, to save the steward a recall. */
   void offerBought(Key account, long wanted) {
     int steward = site.topology.stewardOf(account);
     long units = site.view.up(steward) ? debitForPool(account, wanted) : 0;

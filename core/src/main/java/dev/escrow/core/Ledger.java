@@ -441,7 +441,7 @@ public final class Ledger {
 
   private void receive(int from, Message message) {
     switch (message) {
-      case Message.VoidCharge m -> holdings.onVoid(from, m);
+      case Message.VoidCharge m -> onVoid(from, m);
       case Message.Voided m -> {
         books.onVoided(from, m);
         reads.onVoided(from, m);
@@ -511,6 +511,15 @@ public final class Ledger {
       case Message.Expected m -> site.listings.onExpected(m.sites());
       case Message.Adopted m -> quorum.onAdopted(from, m);
       case Message.Restated m -> membership.onRestated(from, m);
+    }
+  }
+
+  /** A claim that waits for a duplicate's units should not wait for their recall too. */
+  private void onVoid(int from, Message.VoidCharge order) {
+    Key account = order.charge().account();
+    long units = holdings.onVoid(from, order);
+    if (units > 0 && from != site.self && asks.isWanted(account)) {
+      holdings.offerBought(account, units);
     }
   }
 
