@@ -91,11 +91,12 @@ final class Asks implements Component {
     }
     newestTicket = Math.max(newestTicket, ticket);
     holdings.reportAwaited(account);
-    int members = barrierSites(account);
+    int steward = site.topology.stewardOf(account);
+    int members = barrierSites(steward);
     long barrier = barriers.request(account, members);
     boolean minted = request.id().minted();
-    tellSteward(
-        account, new Ask(account, ticket, attempt.id(), minted, request.units(), barrier, members));
+    site.send(
+        steward, new Ask(account, ticket, attempt.id(), minted, request.units(), barrier, members));
     if (attempt.stale() && request.forwarded()) {
       // Its age is about the round trip to its caller, which is what its renewal takes.
       tellSteward(account, new Stale(ticket, request.ageMillis()));
@@ -109,8 +110,7 @@ final class Asks implements Component {
    * The sites that this one sends a barrier to. The steward sends its own too, so this only saves a
    * hop. In a partition some member could not pass it.
    */
-  private int barrierSites(Key account) {
-    int steward = site.topology.stewardOf(account);
+  private int barrierSites(int steward) {
     return steward == site.self || site.partitioned() ? 0 : site.others() & ~(1 << steward);
   }
 

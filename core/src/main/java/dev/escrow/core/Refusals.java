@@ -76,14 +76,14 @@ final class Refusals implements Component {
       return;
     }
     int catchingUp = catchingUp();
-    boolean refusedAll = true;
     for (AskBatch batch : List.copyOf(line.batches.values())) {
-      if ((catchingUp & ~batch.passed()) == 0) {
-        refusedAll &= refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach));
+      if ((catchingUp & ~batch.passed()) == 0
+          && !refuseAbove(inReach, batch, hasTime, claim -> cutOff(claim, inReach))) {
+        line.awaitsIndex = true;
+        return;
       }
     }
-    line.awaitsIndex |= !refusedAll;
-    if (catchingUp == 0 && refusedAll && hasTime.getAsBoolean()) {
+    if (catchingUp == 0 && hasTime.getAsBoolean()) {
       line.mostUnits = inReach;
     }
   }
