@@ -23,7 +23,7 @@ Until the duplicate was voided, its units could neither pay for a claim nor be l
 | The shipped version without past ceilings | 0 | 58 | 27 | 83 |
 | The shipped version, and the payer offers voided units | 0 | 35 | 22 | 61 |
 
-Offering voided units gained nothing, and was dropped. The shipped version also keeps the old answer to most retries at another site, which is a replay.
+Offering voided units gained nothing in these seeds, and was dropped. It [came back](regressions-of-the-new-ledger.md#a-void-and-then-a-recall) for accounts with a request waiting. The shipped version also keeps the old answer to most retries at another site, which is a replay.
 
 Neither wait can stall a yes behind a stopped index. The comparison is waited for for 50 ms, and a confirmed grant's match for 460 ms. A grant to a site that is not up is not waited for.
 The steward's own callers never wait for the comparison, since the pool is their local rights.

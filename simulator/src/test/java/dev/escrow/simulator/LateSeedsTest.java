@@ -36,6 +36,22 @@ class LateSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "callers get 429 just after slow links recover: see journal/read-barriers.md",
+      withExceptions = AssertionError.class)
+  void noAnswerIsLateJustAfterSlowLinksRecover() {
+    assertThat(isLate(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 39)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a far site's refusal takes up to 580 ms: see journal/read-barriers.md",
+      withExceptions = AssertionError.class)
+  void noRefusalIsLateOnAnAccountThatLivesOnTopUps() {
+    assertThat(isLate(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 7)).isFalse();
+  }
+
+  @Test
   void noRefusalIsWrongAmidOverlappingFaults() {
     Scenario scenario = new Seeds(Story.NETWORK, Policies.SHIPPED, false).scenario(9_104_111);
     var run = (Outcome.Finished) new Simulation(scenario).run();
