@@ -49,6 +49,13 @@ final class Claims implements Component {
   /** A working index compares an ask within an entry or two. */
   private static final long COMPARING_MILLIS = 50;
 
+  /**
+   * The room for unconfirmed claims, and again for confirmed ones, on nearly full disks. A claim
+   * takes more of a checkpoint than its ask takes of a lane, and a site that cannot save a
+   * checkpoint cannot trim its log. See journal/bug-full-index.md.
+   */
+  static final int MAX_ON_CRITICAL_DISKS = 128;
+
   /** Any order will do that a replica has too after loading a snapshot. */
   private static final Comparator<AskBatch> BATCH_ORDER =
       Comparator.<AskBatch>comparingLong(batch -> batch.account.high())
@@ -147,7 +154,7 @@ final class Claims implements Component {
 
   void onAsk(Book book, int from, Ask ask) {
     Key account = ask.account();
-    if (site.topology.stewardOf(account) != site.self || !waiting.hasRoomFor(account)) {
+    if (site.topology.stewardOf(account) != site.self || !hasRoomFor(account)) {
       site.send(from, Refuse.undecided(ask.ticket()));
       return;
     }
@@ -173,6 +180,15 @@ final class Claims implements Component {
     enqueue(line, batch, claim);
     line.newAskers |= claim.covered ? 1 << from : 0;
     line.newClaims++;
+  }
+
+  private boolean hasRoomFor(Key account) {
+    int unconfirmed = byAsker.size() - grants.confirmed.size();
+    return waiting.hasRoomFor(account) && unconfirmed < roomOnDisks();
+  }
+
+  private int roomOnDisks() {
+    return site.disks == Entry.Disks.CRITICAL ? MAX_ON_CRITICAL_DISKS : Integer.MAX_VALUE;
   }
 
   /** An asker at this site sends no barrier, since the steward's is as quick. */
@@ -279,7 +295,7 @@ final class Claims implements Component {
       return;
     }
     grants.confirmed.add(grant);
-    if (grants.confirmed.size() > MAX_CONFIRMED) {
+    if (grants.confirmed.size() > Math.min(MAX_CONFIRMED, roomOnDisks())) {
       drop(grants.confirmed.first());
     }
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param objections what other sites have said of this one's right to serve
  * @param timing in each leader's first entry and after a change, so that replicas agree even if
  *     their files do not
- * @param disksFull whether the site lacks the space to remember more of its callers' IDs
+ * @param disks how much space the site has left
  * @param agreedDigest what a majority of the replicas has as its {@link Ledger#digest}
  * @param departures news for {@link Ledger#departedFrom}, by site
  * @param indexReports what this site's duplicate indexes have found
@@ -35,11 +35,22 @@ public record Entry(
     List<Receipt> receipts,
     List<Frame> frames,
     List<Request> requests,
-    boolean disksFull,
+    Disks disks,
     @Nullable Digest agreedDigest,
     Map<Integer, Long> departures,
     List<IndexReport> indexReports,
     List<Confirmation> confirmations) {
+
+  /** The levels of free space that the ledger tells apart. */
+  public enum Disks {
+    AMPLE,
+    /** The site lacks the space to remember more of its callers' IDs. */
+    LOW,
+    /** It also lacks the space for a larger checkpoint. */
+    CRITICAL;
+
+    private static final Disks[] ALL = values();
+  }
 
   /** An entry without confirmations. */
   public Entry(
@@ -52,7 +63,7 @@ public record Entry(
       List<Receipt> receipts,
       List<Frame> frames,
       List<Request> requests,
-      boolean disksFull,
+      Disks disks,
       @Nullable Digest agreedDigest,
       Map<Integer, Long> departures,
       List<IndexReport> indexReports) {
@@ -66,7 +77,7 @@ public record Entry(
         receipts,
         frames,
         requests,
-        disksFull,
+        disks,
         agreedDigest,
         departures,
         indexReports,
@@ -96,10 +107,14 @@ public record Entry(
         receipts,
         frames,
         requests,
-        false,
+        Disks.AMPLE,
         null,
         Map.of(),
         List.of());
+  }
+
+  public boolean disksFull() {
+    return disks != Disks.AMPLE;
   }
 
   public Encoder encode(Encoder out) {
@@ -110,7 +125,7 @@ public record Entry(
     }
     out.all(receipts, receipt -> receipt.encode(out)).all(frames, frame -> frame.encode(out));
     encodeRequests(out);
-    out.flag(disksFull).flag(agreedDigest != null);
+    out.count(disks.ordinal()).flag(agreedDigest != null);
     if (agreedDigest != null) {
       agreedDigest.encode(out);
     }
@@ -131,7 +146,7 @@ public record Entry(
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),
         decodeRequests(in),
-        in.flag(),
+        in.oneOf(Disks.ALL),
         in.flag() ? Digest.decode(in) : null,
         decodeDepartures(in),
         in.all(() -> IndexReport.decode(in)),

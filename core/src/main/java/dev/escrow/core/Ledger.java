@@ -205,6 +205,7 @@ public final class Ledger {
       site.wallClock.mayHaveLostTime(entry.wallMillis() - entry.elapsedMillis());
     }
     site.wallClock.advance(entry.wallMillis());
+    site.disks = entry.disks();
     redemptionIds.advance(entry.disksFull());
     purchaseIds.advance(entry.disksFull());
     View view = viewOf(entry.view());

@@ -32,6 +32,9 @@ final class Site {
 
   View view = View.CONNECTED;
 
+  /** Each entry sets this before it is read, so no checkpoint holds it. */
+  Entry.Disks disks = Entry.Disks.AMPLE;
+
   /** This lasts only until the end of an entry. */
   private Map<Key, Long> givenBack = new LinkedHashMap<>();
 

@@ -134,7 +134,7 @@ class DigestTest {
             List.of(),
             List.of(),
             List.of(requests),
-            false,
+            Entry.Disks.AMPLE,
             agreed,
             Map.of(),
             List.of());

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.core.Answer.No;
 import dev.escrow.core.Request.Redeem;
 import dev.escrow.core.Sites.Pending;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** "Overloaded" says that an ID was not charged, so full disks must not say it of one in doubt. */
@@ -32,6 +34,35 @@ class DisksFullTest {
     sites.runUntilQuiet();
     assertThat(first.isYes()).isTrue();
     assertThat(sites.send(HEIR, job).isYes()).isTrue();
+  }
+
+  @Test
+  void aNearlyFullStewardLeavesAsksBeyondItsRoomUndecidedAndDecidesTheirRetries() {
+    sites.criticalSites = 1 << STEWARD;
+    List<Request> jobs = oneMoreJobThanCriticalDisksHold();
+
+    List<Pending> answers = sites.sendAll(HEIR, jobs);
+    sites.runUntilQuiet();
+
+    assertThat(answers.subList(0, jobs.size() - 1)).allMatch(job -> job.answer == No.INSUFFICIENT);
+    assertThat(answers.getLast().answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(HEIR, jobs.getLast())).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void aStewardThatOnlyLacksRoomForIdsDecidesEveryAsk() {
+    sites.fullSites = 1 << STEWARD;
+
+    List<Pending> answers = sites.sendAll(HEIR, oneMoreJobThanCriticalDisksHold());
+    sites.runUntilQuiet();
+
+    assertThat(answers).allMatch(job -> job.answer == No.INSUFFICIENT);
+  }
+
+  private static List<Request> oneMoreJobThanCriticalDisksHold() {
+    return IntStream.rangeClosed(0, Claims.MAX_ON_CRITICAL_DISKS)
+        .<Request>mapToObj(job -> new Redeem(ACME, own("job-" + job), 1))
+        .toList();
   }
 
   @Test

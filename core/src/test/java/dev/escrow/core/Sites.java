@@ -48,6 +48,9 @@ final class Sites {
   /** The sites whose disks are full even if the others' are not, a bit each. */
   int fullSites;
 
+  /** The sites whose disks have no room for a larger checkpoint either, a bit each. */
+  int criticalSites;
+
   /** The sites whose indexes stand still, a bit each. */
   int stoppedIndexes;
 
@@ -171,6 +174,13 @@ final class Sites {
             observerOf(site).returned(charge, units);
           }
         });
+  }
+
+  private Entry.Disks disksOf(int site) {
+    if ((criticalSites >> site & 1) != 0) {
+      return Entry.Disks.CRITICAL;
+    }
+    return disksFull || (fullSites >> site & 1) != 0 ? Entry.Disks.LOW : Entry.Disks.AMPLE;
   }
 
   private Observer observerOf(int site) {
@@ -505,7 +515,6 @@ final class Sites {
       List<Request> requests,
       List<IndexReport> reports,
       List<Confirmation> confirmations) {
-    boolean full = disksFull || (fullSites >> site & 1) != 0;
     Entry entry =
         new Entry(
             elapsedMillis,
@@ -517,7 +526,7 @@ final class Sites {
             receipts,
             frames,
             requests,
-            full,
+            disksOf(site),
             null,
             Map.of(),
             reports,

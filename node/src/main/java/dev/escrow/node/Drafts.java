@@ -3,6 +3,7 @@ package dev.escrow.node;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Priority;
 import dev.escrow.core.Answer;
+import dev.escrow.core.Entry;
 import dev.escrow.core.EntryIds;
 import dev.escrow.core.Frame;
 import dev.escrow.core.Lane;
@@ -161,7 +162,15 @@ final class Drafts {
     return (lookingUp && nowNanos - begunNanos >= SLOW_LOOKUP_NANOS) || bulk.isStuck(nowNanos);
   }
 
-  boolean disksAreFull() {
+  Entry.Disks disks() {
+    return switch (space) {
+      case AMPLE -> Entry.Disks.AMPLE;
+      case LOW, VERY_LOW -> Entry.Disks.LOW;
+      case CRITICAL, EXHAUSTED -> Entry.Disks.CRITICAL;
+    };
+  }
+
+  private boolean disksAreFull() {
     return space != DiskSpace.AMPLE;
   }
 

@@ -536,7 +536,7 @@ final class Leader {
             inbox.takeReceipts(),
             ready.frames(),
             requests,
-            drafts.disksAreFull(),
+            drafts.disks(),
             replicas.takeAgreedDigest(),
             links.departuresUnknownTo(ledger),
             ready.reports(),
