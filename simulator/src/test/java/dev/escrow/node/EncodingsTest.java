@@ -43,7 +43,7 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "core.Entry, core.Entry, decode, Rules.VERSION, c3f737ed",
+    "core.Entry, core.Entry, decode, Rules.VERSION, bd58598b",
     "core.Request, core.Request, decode, Rules.VERSION, a2e7c5ab",
     "core.Answer, core.Answer, decode, Rules.VERSION, baf98caa",
     "core.Message, core.MessageCodec, skim, Rules.VERSION, cf7bee44",
