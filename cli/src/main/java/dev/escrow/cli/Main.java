@@ -33,6 +33,7 @@ public final class Main {
           SizeCommand.class,
           InitCommand.class,
           NodeCommand.class,
+          MigrateCommand.class,
           TrainCommand.class,
           TokenCommand.class,
           BenchCommand.class);

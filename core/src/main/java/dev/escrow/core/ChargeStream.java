@@ -55,12 +55,22 @@ final class ChargeStream {
 
   /** Returns the charge's position. Neither the generation nor the tick ever falls. */
   long append(Request.Redeem charge, long generation, long tick) {
+    return append(
+        ChargeRecord.Kind.REDEMPTION,
+        charge.id().key(),
+        charge.account(),
+        charge.units(),
+        generation,
+        tick);
+  }
+
+  long append(ChargeRecord.Kind kind, Key id, Key account, long units, long generation, long tick) {
     if (segments.isEmpty() || segments.getLast().generation() < generation) {
       seal();
       segments.add(new Segment(spool.end(), Position.of(generation, 0)));
     }
-    int accountRow = accounts.get().numberOf(charge.account());
-    open.add(ChargeRecord.Kind.REDEMPTION, charge.id().key(), accountRow, charge.units(), tick);
+    int accountRow = accounts.get().numberOf(account);
+    open.add(kind, id, accountRow, units, tick);
     if (open.size() == ChargeBlock.CAPACITY) {
       seal();
     }

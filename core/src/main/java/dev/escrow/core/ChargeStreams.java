@@ -2,6 +2,7 @@ package dev.escrow.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.core.dedup.ChargeRecord;
 import dev.escrow.core.dedup.ChargeSource;
 import dev.escrow.core.dedup.StreamBatch;
 import dev.escrow.core.proto.ChargeStreamsState;
@@ -28,6 +29,12 @@ final class ChargeStreams implements ChargeSource, Component {
   long append(Request.Redeem charge) {
     ChargeStream stream = bySlot[site.topology.slotOf(charge.account())];
     return stream.append(charge, site.generations.current(), site.generations.nextTick());
+  }
+
+  /** Lists a charge from before a migration. */
+  void appendImported(Key id, Key account, long units) {
+    ChargeStream stream = bySlot[site.topology.slotOf(account)];
+    stream.append(ChargeRecord.Kind.IMPORTED, id, account, units, 0, site.generations.nextTick());
   }
 
   /** Says that a caller's answer waits until the steward has compared that position. */

@@ -85,7 +85,7 @@ final class Components {
         });
   }
 
-  private Component named(String name) {
+  Component named(String name) {
     Component component = byName.get(name);
     if (component == null) {
       throw new MalformedException("a checkpoint has the unknown part " + name);

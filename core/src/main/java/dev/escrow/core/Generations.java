@@ -35,6 +35,7 @@ final class Generations implements Component {
   private long current;
   private long tick;
   private long enteredMillis;
+  private boolean firstIsImported;
 
   /** When this site entered each of the last period's generations before the current one. */
   private final List<Long> earlierEnteredMillis = new ArrayList<>();
@@ -147,6 +148,18 @@ final class Generations implements Component {
         : Math.min(periodSeconds, (site.nowMillis - earlierEnteredMillis.get(lead)) / 1000);
   }
 
+  /** Settles and leaves generation 0, which a {@link LedgerImport} has filled. */
+  void endImport() {
+    firstIsImported = true;
+    Arrays.fill(settledBySlot, 0);
+    enter(1);
+  }
+
+  /** Whether generation 0 holds imported charges, whose positions no totals name. */
+  boolean firstIsImported() {
+    return firstIsImported;
+  }
+
   /** None of the slot's charges up to this generation will be voided again. It starts at -1. */
   long settled(int slot) {
     return settledBySlot[slot];
@@ -177,7 +190,8 @@ final class Generations implements Component {
             .setCurrent(current)
             .setTick(tick)
             .setEnteredMillis(enteredMillis)
-            .addAllEarlierEnteredMillis(earlierEnteredMillis);
+            .addAllEarlierEnteredMillis(earlierEnteredMillis)
+            .setFirstIsImported(firstIsImported);
     Arrays.stream(readyBySite).forEach(state::addReadyBySite);
     Arrays.stream(settledBySlot).forEach(state::addSettledBySlot);
     return state.build();
@@ -190,6 +204,7 @@ final class Generations implements Component {
     tick = state.getTick();
     enteredMillis = state.getEnteredMillis();
     earlierEnteredMillis.addAll(state.getEarlierEnteredMillisList());
+    firstIsImported = state.getFirstIsImported();
     Arrays.setAll(readyBySite, state::getReadyBySite);
     Arrays.setAll(settledBySlot, state::getSettledBySlot);
   }

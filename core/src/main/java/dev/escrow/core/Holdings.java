@@ -123,6 +123,30 @@ final class Holdings implements Component {
     return table.findOrBlank(account).get(MINTED_TOTAL);
   }
 
+  /** For a {@link LedgerImport}: these rights count as a loan from the present steward's pool. */
+  void importRights(Key account, long held, long mintedTotal) {
+    Row row = importedRow(account);
+    row.set(HELD, held);
+    row.set(BORROWED, held);
+    row.set(MINTED_TOTAL, mintedTotal);
+  }
+
+  /** For a {@link LedgerImport}: the totals that the steward's book has for this site already. */
+  void importTotals(Key account, Totals totals) {
+    Row row = importedRow(account);
+    row.set(SOLD, totals.sold());
+    row.set(SPENT, totals.spent());
+  }
+
+  private Row importedRow(Key account) {
+    Row row = table.findOrAdd(account);
+    int steward = site.topology.stewardOf(account);
+    if (stewardOf(account, row) != steward) {
+      row.set(STEWARD, steward + 1L);
+    }
+    return row;
+  }
+
   void introduce(Key account) {
     Row row = open(account);
     row.set(INTRODUCED, row.get(INTRODUCED) | bitOf(site.topology.stewardOf(account), account));

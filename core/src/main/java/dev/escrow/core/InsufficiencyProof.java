@@ -106,6 +106,9 @@ final class InsufficiencyProof {
     if (claim.minted()) {
       return true; // Only its asker can have charged it.
     }
+    if (site.generations.firstIsImported() && site.comparisons.lowestGeneration(slot) == 0) {
+      return false;
+    }
     Watermarks compared = site.comparisons.of(slot, claim.id);
     for (int rest = site.topology.roster().members(); rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);

@@ -26,7 +26,7 @@ public record Key(long high, long low) {
   }
 
   /** The same in 96 bits. */
-  Key shortened() {
+  public Key shortened() {
     return new Key(high, (int) low);
   }
 

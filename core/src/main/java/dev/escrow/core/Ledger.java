@@ -26,8 +26,8 @@ public final class Ledger {
   final Site site;
   final Books books;
   final Claims claims;
+  final Components components = new Components();
 
-  private final Components components = new Components();
   private final RequestIds redemptionIds;
   private final PurchaseIds purchaseIds;
   private final Deferrals deferrals;

@@ -51,10 +51,12 @@ final class Read {
     this.reachesAll = reachesAll;
   }
 
-  /** Whether the charge came before its site's poll. A fenced site's always did. */
+  /** Whether the charge came before its site's poll. An imported one or a fenced site's did. */
   boolean counts(ChargeRecord charge) {
     Reply reply = replies.get(charge.payer());
-    return reply == null || charge.position() <= reply.polled.totals().position();
+    return reply == null
+        || charge.kind() == ChargeRecord.Kind.IMPORTED
+        || charge.position() <= reply.polled.totals().position();
   }
 
   Cost largestCharge() {

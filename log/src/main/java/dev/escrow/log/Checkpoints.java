@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
   private static final String FOLDER = "checkpoints/";
-  private static final String MANIFEST = ".manifest";
+  static final String MANIFEST = ".manifest";
 
   /** This file is there while the node has no checkpoint because it deleted its own. */
   private static final String DISCARDED = "checkpoints-discarded";
@@ -194,7 +194,7 @@ final class Checkpoints {
     } catch (UncheckedIOException unreadable) {
       throw new MalformedException(unreadable.toString());
     }
-    if (!new HashSet<>(partsOf(number)).containsAll(manifest.parts())) {
+    if (!new HashSet<>(partsOf(host.disk(), number)).containsAll(manifest.parts())) {
       throw new MalformedException("a file is missing or has the wrong size");
     }
     machine.restore(folder(number));
@@ -315,7 +315,8 @@ final class Checkpoints {
               host,
               () ->
                   new Checkpoint(
-                      number, new Manifest(position, membership, lineage, partsOf(number))),
+                      number,
+                      new Manifest(position, membership, lineage, partsOf(host.disk(), number))),
               saved -> conclude(saved, verifies),
               failure -> {
                 LOG.error("{} cannot save a checkpoint: {}", host.self(), failure.getMessage());
@@ -502,11 +503,11 @@ final class Checkpoints {
         surplusBytes / SURPLUS_PER_ARCHIVE, 0, Math.min(wantedBytes, maxArchiveBytes));
   }
 
-  private List<Manifest.Part> partsOf(long number) {
+  static List<Manifest.Part> partsOf(Disk disk, long number) {
     String prefix = folder(number) + "/";
     List<Manifest.Part> parts = new ArrayList<>();
-    for (String path : host.disk().list(prefix)) {
-      try (Disk.File file = host.disk().open(path)) {
+    for (String path : disk.list(prefix)) {
+      try (Disk.File file = disk.open(path)) {
         parts.add(new Manifest.Part(path.substring(prefix.length()), file.size()));
       }
     }

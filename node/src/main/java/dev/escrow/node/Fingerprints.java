@@ -52,8 +52,11 @@ final class Fingerprints {
     return HASHER.get().hash(account, PURCHASE, id);
   }
 
+  /**
+   * It has the 96 bits that a shelf keeps, so that IDs which were migrated from one still match.
+   */
   Key redemption(Key account, String id) {
-    return HASHER.get().hash(account, REDEMPTION, id);
+    return HASHER.get().hash(account, REDEMPTION, id).shortened();
   }
 
   private static final class Hasher {

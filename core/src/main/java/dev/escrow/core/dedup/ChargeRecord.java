@@ -31,7 +31,12 @@ public record ChargeRecord(
 
   /** The call that made the charge. */
   public enum Kind {
-    REDEMPTION;
+    REDEMPTION,
+    /**
+     * A redemption from before a migration. It voids later duplicates, but is never voided itself,
+     * since the earlier release has settled it. Its account is a stand-in of the right slot.
+     */
+    IMPORTED;
 
     public static final List<Kind> ALL = List.of(values());
   }

@@ -61,7 +61,9 @@ public record IndexReport(
 
     /** Whether the log may still lack it, given its range's watermarks and its slot's settling. */
     public boolean isNeeded(Watermarks logged, long settled) {
-      return later.generation() > settled && !(logged.cover(earlier) && logged.cover(later));
+      return later.generation() > settled
+          && later.kind() != ChargeRecord.Kind.IMPORTED
+          && !(logged.cover(earlier) && logged.cover(later));
     }
 
     void encode(Encoder out) {

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataFolder implements AutoCloseable {
   private static final String STATE = "state";
 
-  private static final String FORMAT =
+  public static final String FORMAT =
       "rules %d, log %d, store %d".formatted(Rules.VERSION, RaftLog.FORMAT, Store.FORMAT);
 
   private final Path folder;
@@ -71,7 +72,11 @@ public final class DataFolder implements AutoCloseable {
     }
 
     String differenceFrom(Owner saved) {
-      if (!FORMAT.equals(saved.format)) {
+      if (MigratingFolder.OLD_FORMAT.equals(saved.format)) {
+        return "the previous release; nothing in it has been changed, so start that release, or stop the whole cluster and convert it with: escrow migrate (see docs/migrating.md)";
+      } else if (MigratingFolder.SEALED.equals(saved.format)) {
+        return "a migration that is not finished; go on with: escrow migrate (see docs/migrating.md)";
+      } else if (!FORMAT.equals(saved.format)) {
         return "another release, whose format (%s) is not this one's (%s); nothing in it has been changed, so start the release that wrote it"
             .formatted(requireNonNullElse(saved.format, "not stated"), FORMAT);
       } else if (!node.equals(saved.node)) {
@@ -94,6 +99,11 @@ public final class DataFolder implements AutoCloseable {
 
   /** Locks the folder, making it if need be. If it is not this node's, nothing changes. */
   public static DataFolder claim(Path folder, ClusterFile file, NodeId self) {
+    return claim(folder, locked -> locked.bindTo(Owner.of(file, self), file.topology().founders()));
+  }
+
+  /** Locks the folder, and lets go of it again if the check fails. */
+  static DataFolder claim(Path folder, Consumer<DataFolder> check) {
     DataFolder claimed;
     try {
       create(folder.toAbsolutePath());
@@ -104,7 +114,7 @@ public final class DataFolder implements AutoCloseable {
     }
     try {
       claimed.lock();
-      claimed.bindTo(Owner.of(file, self), file.topology().founders());
+      check.accept(claimed);
       return claimed;
     } catch (SetupException e) {
       claimed.close();
@@ -144,8 +154,8 @@ public final class DataFolder implements AutoCloseable {
 
   /** The label is kept twice, so that a damaged one is mended and not taken for a stranger's. */
   private void bindTo(Owner owner, int founders) {
-    Path label = folder.resolve("owner.json");
-    List<Path> copies = List.of(label, folder.resolve("owner.copy.json"));
+    List<Path> copies = labels();
+    Path label = copies.getFirst();
     List<Path> unsound = copies.stream().filter(copy -> !names(copy, owner::equals)).toList();
     if (copies.stream().noneMatch(copy -> names(copy, owner::succeeds))) {
       Optional<Path> other = copies.stream().filter(copy -> names(copy, _ -> true)).findFirst();
@@ -174,7 +184,11 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static boolean names(Path label, Predicate<Owner> owner) {
+  List<Path> labels() {
+    return List.of(folder.resolve("owner.json"), folder.resolve("owner.copy.json"));
+  }
+
+  static boolean names(Path label, Predicate<Owner> owner) {
     try {
       return owner.test(JsonFiles.read(label, Owner.class));
     } catch (SetupException unreadable) {
