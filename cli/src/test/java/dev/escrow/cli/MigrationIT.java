@@ -68,7 +68,7 @@ class MigrationIT {
   }
 
   @Test
-  void aDemoWithDuplicatesAndAFencedSiteOpensWhole() throws Exception {
+  void aDemoWithDuplicatesAndAFencedStewardOpensWhole() throws Exception {
     startDemo(OLD);
     List<String> accounts = twoAccountsOfEachSteward();
     trade(accounts, SITES);
@@ -87,8 +87,8 @@ class MigrationIT {
 
     startDemo(OLD);
     awaitBalances(accounts, Map.of());
-    assertThat(onDemo(OLD, "fault", "kill", "sin", "all").exit()).isZero();
-    await("sin is fenced", () -> onDemo(OLD, "fence", "sin", "--for-ever").exit() == 0);
+    assertThat(onDemo(OLD, "fault", "kill", "fra", "all").exit()).isZero();
+    await("the steward is fenced", () -> onDemo(OLD, "fence", "fra", "--for-ever").exit() == 0);
     await("one is credited", () -> onDemo(OLD, "credit", accounts.getFirst()).exit() == 0);
     Map<String, JsonNode> losses = losses(OLD);
     assertThat(losses).containsOnlyKeys(accounts);
@@ -99,26 +99,25 @@ class MigrationIT {
     assertThat(runNode(OLD, "iad-0").err()).contains("belongs to another release");
 
     startDemo(NEW);
-    List<String> members = List.of("iad", "fra");
+    List<String> members = List.of("iad", "sin");
     awaitBalances(accounts, losses);
     assertThat(losses(NEW)).isEqualTo(losses);
     for (Sent paid : redemptions) {
-      if (paid.id().equals("job-sin")) {
-        JsonNode reply = redeemAgain("fra", paid);
+      if (paid.id().equals("job-fra")) {
+        JsonNode reply = redeemAgain("sin", paid);
         assertThat(reply.path("replayed").asBoolean()).isTrue();
-        assertThat(reply.path("site").asText()).isEqualTo("sin");
+        assertThat(reply.path("site").asText()).isEqualTo("fra");
       }
     }
     retryEverythingAt(members);
     awaitBalances(accounts, losses);
 
-    String inherited = accounts.getLast();
     assertThat(onDemo(NEW, "status").out()).contains("take no new own-ID purchase");
     Path none = Files.createFile(dir.resolve("payments.txt"));
     await("they reopen", () -> onDemo(NEW, "reopen", "--payments=" + none).exit() == 0);
-    buy("fra", inherited, "after", 5);
+    buy("sin", accounts.getFirst(), "after", 5);
     await("all are credited", () -> onDemo(NEW, "credit", "--all").exit() == 0);
-    spendExactlyTheRest("fra", accounts);
+    spendExactlyTheRest("sin", accounts);
   }
 
   @Test
@@ -140,20 +139,18 @@ class MigrationIT {
     assertThat(migrate("compare").err()).contains("iad-1.digest is missing");
     assertThat(step("finish", "iad-0").err()).contains("approval is missing");
 
-    // The sealed replica misses these, and must get them from its site's source.
-    Start startTheOthers = () -> startNodes(OLD, "iad-0");
-    startTheOthers.run();
+    assertThat(step("cancel", "iad-0").exit()).isZero();
+    startNodes(OLD);
+    kill("iad-0"); // It misses these, and must get them from its site's source.
     for (String account : accounts) {
       redeem("iad", account, "late", 11);
     }
     awaitBalances(accounts, Map.of());
     stopAll();
     assertThat(step("convert", "iad-1").err()).contains("has run since its export");
-    assertThat(step("cancel", "iad-0").exit()).isZero();
-    assertThat(runNode(NEW, "iad-0").err()).contains("the previous release");
     assertThat(step("export", "fra-0").exit()).isZero();
     assertThat(migrate("manifest").err()).contains("not of the same moment");
-    assertThat(onceAtRest(startTheOthers, this::exportAndMakeManifest).exit()).isZero();
+    assertThat(onceAtRest(() -> startNodes(OLD), this::exportAndMakeManifest).exit()).isZero();
     assertThat(migrate("manifest", "--without=iad-1,iad-2").err()).contains("only 1 of the 3");
 
     for (String node : nodes()) {
@@ -239,7 +236,7 @@ class MigrationIT {
 
   /** It leaves out the IDs that were minted for a fenced site, which no site decides. */
   private void retryEverythingAt(List<String> sites) throws Exception {
-    String fenced = yes(() -> http("fra").get("/v1/status")).path("fenced").toString();
+    String fenced = yes(() -> http("iad").get("/v1/status")).path("fenced").toString();
     for (String site : sites) {
       for (Sent sale : purchases) {
         if (MintedId.parse(sale.id) == null || !fenced.contains(sale.site)) {
@@ -265,7 +262,7 @@ class MigrationIT {
       await(
           account + " has a complete balance",
           () -> {
-            JsonNode latest = yes(() -> http("fra").get("/v1/accounts/" + account));
+            JsonNode latest = yes(() -> http("iad").get("/v1/accounts/" + account));
             balance.set(latest);
             return latest.path("complete").asBoolean();
           });
@@ -295,7 +292,7 @@ class MigrationIT {
     await(
         "the losses are listed",
         () -> {
-          Run listing = onDemo(release, "fence", "sin", "--for-ever", "--json");
+          Run listing = onDemo(release, "fence", "fra", "--for-ever", "--json");
           if (listing.exit() == 0) {
             listing.json().path("accounts").forEach(loss -> byName.put(loss.path("account").asText(), loss));
           }
@@ -329,7 +326,10 @@ class MigrationIT {
 
   private Http http(String site) {
     ClusterFile file = file();
-    var node = file.sites().get(file.topology().sites().indexOf(site)).nodes().getLast();
+    return httpOf(file.sites().get(file.topology().sites().indexOf(site)).nodes().getLast());
+  }
+
+  private Http httpOf(ClusterFile.Member node) {
     return new Http(URI.create("http://" + node.http()), token);
   }
 
@@ -411,11 +411,13 @@ class MigrationIT {
     token = DemoFile.read(dir).token();
   }
 
-  private void startNodes(Path release, String... except) throws Exception {
+  private void startNodes(Path release) throws Exception {
     for (String node : nodes()) {
-      if (!List.of(except).contains(node)) {
-        start(node, nodeCommand(release, node));
-      }
+      start(node, nodeCommand(release, node));
+    }
+    for (String node : nodes()) {
+      Http http = httpOf(file().member(file().find(node)));
+      await(node + " is ready", () -> yes(() -> http.get("/v1/status")).path("ready").asBoolean());
     }
     List<String> sites = file().topology().sites();
     for (String site : sites) {

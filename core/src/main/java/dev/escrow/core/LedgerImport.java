@@ -150,16 +150,16 @@ public final class LedgerImport {
     Key account = Key.of(figures.getAccount());
     int steward = site.topology.stewardOf(account);
     long remainder = remainderOf(old);
-    var totals =
-        new Totals(
-            figures.getPurchased(), figures.getPurchased() - remainder, 0, Position.START, 0);
+    long lost = Math.min(figures.getWrittenOff(), figures.getPurchased() - remainder);
+    long sold = figures.getPurchased() - lost;
+    var totals = new Totals(sold, sold - remainder, 0, Position.START, 0);
     Book book = ledger.books.open(account);
     names.learn(book, old.getName());
     book.learn(steward, totals);
-    if (figures.getWrittenOff() > 0) {
-      // Only the fenced sites' sum matters.
+    if (lost > 0) {
+      // A write-off is what the fenced sites sold and kept, and only their sum matters.
       int fenced = Integer.numberOfTrailingZeros(site.topology.roster().fenced());
-      book.learn(fenced, new Totals(0, 0, 0, Position.START, figures.getWrittenOff()));
+      book.learnSold(fenced, lost);
     }
     book.row.set(Book.CREDITED, figures.getCredited());
     if (steward == site.self) {
