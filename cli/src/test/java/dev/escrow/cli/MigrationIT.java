@@ -157,7 +157,8 @@ class MigrationIT {
       assertThat(step("convert", node).exit()).isZero();
     }
     Path digest = dir.resolve("work/iad-2.digest");
-    Files.writeString(digest, Files.readString(digest).replace("\"ledger\" : \"", "\"ledger\" : \"0"));
+    Files.writeString(
+        digest, Files.readString(digest).replace("\"ledger\" : \"", "\"ledger\" : \"0"));
     assertThat(migrate("compare").err()).contains("different digests");
     assertThat(step("convert", "iad-2").exit()).isZero();
     assertThat(migrate("compare").exit()).isZero();
@@ -197,7 +198,8 @@ class MigrationIT {
             steward ->
                 IntStream.range(0, 1_000)
                     .mapToObj(number -> "account-" + number)
-                    .filter(name -> cluster.topology().stewardOf(translator.account(name)) == steward)
+                    .filter(
+                        name -> cluster.topology().stewardOf(translator.account(name)) == steward)
                     .limit(2))
         .toList();
   }
@@ -225,7 +227,8 @@ class MigrationIT {
 
   private void redeem(String site, String account, String id, long units) throws Exception {
     yes(() -> http(site).redeem(account, id, units));
-    if (redemptions.stream().noneMatch(paid -> paid.account.equals(account) && paid.id.equals(id))) {
+    if (redemptions.stream()
+        .noneMatch(paid -> paid.account.equals(account) && paid.id.equals(id))) {
       redemptions.add(new Sent(site, account, id, units));
     }
   }
@@ -284,7 +287,10 @@ class MigrationIT {
   }
 
   private static long unitsOf(List<Sent> requests, String account) {
-    return requests.stream().filter(each -> each.account.equals(account)).mapToLong(Sent::units).sum();
+    return requests.stream()
+        .filter(each -> each.account.equals(account))
+        .mapToLong(Sent::units)
+        .sum();
   }
 
   private Map<String, JsonNode> losses(Path release) throws Exception {
@@ -294,7 +300,10 @@ class MigrationIT {
         () -> {
           Run listing = onDemo(release, "fence", "fra", "--for-ever", "--json");
           if (listing.exit() == 0) {
-            listing.json().path("accounts").forEach(loss -> byName.put(loss.path("account").asText(), loss));
+            listing
+                .json()
+                .path("accounts")
+                .forEach(loss -> byName.put(loss.path("account").asText(), loss));
           }
           return listing.exit() == 0;
         });
@@ -425,14 +434,18 @@ class MigrationIT {
           site + " counts every site",
           () -> {
             JsonNode balance = yes(() -> http(site).get("/v1/accounts/nobody"));
-            return balance.path("complete").asBoolean() && balance.path("held").size() == sites.size();
+            return balance.path("complete").asBoolean()
+                && balance.path("held").size() == sites.size();
           });
     }
   }
 
   private Process start(String name, ProcessBuilder command) throws IOException {
     Process process =
-        command.redirectErrorStream(true).redirectOutput(dir.resolve(name + ".log").toFile()).start();
+        command
+            .redirectErrorStream(true)
+            .redirectOutput(dir.resolve(name + ".log").toFile())
+            .start();
     running.put(name, process);
     return process;
   }
@@ -454,7 +467,10 @@ class MigrationIT {
         new ClusterFile.Site(
             name,
             IntStream.range(0, nodes)
-                .mapToObj(n -> new ClusterFile.Member(name + "-" + n, free.next(), free.next(), free.next()))
+                .mapToObj(
+                    n ->
+                        new ClusterFile.Member(
+                            name + "-" + n, free.next(), free.next(), free.next()))
                 .toList()));
     int founders = Math.min(2, sites.size());
     new ClusterFile("secret", null, SITES.subList(0, founders), null, founders, sites).write(path);
