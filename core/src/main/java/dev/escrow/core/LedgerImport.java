@@ -81,6 +81,7 @@ public final class LedgerImport {
             .setFencedBy(old.getFencedBy())
             .clearDepartedNodes()
             .addAllDepartedNodes(old.getDepartedNodesList()));
+    load("wall clock", site.wallClock.save().toBuilder().setWallMillis(old.getWallMillis()));
   }
 
   /** Every member starts with the same configuration and with complete books. */

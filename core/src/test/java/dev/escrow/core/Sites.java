@@ -478,7 +478,15 @@ final class Sites {
 
   /** Replaces a ledger with one loaded from its image. */
   void reload(int site) {
-    Image image = ledger(site).image();
+    load(site, ledger(site).image());
+  }
+
+  Shelf shelf(int site) {
+    return shelves.get(site);
+  }
+
+  /** Replaces a ledger with the image of one that has the same shelf. */
+  void load(int site, Image image) {
     List<byte[]> blocks = new ArrayList<>();
     for (byte[] block; (block = image.next()) != null; ) {
       blocks.add(block);

@@ -50,6 +50,7 @@ public final class SiteExporter {
     exportTopology();
     exportFences();
     out.setNowMillis(Math.max(site.nowMillis, 1000 * site.nowSecond()))
+        .setWallMillis(site.clocks.wallMillis())
         .setMintedIds(expiryOf(Fields.get(ledger, "redemptionIds")))
         .setPurchaseIds(expiryOf(Fields.get(ledger, "purchaseIds")));
     for (int other = 0; other < Topology.MAX_SITES; other++) {
