@@ -10,6 +10,7 @@ import dev.escrow.core.proto.HandoverState;
 import dev.escrow.core.proto.QuorumProto;
 import dev.escrow.core.proto.ReadsState;
 import dev.escrow.core.proto.ReconfigurationProto;
+import dev.escrow.core.proto.RecountState;
 import dev.escrow.core.proto.RequestIdsState;
 import dev.escrow.core.proto.SiteExport;
 import dev.escrow.core.proto.SiteProto;
@@ -114,6 +115,10 @@ public final class LedgerImport {
         HandoverState.newBuilder()
             .addAllPassedOn(Collections.nCopies(topology.size(), topology.roster().fenced()))
             .setWholeSlots((tokens | asHeir) & ~lost));
+    // The earlier release has counted the fenced sites' charges already.
+    load(
+        "recount",
+        RecountState.newBuilder().setRewound(true).setFinishedSlots(topology.allSlots()));
     var suspensions = SuspensionsState.newBuilder();
     for (SiteExport.Suspension each : old.getSuspensionsList()) {
       tokens &= ~(1 << each.getSlot());
@@ -153,7 +158,7 @@ public final class LedgerImport {
     long remainder = remainderOf(old);
     long lost = Math.min(figures.getWrittenOff(), figures.getPurchased() - remainder);
     long sold = figures.getPurchased() - lost;
-    var totals = new Totals(sold, sold - remainder, 0, Position.START, 0);
+    var totals = new Totals(sold, sold - remainder, 0, Position.START, List.of());
     Book book = ledger.books.open(account);
     names.learn(book, old.getName());
     book.learn(steward, totals);

@@ -65,6 +65,18 @@ class LedgerImportTest {
                     .isEqualTo(40));
   }
 
+  @Test
+  void aLaterFenceOfTheStewardWritesOffOnlyWhatItHeld() {
+    importWithRightsAtEachSite(10);
+    sites.runUntilSettled();
+    sites.isolate(0);
+    sites.settle(1, new Request.Fence(0, false));
+    sites.runUntilSettled();
+    passGenerations(1);
+
+    assertThat(sites.ledger(1).writtenOff(0).losses()).containsExactly(new Loss("acme", 10, 0));
+  }
+
   private void passGenerations(int count) {
     for (int passed = 0; passed < count; passed++) {
       sites.elapse(GENERATION_MILLIS);
@@ -74,7 +86,12 @@ class LedgerImportTest {
 
   private void importWithRightsAtEachSite(long held) {
     var account = ExportRow.newBuilder();
-    account.getAccountBuilder().getBookBuilder().setAccount(ACME.toProto()).setPurchased(100);
+    account
+        .getAccountBuilder()
+        .setName("acme")
+        .getBookBuilder()
+        .setAccount(ACME.toProto())
+        .setPurchased(100);
     for (int site = 0; site < sites.count(); site++) {
       account.getAccountBuilder().addHoldingsBuilder().setSite(site).setHeld(held);
     }
