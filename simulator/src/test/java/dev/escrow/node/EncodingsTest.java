@@ -46,7 +46,7 @@ class EncodingsTest {
     "core.Entry, core.Entry, decode, Rules.VERSION, bd58598b",
     "core.Request, core.Request, decode, Rules.VERSION, a2e7c5ab",
     "core.Answer, core.Answer, decode, Rules.VERSION, baf98caa",
-    "core.Message, core.MessageCodec, skim, Rules.VERSION, cf7bee44",
+    "core.Message, core.MessageCodec, skim, Rules.VERSION, 5e2cebd8",
     "store.Findings, store.Findings, decode, Rules.VERSION, c9289ad5",
     "log.Message, log.Wire, decode, Wire.VERSION, 2e635094",
     "log.Content, log.Content, read, Wire.VERSION, 6b095e62",
@@ -55,7 +55,7 @@ class EncodingsTest {
     "node.Beacon, node.Beacon, decode, Formats.VERSION, a91df40e",
     "node.Forwarded, node.Forwarded, decode, Formats.VERSION, fff8afd7",
     "node.Forwarded$News, node.Forwarded$News, decode, Formats.VERSION, 78749a27",
-    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 555faa2b",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, ba09512a",
     "node.Parcel, node.Parcel, decode, Formats.VERSION, baacab9f",
     "node.ReplicaSummary, node.ReplicaSummary, decode, Formats.VERSION, bf421848",
   })
