@@ -48,9 +48,7 @@ class NginxIT extends BehindAProxy {
     }
   }
 
-  /**
-   * The node gets the very request that a lookup of "alone" makes. See the README's known issues.
-   */
+  /** The node gets the very request that a lookup of "alone" makes. See docs/known-issues.md. */
   @Test
   @ExpectedToFail
   void whereNginxTidiesPathsAnIdWhoseOnlySlashComesFirstIsNotCalledUncharged() throws Exception {

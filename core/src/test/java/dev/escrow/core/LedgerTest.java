@@ -8,6 +8,7 @@ import dev.escrow.core.Answer.Yes;
 import dev.escrow.core.Sites.Pending;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
   private static final int STEWARD = 0;
@@ -398,6 +399,23 @@ class LedgerTest {
     assertThat(sites.ledger(STEWARD).streams().cursor(EAST, Lane.URGENT)).isEqualTo(cursor);
 
     sites.confirm(EAST, STEWARD, Lane.URGENT);
+    assertThat(sites.send(EAST, redeem(own("d"), 1)).answer).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A charge stream has no checksum", withExceptions = AssertionError.class)
+  void aSiteWhoseRewrittenPastHasOnlyOtherChargesStopsServing() {
+    Sites fork = new Sites(3, 250, new EvenSplit());
+    fork.settle(STEWARD, purchase(own("order-100"), 100));
+    fork.send(EAST, redeem(own("b"), 1));
+    fork.send(EAST, redeem(own("c"), 1));
+    buy(100);
+    sites.settle(EAST, redeem(own("a"), 1));
+    sites.replace(EAST, fork);
+
+    sites.deliver(EAST, STEWARD, Lane.BULK);
+    Lane.ALL.forEach(lane -> sites.confirm(EAST, STEWARD, lane));
+
     assertThat(sites.send(EAST, redeem(own("d"), 1)).answer).isEqualTo(No.UNDECIDED);
   }
 

@@ -155,7 +155,6 @@ class RacesTest {
         stir(random, site, random.nextInt(4));
       }
     }
-    sites.deliverCharges(STEWARD, HEIR, Integer.MAX_VALUE); // Only copied IDs outlive their payer.
     sites.isolate(STEWARD);
     List<Call> refused = calls.stream().filter(call -> call.pending.answer instanceof No).toList();
     sites.send(1 + random.nextInt(3), new Request.Fence(STEWARD, false));

@@ -149,6 +149,23 @@ class WriteOffsTest extends LossStories {
     assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(85);
   }
 
+  /** The steward copies WEST's totals to the others, and no survivor ever gets the charge. */
+  @Test
+  void aChargeWhoseIdIsLostIsWrittenOffThoughItsStewardIsLostToo() {
+    assertThat(sites.send(WEST, redeem("job", 5)).isYes()).isTrue();
+    sites.send(STEWARD, new Request.Balance(ACME));
+    for (int minute = 0; minute < 30; minute++) {
+      reach(STEWARD, WEST);
+      sites.elapse(60_000);
+      sites.deliverMessages(STEWARD, HEIR, Lane.BULK, Integer.MAX_VALUE);
+    }
+    loseAndFence(STEWARD, WEST);
+    Answer retry = sites.settle(EAST, redeem("job", 5));
+    Invariants.check(new Yes(5, EAST, false).equals(retry), "the retry is charged again");
+
+    assertThat(heldBySurvivors() + writtenOff()).isEqualTo(95);
+  }
+
   @Test
   void aCreditThatSurvivorsKnowOnlyFromALaterSaleIsNotGivenAgain() {
     fence(EAST);

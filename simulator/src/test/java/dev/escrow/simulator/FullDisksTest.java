@@ -14,6 +14,7 @@ import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -255,6 +256,18 @@ class FullDisksTest {
   /** Other files take the room, and stay. What the nodes' own logs hold is enough to get by. */
   @Test
   void aSiteThatIsJustBelowItsReserveTrimsItsLogAndGoesOn() {
+    assertItServesJustBelowItsReserve("fra");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its IDs are in its index, which cannot be trimmed, so the site has no leader",
+      withExceptions = NoSuchElementException.class)
+  void aStewardThatIsJustBelowItsReserveGoesOnOnceOtherSitesIdsAreOld() {
+    assertItServesJustBelowItsReserve("iad");
+  }
+
+  private static void assertItServesJustBelowItsReserve(String site) {
     var log = new RaftLog.Settings(1 << 20, 16 << 10, 1 << 20, 0);
     var settings = new Node.Settings(Node.Settings.DEFAULT.placement(), log, SMALL_STORE);
     var story = new Story(_ -> {}, settings, RETENTION_SECONDS, 3, "iad", "fra");
@@ -263,13 +276,13 @@ class FullDisksTest {
       spendAtFra(story);
     }
     story.pass(1000);
-    for (var node : story.cluster.site(1)) {
+    for (var node : story.cluster.site(story.leader(site).site())) {
       MemoryDisk disk = node.machine().disk();
       disk.setCapacity(disk.usedBytes() + log.reserveBytes() * 9 / 10);
     }
     story.pass(3 * FORGOTTEN_MILLIS);
 
-    story.redeem("fra", story.ownId(), 1).gets("yes", 500);
+    story.redeem(site, story.ownId(), 1).gets("yes", 500);
   }
 
   @Test
