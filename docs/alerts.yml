@@ -46,7 +46,7 @@ groups:
           summary: "{{ $labels.site }} cannot reach {{ $labels.peer_site }}"
           action: >-
             Mend the network, or the other site. Both keep spending the rights that they hold, and
-            settle by themselves afterwards.
+            settle by themselves afterwards. Watch the disks, since no own ID expires meanwhile.
 
       - alert: EscrowCallsUndecided
         expr: >-
@@ -76,7 +76,8 @@ groups:
           summary: "{{ $labels.site }} turns new requests away, since its disks are nearly full"
           action: >-
             Grow its disks, or send its callers to other sites. Otherwise it recovers only as old
-            request IDs expire. Delete nothing from the data folder.
+            request IDs expire, which own IDs do not in a cut or behind a full duplicate index.
+            Delete nothing from the data folder.
 
   - name: escrow-ticket
     rules:
@@ -90,6 +91,7 @@ groups:
 
       - alert: EscrowIdsOutgrowMemory
         # Each new ID costs the leader this many reads. At a steady rate they take hours to double.
+        # The figure leaves out the reads of the duplicate index.
         expr: escrow_id_expected_reads > 0.4 and escrow_id_filters_loading == 0
         for: 30m
         labels: {severity: ticket}

@@ -153,6 +153,12 @@ paths:
                       purchased: {type: integer}
                       redeemed: {type: integer}
                       remaining: {type: integer}
+                      unchecked:
+                        type: integer
+                        description: >-
+                          Present only behind a backlog of request IDs. At most this many of the
+                          redeemed units may yet come back as duplicates. Any site can redeem
+                          `remaining` meanwhile.
                       held:
                         type: object
                         description: Rights, by site.
@@ -162,7 +168,8 @@ paths:
                         description: >-
                           False while a site is out of reach. The three totals are then not known,
                           and are left out. So is each site in `held` that was not asked or did not
-                          reply: all but this one, if the account's steward is out of reach.
+                          reply: all but this one, if the account's steward is out of reach. It is
+                          also false behind a backlog, when the totals are given with `unchecked`.
                   - type: object
                     required: [site, held]
                     additionalProperties: false

@@ -1,5 +1,7 @@
 # A refusal waits for the IDs of a cut
 
+**Partly superseded** by [charge streams](carrying-charge-streams.md): own IDs have left the bulk lane.
+
 **The problem.** `partition-2h` had two late refusals, sent 0.80 and 0.86 s after the heal, and had had none a few commits earlier. We suspected the steward's ping, and loans that wait for a tick.
 A trace showed neither. Pings were answered within 0.6 s. Each refusal left the moment that its account's last ID from the cut arrived, 1.2 to 1.5 s after the heal.
 

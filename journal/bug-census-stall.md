@@ -1,5 +1,7 @@
 # A fence stalled the surviving sites, and could fill their disks for good
 
+**Superseded** by [one procedure for fences and joins](reconfiguration.md).
+
 **How it showed.** A site charged a million own IDs while its steward was down, and the steward was fenced.
 1. Local redemptions on real nodes went from 2 ms to a median of 3.9 s, with 29 elections in a minute.
 2. With disks near level 1, the site was below its reserve 960 ms after the fence, and never recovered.

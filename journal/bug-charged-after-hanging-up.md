@@ -1,5 +1,7 @@
 # An ID was charged after its caller had hung up and been refused
 
+**Partly superseded** by [asking only the caller](only-the-caller-revives.md): a door no longer vouches for its caller.
+
 **How it showed.** A caller timed out at a paused node, was told `insufficient` or 404 by another, and topped up. The first attempt was charged when the node woke.
 An independent check found 76 such IDs in 20 runs of ordinary pauses and kills.
 

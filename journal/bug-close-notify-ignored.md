@@ -1,5 +1,7 @@
 # A caller that had closed its TLS session was taken to be waiting
 
+**Partly superseded** by [asking only the caller](only-the-caller-revives.md): a door no longer vouches for its caller.
+
 **How it showed.** An independent tester had a Python asyncio caller time out at a paused node, over HTTPS. It closed, was told `insufficient` by another node, and topped up. The first attempt was charged when the node woke, 5 times of 5.
 
 **Cause.** Such a caller sends TLS's `close_notify`, and keeps its socket open for the reply. The HTTP door took only the end of the TCP stream for a hang-up.

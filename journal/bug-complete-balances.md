@@ -1,5 +1,7 @@
 # A complete balance said what was not so
 
+**Partly superseded** by [balances amid voids](balances-amid-voids.md): a read now adds up totals.
+
 **How it showed.** With no fault, a balance listed 250 units at a site that held 25, because a loan was on its way there. A grant that a cut then undid was read as redeemed. And a yes at a site that was joining was missing.
 
 **The causes.** The balance was the steward's book, in which a loan is the holder's and a grant is spent from the moment that they leave. And it polled only the sites that the steward knew when the read began.

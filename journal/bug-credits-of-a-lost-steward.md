@@ -1,5 +1,7 @@
 # An operator's credit did not outlive its steward
 
+**Partly superseded** by [write-offs from totals](write-offs-from-totals.md): copies of sales carry the credited total.
+
 **How it showed.** An independent tester found two faults on real processes, each after the loss of a holder and then of the steward.
 
 - The heir listed `credited: 0`, and a repeat of `./escrow credit acme --up-to 500` gave 500 units more.

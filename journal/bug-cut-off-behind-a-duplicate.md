@@ -1,5 +1,7 @@
 # `cut_off` for units that a duplicate's return would cover
 
+**Partly superseded** by [the duplicate index](duplicate-index.md): `cut_off` no longer waits for a duplicate.
+
 **How it showed.** An independent tester kept one site down on real processes, cut off another, had one job charged on both sides, and healed that cut.
 For as long as the cut's backlog took to cross, a request that needed the duplicate's units was told `cut_off`, where the contract says `unavailable`. Its retries were then refused for up to a minute after the units were back. That breaks P23 and P26.
 

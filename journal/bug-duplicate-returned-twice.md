@@ -1,5 +1,7 @@
 # After two losses, a duplicate was returned twice
 
+**Superseded** by [the duplicate index](duplicate-index.md) and [cumulative totals](cumulative-totals.md).
+
 **How it showed.** An independent tester spent 4,100 units of 4,000, and 5,100 of 5,000, on real processes. Both cases came from two other fixes together: [the return of duplicates whose reports were free to leave](bug-duplicates-before-a-fence.md#reports-that-were-free-to-leave), and [a third copy of each ID](bug-ids-lost-with-two-sites.md).
 
 **The causes.** A census returns a duplicate only against a charge for which no lost site has given anything back. Keepers broke two of the assumptions behind that.

@@ -1,5 +1,7 @@
 # A duplicate from before a steward's fence was written off
 
+**Superseded** by [the duplicate index](duplicate-index.md) and [cumulative totals](cumulative-totals.md).
+
 **How it showed.** Two surviving sites charged the same own ID, and the account's steward was lost before it had returned the second charge.
 The census found the duplicate, but added it to the write-off. So every retry at a second site, in all the hours between a loss and its fence, was paid twice until an operator credited it.
 The random seeds found it, when `LossesBounded` was made to allow only the duplicates that the lost site was party to: 9 of seeds 1 to 180 with operations failed.

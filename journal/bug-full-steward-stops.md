@@ -1,5 +1,7 @@
 # A steward that other sites had filled did not recover by itself
 
+**Partly superseded** by [the full index](bug-full-index.md): other sites' IDs no longer enter the log.
+
 **How it showed.** In the simulator, another site charged 5,000 own IDs a second for 16 s, and the steward's disks held 2 MiB. A quarter of an hour later, with a retention period of a minute, the steward still answered every call with `overloaded`.
 An independent check came upon it while it tested [balances at a full steward](bug-incomplete-while-connected.md#what-is-left).
 

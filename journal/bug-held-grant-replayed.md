@@ -1,5 +1,7 @@
 # A held grant was taken for the replay of a smaller charge
 
+**Partly superseded** by [cumulative totals](cumulative-totals.md): a held grant is charged, and the ID costs its larger amount.
+
 **How it showed.** In a game of `StaleAttemptsTest`, a request for 6 units was told yes, and the account paid 5.
 
 **The cause.** A steward held the grant of a stale attempt at its own site. Meanwhile it heard that another site had charged the same own ID for fewer units.

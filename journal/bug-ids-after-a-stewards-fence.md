@@ -1,5 +1,7 @@
 # After a steward's fence, a charged ID counted as new
 
+**Superseded** by [charge streams](carrying-charge-streams.md) and [the duplicate index](duplicate-index.md).
+
 **How it showed.** A surviving site had charged an own ID, and its steward was then fenced. A retry at another site was paid for again and not listed, or was told `insufficient` on an empty account. A lookup got 503.
 
 **Cause.** The heir consulted only its own records. The lost steward's were gone, though each payer still had its own.

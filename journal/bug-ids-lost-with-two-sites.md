@@ -1,5 +1,7 @@
 # Own IDs were lost with two sites
 
+**Superseded** by [charge streams](carrying-charge-streams.md).
+
 **How it showed.** Independent testers and a review found four ways in which a retry was charged again, or told `insufficient`, though its first charge was old and other sites had been in reach.
 1. A holder was lost with its steward.
 2. A steward was lost with its heir.

@@ -1,5 +1,7 @@
 # A new heir was not told of its steward's earlier IDs
 
+**Superseded** by [charge streams](carrying-charge-streams.md).
+
 **How it showed.** An independent tester charged an own ID at a steward, and then changed its heir, once by adding a second site and once by fencing the first heir. All was counted and quiet when the steward was lost and fenced.
 The ID's retry was charged again, and the first charge was in no write-off. With an added site, one loss was enough.
 

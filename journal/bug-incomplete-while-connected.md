@@ -1,5 +1,7 @@
 # A balance was incomplete although every site was in reach
 
+**Superseded** by [balances amid voids](balances-amid-voids.md).
+
 **How it showed.** In [an independent check](checks-before-the-new-ledger.md) on full cores, four balances that were read just as a busy link was routed round said `complete: false`. Each listed all three sites' rights.
 
 **The cause.** A site's reply to a poll can overtake the IDs that it sent before, and the totals need those. The read waited a second for them, and then gave the answer that is meant for a site out of reach.

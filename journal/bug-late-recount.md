@@ -1,5 +1,7 @@
 # A recount that came a day late returned a duplicate a second time
 
+**Superseded** by [generations](generations.md) and [the duplicate index](duplicate-index.md).
+
 **How it showed.** Seeds 1538, 2689 and 4895 of `CensusInAnyOrderTest` wrote off a few units too many, which `credit` would have given away.
 
 **Cause.** An heir adds a payment by its date, however late it comes. But it judged by the present time whether it knew a recounted payment already, and whether the other one was void.

@@ -1,5 +1,7 @@
 # A lone founder's lost books were reported as no loss
 
+**Partly superseded** by [one procedure for fences and joins](reconfiguration.md): there is no census.
+
 **How it showed.** An independent tester added a second site to a cluster of one, and destroyed the founder during the join's census.
 `./escrow fence` printed that nothing was written off and that no books were lost, while the balance said that nothing had been purchased.
 

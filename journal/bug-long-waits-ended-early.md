@@ -1,5 +1,7 @@
 # `Prefer: wait=60` ended after half a minute
 
+**Superseded** by [asking only the caller](only-the-caller-revives.md).
+
 **How it showed.** An independent tester read it in the code. In the simulator, a redemption that waited for a very slow holder was told `unavailable` after 32 s, though the units came at 50 s.
 
 **The cause.** A site remembered its refusals and lookups for 3 s, so at a site that had any, an older attempt was stale. A steward gives an ask up after 3 s, so each try was that old, and needed [a round trip to its caller](bug-lost-hang-up.md). HTTP allows only nine.

@@ -1,5 +1,7 @@
 # Shortening the retention period in a cut made fresh IDs look old
 
+**Superseded** by [generations](generations.md).
+
 **How it showed.** An independent tester cut a site off on real processes, charged five own IDs on both sides, shortened `retention_s` from a day to 40 s at every node, and healed the cut.
 Seventeen seconds after their yeses the IDs had cost twice, for good, and the lookup of one that only the cut-off site had charged said 404.
 

@@ -1,5 +1,7 @@
 # A lost site took acknowledged purchases with it
 
+**Partly superseded** by [copying sales and books](copying-sales-and-books.md): witnesses remain, and new sites get purchases' IDs.
+
 **How it showed.** A steward was killed while it was connected, and then fenced. Of 2,446 purchases that it had acknowledged, 30 were missing from `purchased`.
 If only its heir had been cut off, every purchase of that cut was missing. A holder lost its minted sales in the same way while their steward was cut off.
 

@@ -1,5 +1,7 @@
 # Cuts that recurred faster than a census kept it from ever ending
 
+**Superseded** by [one procedure for fences and joins](reconfiguration.md).
+
 **How it showed.** Each cut of a member started the census again, and a million accounts take about two minutes. So with a link that failed every minute,
 no site could say `insufficient` after a fence. `CensusTest.aCensusEndsThoughCutsRecurFasterThanItTakes` plays that, and fails without the fix.
 

@@ -1,5 +1,7 @@
 # After the period was shortened to minutes, a fence listed duplicates and did not return them
 
+**Superseded** by [generations](generations.md).
+
 **How it showed.** An independent tester killed a steward on real processes, shortened `retention_s` from a day to 90 s, charged one own ID at two survivors, and fenced the steward.
 The second charge went into the write-off, and not back to the account, which breaks P9.
 

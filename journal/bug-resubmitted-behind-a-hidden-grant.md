@@ -1,5 +1,7 @@
 # An ID that was resubmitted with other units was told `cut_off` with enough in reach
 
+**Partly superseded** by [cumulative totals](cumulative-totals.md): sites no longer share a grant.
+
 Grants are no longer shared or set aside: see [duplicate grants](duplicate-grants.md).
 
 **How it showed.** An independent tester sent an own ID to sin just as sin was cut off, on real processes. The steward had granted it, but sin withdrew its ask and said `cut_off`.

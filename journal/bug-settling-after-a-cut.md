@@ -1,5 +1,7 @@
 # After a busy cut, an account takes over 10 s to settle
 
+**Partly superseded** by [charge streams](carrying-charge-streams.md): own IDs no longer pass through the steward's log.
+
 The first of these is **open**, and the second is fixed. Neither gives a wrong answer: a request for all that remains is `unavailable` until the backlog has crossed, and the books are then exact. Each has a story in `SettlingAfterACutTest`, on simulated one-core machines.
 
 ## Behind the cut's own IDs

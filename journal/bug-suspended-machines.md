@@ -1,5 +1,7 @@
 # A call that waited in a suspended machine was charged after its refusal
 
+**Partly superseded** by [asking only the caller](only-the-caller-revives.md): an overdue call is no longer charged after a change of leader.
+
 **How it shows.** A machine is suspended, or its hypervisor stops it together with its monotonic clock, while it holds a call that it has not passed on. The caller gives up, is refused by another node, and tops up.
 The machine wakes and the call is charged. It was found by reading, and `FinalRefusalsTest.norIsOneThatWaitedAtASuspendedMachine` showed it in the simulator. It was not run on real machines.
 

@@ -1,5 +1,7 @@
 # A stream's timeout was measured on the wrong clock
 
+**Superseded** by [asking only the caller](only-the-caller-revives.md).
+
 **How it showed.** A review found it. A caller on a stream says nothing when a call's timeout ends, so the door [vouches for it](bug-charged-after-hanging-up.md) only until then.
 
 **Cause.** The door measured that timeout on the node's clock. A time service may slew a clock by a twelfth, so the caller could have given up, and been refused elsewhere, while the door still said that it waited.

@@ -1,5 +1,7 @@
 # A fence wrote off units that had been spent
 
+**Partly superseded** by [write-offs from totals](write-offs-from-totals.md): there is no census.
+
 **How it showed.** A steward spent 900,000 units in 90 requests and was lost a day later. The write-off was 962,637 units instead of 62,637, and `credit --all` would have given them away.
 When a steward was lost during any census, the write-off included all that the other sites had spent, and `purchased` lacked their sales. A second lost site's spending was written off too. Some losses were not listed.
 

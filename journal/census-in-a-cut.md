@@ -1,5 +1,7 @@
 # A census in a cut, and a join that invented a purchase
 
+**Superseded** by [one procedure for fences and joins](reconfiguration.md).
+
 **Decision.** A site is strict (it gives no gifts, and sends each charge with its report) only while every member is connected.
 A site that sees a cut starts a new round of the census, which waits for the heal and then counts afresh (`Census`).
 And a steward remembers which grants it forfeited, where it used to guess that from a census being under way (`Claims.onTaken`).

@@ -1,5 +1,7 @@
 # A site whose disks fill gives up work in steps
 
+**Partly superseded** by [the full index](bug-full-index.md): other sites' IDs no longer enter the log.
+
 **Decision.** Each node tells its leader how much disk it has free, as one of five levels (`DiskSpace`). The site acts on the best level that a working majority has.
 It first turns away callers' new IDs, then leaves other sites' IDs with their senders, and at last commits only entries that advance its clock.
 All of that happens above the reserve at which a node takes no entries. [The operator's view](../docs/operating.md#when-disks-fill).

@@ -1,5 +1,7 @@
 # Losing a site, and adding one
 
+**Partly superseded** by [one procedure for fences and joins](reconfiguration.md): there is no census.
+
 A site that was gone for good left its rights stuck, stopped every `insufficient`, and made the others' outboxes grow for ever.
 If it was a steward, its books went with it. The cure had to cost almost nothing until that day.
 

@@ -1,5 +1,7 @@
 # Fences, joins and changes of members in the random seeds
 
+**Partly superseded** by [one procedure for fences and joins](reconfiguration.md) and [write-offs from totals](write-offs-from-totals.md): there is no census, and the checks allow less.
+
 **Decision.** Each seed has a second scenario, in which a simulated operator follows `docs/operating.md` while the usual random load and faults go on.
 It changes a site's members, adds a site, loses and fences a site, or does two or all three. `./escrow simulate --seeds N` runs both scenarios of each seed,
 and `--operations` selects the second. A run with a fence is judged from the sites' own logs, against the limits that `docs/guarantees.md` lists.

@@ -1,5 +1,7 @@
 # Refusing the loser of a race
 
+**Partly superseded** by [cumulative totals](cumulative-totals.md) and [the read barrier](read-barriers.md): a grant is a plain transfer, and every refusal hears from all sites.
+
 **The problem.** The steward grants the last units to one racer and refuses the other. If a cut then stops the grant, the winner withdraws,
 and the loser was told `insufficient` with the balance untouched. [The independent check](independent-check.md) saw such a race that nobody won.
 

@@ -1,5 +1,7 @@
 # The rules for request IDs
 
+**Partly superseded** by [generations](generations.md) and [the duplicate index](duplicate-index.md): own IDs are compared and expire differently.
+
 **The problem.** A retry must count once, and a cut-off site must keep serving. Two sites that
 cannot talk cannot both accept an ID and also agree that only one did. The contract therefore has two
 forms of ID; this entry is about making each of them exact. The choices were argued and then held to
