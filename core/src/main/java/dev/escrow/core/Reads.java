@@ -253,7 +253,9 @@ final class Reads implements Component {
       return new Answer.Yes(largest.units(), largest.site(), true);
     }
     boolean mayBeLost = site.nowMillis < lostIdsEndMillis;
-    return mayBeLost || read.mayYetBeCharged() ? No.UNDECIDED : No.NOT_CHARGED;
+    // A site that has yet to join is not polled, and may hold an attempt that it charges later.
+    boolean missesASite = site.listings.expectsANewSite();
+    return mayBeLost || missesASite || read.mayYetBeCharged() ? No.UNDECIDED : No.NOT_CHARGED;
   }
 
   /** Asks the index once it has every fenced site's charges, and tells whether it has answered. */

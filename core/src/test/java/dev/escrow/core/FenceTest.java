@@ -646,13 +646,33 @@ class FenceTest {
       sites.deliver(STEWARD, founder, Lane.URGENT);
       sites.deliver(founder, STEWARD, Lane.URGENT);
     }
-    assertThat(lookup.answer).isEqualTo(No.NOT_CHARGED);
+    assertThat(lookup.answer).isEqualTo(No.UNDECIDED);
 
     sites.runUntilSettled();
     assertThat(early.answer).isEqualTo(No.UNDECIDED);
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(100);
     assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("other"))))
         .isEqualTo(No.NOT_CHARGED);
+  }
+
+  /** The attempt lies in one of the new site's nodes until that site has joined. */
+  @Test
+  void anAttemptThatANewSiteHeldDuringA404IsNotCharged() {
+    int newcomer = sites.join();
+    sites.elapse(1_000);
+    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
+    for (int founder : List.of(HEIR, WEST)) {
+      sites.deliver(STEWARD, founder, Lane.URGENT);
+      sites.deliver(founder, STEWARD, Lane.URGENT);
+    }
+    assertThat(lookup.answer).isNotNull();
+    sites.runUntilSettled();
+    sites.elapse(1_000);
+
+    var held = new Request.Redeem(ACME, own("job"), 10).withAge(1_500, 0);
+    boolean isCharged = sites.settle(newcomer, held) instanceof Yes;
+
+    assertThat(isCharged && lookup.answer == No.NOT_CHARGED).as("charged after a 404").isFalse();
   }
 
   @Test
@@ -670,7 +690,7 @@ class FenceTest {
     sites.runUntilSettled();
 
     assertThat(early.answer).isEqualTo(No.UNDECIDED);
-    assertThat(lookup.answer).isEqualTo(No.NOT_CHARGED);
+    assertThat(lookup.answer).isEqualTo(No.UNDECIDED);
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(100);
   }
 
