@@ -80,8 +80,8 @@ class ReconfigurationTest {
     sites.runUntilSettled();
 
     assertThat(sites.ledger(HEIR).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", BOUGHT - 60, 0));
-    assertThat(sites.ledger(WEST).held(ACME)).as("the second grant, returned").isEqualTo(30);
+        .containsExactly(new Loss("acme", BOUGHT - 30, 0));
+    assertThat(sites.ledger(STEWARD).held(ACME)).isEqualTo(BOUGHT - 30);
   }
 
   /** Each trip stands for ten seconds of a large reconfiguration, and a cut follows every third. */
