@@ -361,7 +361,8 @@ paths:
       operationId: findPurchase
       summary: Find whether a purchase under an own ID is credited, blocked or unknown.
       description: >-
-        Takes the role `admin`, for all accounts. The account's steward answers. During a census,
+        Takes the role `admin`, for all accounts. The account's steward answers. While the books
+        are counted after a fence,
         a purchase of a suspended account is neither called unknown nor blocked, and gets 503.
       parameters:
         - $ref: "#/components/parameters/Account"
