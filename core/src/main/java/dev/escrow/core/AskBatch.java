@@ -49,6 +49,12 @@ final class AskBatch {
     return minted.isEmpty() && own.isEmpty();
   }
 
+  /** The units of its largest claim, or 0 if it is empty. */
+  long mostUnits() {
+    return Math.max(
+        minted.isEmpty() ? 0 : minted.first().units, own.isEmpty() ? 0 : own.first().units);
+  }
+
   /** The members that have sent their totals since the asks were made, a bit each. */
   int passed() {
     return passed;

@@ -37,6 +37,8 @@ final class InsufficiencyProof {
   /** The book's ceiling, less the confirmed grants. */
   private long ceiling;
 
+  private long leastCeiling;
+
   // The grants that count and are not confirmed.
   private final long[] boundUnits = new long[Topology.MAX_SITES];
   private final long[] unboundUnits = new long[Topology.MAX_SITES];
@@ -49,8 +51,10 @@ final class InsufficiencyProof {
     this.grants = grants;
     slot = site.topology.slotOf(book.account);
     ceiling = book.ceiling();
+    leastCeiling = book.remainder();
     countsOwnIds = book.countsOwnIds();
     for (Claim grant : grants.ofAccount(book.account)) {
+      leastCeiling = Math.max(0, leastCeiling - grant.units);
       if (addsToItsIdsCost(grant)) {
         count(grant);
       }
@@ -101,11 +105,17 @@ final class InsufficiencyProof {
     return ceiling - boundUnits[asker] - unboundUnits[asker];
   }
 
+  /** No report of the index can bring a ceiling below a claim for this many units. */
+  long leastCeiling() {
+    return leastCeiling;
+  }
+
   /** Whether the claim's ID has been compared with every charge from before the barrier. */
-  boolean isCompared(Claim claim, AskBatch batch) {
+  static boolean isCompared(Site site, Claim claim, AskBatch batch) {
     if (claim.minted()) {
       return true; // Only its asker can have charged it.
     }
+    int slot = site.topology.slotOf(claim.account);
     if (site.generations.firstIsImported() && site.comparisons.lowestGeneration(slot) == 0) {
       return false;
     }

@@ -88,6 +88,23 @@ final class Refusals implements Component {
     }
   }
 
+  /**
+   * Whether the line has no claim to pay, and the index has yet to reach any that could be refused.
+   * It reads no book, since every report asks it of every line that waits.
+   */
+  boolean isAheadOfIndex(Line line) {
+    if (line.size() == 0 || line.coveredCount() > 0 || site.partitioned()) {
+      return false;
+    }
+    for (AskBatch batch : line.batches.values()) {
+      if (!batch.minted.isEmpty()
+          || InsufficiencyProof.isCompared(site, batch.own.first(), batch)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Remembers the present ceilings for the claims whose barriers are still under way. */
   void noteCeilings(Book book, Line line) {
     if (line.largestUncovered() > 0
@@ -129,7 +146,7 @@ final class Refusals implements Component {
         long pastCeiling = claims.lowestCeiling(line, batch);
         refuseAsInsufficient(book, proof, pastCeiling, batch, batch.minted, hasTime);
         refuseAsInsufficient(book, proof, pastCeiling, batch, batch.own, hasTime);
-        line.awaitsIndex = true;
+        line.awaitsIndex |= batch.mostUnits() > Math.min(pastCeiling, proof.leastCeiling());
       }
     }
   }
@@ -152,7 +169,7 @@ final class Refusals implements Component {
         claim != null
             && hasTime.getAsBoolean()
             && claim.units > ceiling
-            && proof.isCompared(claim, batch);
+            && InsufficiencyProof.isCompared(site, claim, batch);
         claim = largestFirst.higher(claim)) {
       if (proof.hasOpenGrant(claim)) {
         continue;

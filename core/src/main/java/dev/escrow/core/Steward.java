@@ -119,11 +119,16 @@ final class Steward implements Component {
   void onCompared(int slot) {
     for (Iterator<Key> accounts = awaitingIndex.iterator(); accounts.hasNext(); ) {
       Key account = accounts.next();
-      if (site.topology.slotOf(account) == slot) {
+      if (site.topology.slotOf(account) == slot && !isAheadOfIndex(account)) {
         accounts.remove();
         changed.add(account);
       }
     }
+  }
+
+  private boolean isAheadOfIndex(Key account) {
+    Line line = claims.lines.get(account);
+    return line != null && refusals.isAheadOfIndex(line);
   }
 
   void onReturn(int from, Return returned) {
