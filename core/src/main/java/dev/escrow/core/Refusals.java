@@ -62,7 +62,7 @@ final class Refusals implements Component {
     }
     while (!line.batches.isEmpty() && hasTime.getAsBoolean()) {
       AskBatch oldest = line.batches.firstEntry().getValue();
-      if (site.nowMillis - oldest.dueMillis <= MAX_WAIT_MILLIS) {
+      if (!isOverdue(oldest)) {
         return;
       }
       refuseAbove(0, oldest, hasTime, claim -> Refuse.undecided(claim.asker.ticket()));
@@ -103,6 +103,17 @@ final class Refusals implements Component {
       }
     }
     return true;
+  }
+
+  /** Whether the line is ahead of the index, and has no claim to give up or barrier to send. */
+  boolean isIdle(Line line) {
+    return isAheadOfIndex(line)
+        && !isOverdue(line.batches.firstEntry().getValue())
+        && line.batches.lastEntry().getValue().stewardsBarrier != 0;
+  }
+
+  private boolean isOverdue(AskBatch batch) {
+    return site.nowMillis - batch.dueMillis > MAX_WAIT_MILLIS;
   }
 
   /** Remembers the present ceilings for the claims whose barriers are still under way. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +144,7 @@ final class Steward implements Component {
    */
   void viewChanged(int returned) {
     refusals.catchUpWith(returned);
-    reviewAll();
+    reviewAllBut(_ -> false);
   }
 
   /** A {@code cut_off} may have waited for this. */
@@ -159,11 +160,16 @@ final class Steward implements Component {
     return !behind.isEmpty();
   }
 
-  /** Has every line examined in full, since a claim behind a line's front may be payable. */
-  private void reviewAll() {
+  /** Has the lines examined in full, since a claim behind a line's front may be payable. */
+  private void reviewAllBut(Predicate<Line> skipped) {
     reviewingAll = true;
     lastReviewMillis = site.nowMillis;
-    changed.addAll(claims.lines.keySet());
+    claims.lines.forEach(
+        (account, line) -> {
+          if (!skipped.test(line)) {
+            changed.add(account);
+          }
+        });
   }
 
   void beginEntry() {
@@ -175,7 +181,7 @@ final class Steward implements Component {
 
   void flush() {
     if (site.nowMillis - lastReviewMillis >= Ledger.TICK_MILLIS) {
-      reviewAll();
+      reviewAllBut(refusals::isIdle);
     }
     Set<Key> accounts = books.takeChanged();
     if (!changed.isEmpty()) {

@@ -74,6 +74,26 @@ class StewardReviewsTest {
     assertThat(large.isYes()).isTrue();
   }
 
+  @Test
+  void ticksSkipAClaimAheadOfTheIndexUntilItIsOverdue() {
+    buyBoth();
+    sites.stoppedIndexes = 1 << STEWARD;
+    Pending tooLarge = sites.send(EAST, new Request.Redeem(ACME, own("job"), 2_000));
+    sites.runUntilQuiet();
+    reviews = 0;
+
+    for (int tick = 0; tick < 10; tick++) {
+      sites.elapse(Ledger.TICK_MILLIS);
+    }
+
+    // The purchase's settling and the end of the offers' lead may cause one each.
+    assertThat(reviews).isLessThanOrEqualTo(2);
+    assertThat(tooLarge.answer).isNull();
+    sites.elapse(1_000);
+    sites.runUntilQuiet();
+    assertThat(tooLarge.answer).isEqualTo(No.UNDECIDED);
+  }
+
   private void buyBoth() {
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("first"), 1_000, STEWARD));
     sites.settle(STEWARD, new Request.Purchase(BUSY, "busy", own("second"), 1_000, STEWARD));
