@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
  * checksum.
  */
 class RulesTest {
-  private static final String PINNED = "rules 10: 776bd1b";
+  private static final String PINNED = "rules 10: c93a1a02";
 
   private static final int HISTORIES = 100;
   private static final int STEPS = 1_500;
