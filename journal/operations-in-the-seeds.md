@@ -76,6 +76,8 @@ Having the new site drop its waiting requests as it joins would have missed thos
 - The fault timeline counted a site's listed nodes, not its members, and so called a site connected that had no majority (40005032 and three more). A second reader agreed, but noted that the timeline now trusts the leader's list of members.
 - An account can be listed twice among the losses, and a read of a balance can set rights moving. The audit now takes the first listing, and counts rights before it reads.
 - A loan that has arrived is not yet safe: the holder may have pledged it back, in a record that is then lost.
+- A lost steward may hold its own grant for a stale attempt, which is in neither its pool nor its holding (seed 31000519 at `61a77b61`: 12 units at no site, and 11 in flight).
+  Prints showed that the twelfth had been held for 834 ms of the 1,000 allowed when the log of that site ended. `LossesBounded` now counts such grants as rights at the lost site. Adding them to the upper bound instead would have left slack.
 - An entry commits on a majority of the leader's latest members, not of the committed ones. `SyncedByMajority` first used the wrong set.
 - A caller that retries only at one node waits for ever once that node is retired. These callers now also try any node.
 

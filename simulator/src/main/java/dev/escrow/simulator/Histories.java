@@ -76,6 +76,22 @@ final class Histories {
     return held;
   }
 
+  /** The account's rights in the grants that a site holds for its stale attempts. */
+  long heldInGrants(Key account, int site) {
+    Ledger ledger = latest(site);
+    if (ledger == null) return 0;
+    long units = 0;
+    for (Map.Entry<Long, Request> waiting : sites.get(site).unanswered.entrySet()) {
+      if (waiting.getValue() instanceof Request.Redeem redeem
+          && redeem.account().equals(account)
+          && ledger.isParkedAsStale(waiting.getKey())
+          && ledger.holdsGrantFor(waiting.getKey())) {
+        units += redeem.units();
+      }
+    }
+    return units;
+  }
+
   /** What a site that has begun its history has sent to another so far. */
   Sent sent(int from, int to, Lane lane) {
     long end = Objects.requireNonNull(latest(from)).streams().outbox(to, lane).end();

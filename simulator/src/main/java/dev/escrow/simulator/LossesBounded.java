@@ -180,9 +180,18 @@ final class LossesBounded implements Histories.Reader {
     long charged = purchased - held - writtenOff;
     requireBetween(name, "the charges", cost - unreported, charged, cost);
 
-    long missing = sold - cost - held - histories.held(key, 1L << lost);
+    long missing = sold - cost - held - heldAtLostSite(key);
     long unreturned = account.payments.values().stream().mapToLong(this::mayStayUnreturned).sum();
     requireBetween(name, "the rights at no site", 0, missing, inFlight.atMost(key) + unreturned);
+  }
+
+  /**
+   * A steward's grant to its own stale attempt is at that site, though in neither its pool nor its
+   * holding. {@link RightsInFlight} counts the grants from another site.
+   */
+  private long heldAtLostSite(Key account) {
+    long granted = founding.stewardOf(account) == lost ? histories.heldInGrants(account, lost) : 0;
+    return histories.held(account, 1L << lost) + granted;
   }
 
   private static long sold(Account account, Predicate<Sale> which) {
