@@ -59,6 +59,14 @@ class LateSeedsTest {
     assertThat(run.report().tree().at("/violations/wrong_refusal").intValue()).isZero();
   }
 
+  @Test
+  void aGrantThatALostSiteHeldForAStaleAttemptCountsAsItsRights() {
+    var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
+
+    assertThat(Seeds.judge(new Simulation(operations.scenario(31_000_519)).run()))
+        .isNotEqualTo(Seeds.Verdict.FAILED);
+  }
+
   /** See journal/bug-late-near-faults.md. */
   @Test
   void noFarCallIsGivenUpAtAHandOver() {
