@@ -71,11 +71,16 @@ final class Chunk {
     return roomy;
   }
 
+  /** This is the ledger's most frequent step, so it reads each figure of the layout only once. */
   static long get(byte[] chunk, int row, int column) {
-    if (isAbsent(chunk, column)) {
+    int firstRow = layout(chunk, FIRST_ROW);
+    if (layoutBytes(column) >= firstRow) {
       return 0;
     }
-    return (long) LONGS.get(chunk, wordOf(chunk, row, column)) >> spareBits(chunk, column);
+    int end = layout(chunk, EDGES + column + 1);
+    int bytes = end - layout(chunk, EDGES + column);
+    int at = firstRow + row * layout(chunk, ROW_BYTES) + end - Long.BYTES;
+    return bytes == 0 ? 0 : (long) LONGS.get(chunk, at) >> (Long.SIZE - Byte.SIZE * bytes);
   }
 
   static boolean fits(byte[] chunk, int column, long value) {
