@@ -9,12 +9,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class SimulationTest {
+  private static @Nullable List<Seeds.Result> failuresWithOperations;
+
   private final Seeds seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false);
 
   @Test
@@ -28,7 +31,7 @@ class SimulationTest {
   /** The one failure that is let pass here is held open by the next test. */
   @Test
   void fencesJoinsAndChangesOfMembersUnderRandomFaultsGiveNoWrongAnswer() {
-    assertThat(WithOperations.FAILURES)
+    assertThat(failuresWithOperations())
         .allMatch(failure -> failure.seed() == 164 && failure.reason().matches("late \\d+"));
   }
 
@@ -37,17 +40,19 @@ class SimulationTest {
       value = "seed 164 has refusals wait behind far duplicates: see journal/duplicate-grants.md",
       withExceptions = AssertionError.class)
   void seedsWithOperationsHaveNoLateAnswerWithoutAFault() {
-    assertThat(WithOperations.FAILURES).isEmpty();
+    assertThat(failuresWithOperations()).isEmpty();
   }
 
   /** The seeds run once, when a test first needs them. */
-  private static final class WithOperations {
-    private static final int CORES = Math.min(12, Runtime.getRuntime().availableProcessors());
-    static final List<Seeds.Result> FAILURES =
-        new Seeds(Story.NETWORK, Policies.SHIPPED, false)
-            .withOperations().run(1, 180, CORES, _ -> {}).stream()
-                .filter(result -> result.verdict() == Seeds.Verdict.FAILED)
-                .toList();
+  private List<Seeds.Result> failuresWithOperations() {
+    if (failuresWithOperations == null) {
+      int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
+      failuresWithOperations =
+          seeds.withOperations().run(1, 180, cores, _ -> {}).stream()
+              .filter(result -> result.verdict() == Seeds.Verdict.FAILED)
+              .toList();
+    }
+    return failuresWithOperations;
   }
 
   @Test
