@@ -1,6 +1,6 @@
 # The peak on the new ledger
 
-The rebuilt ledger had to run `./escrow bench workloads/peak.json --nodes 3 --tls` as well as the release `d183e898`. In its first run on a quiet machine it collapsed after 80 s. We found that its images had nearly doubled, and that the benchmark's checker made any long stall worse. Both are fixed. **This entry has no full run with the fixes, so that they caused the collapse is argued, not measured.**
+The rebuilt ledger had to run `./escrow bench workloads/peak.json --nodes 3 --tls` as well as the release `d183e898`. In its first run on a quiet machine it collapsed after 80 s. We found that its images had nearly doubled, and that the benchmark's checker made any long stall worse. Both are fixed. With the fixes, three full runs did not collapse. They were measured only together, and with other changes.
 
 ## The runs
 
@@ -60,3 +60,10 @@ The flight recordings of the small runs came out empty, so there is no profile o
 - The overloaded audit left over twice as many accounts unsettled as the release's. The machine's load differed between those runs, but refusals and balances may well cost more.
 - The sweep of totals gives every site a wide row for each account that has been spent from. So images grow after ten minutes, which no run has measured.
 - More calls wait for another site: 0.096% against 0.091% in the simulator. That is so near 0.1% that it probably explains the p99.9 of 28 ms against 7. The accounts that run dry have a p99 of 362 ms against 267.
+
+## With the fixes
+
+Three runs of `18bfd6fb` took turns with the release, on 32 quiet cores. [BENCHMARKS.md](../BENCHMARKS.md#the-peak-on-the-present-ledger) has each. None had a wrong answer or anything unsettled.
+p99.9 was 237, 166 and 155 ms, against 391, 1,432 and 236. Late answers were 532,508, 151,824 and 305,113, against 47,674, 141,848 and 10,024.
+
+Two costs are not traced. About 98% or more of the new ledger's late answers come in the first 12 s, and a guess is that the training run does not warm the index's code. Another 1,086 to 3,394 come after 145 s, at the end of the load or in the closing audit, where the release has none.
