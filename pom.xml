@@ -14,25 +14,26 @@
   </licenses>
 
   <modules>
-    <module>core</module>
-    <module>host</module>
-    <module>world</module>
-    <module>log</module>
-    <module>store</module>
+    <module>service/base</module>
+    <module>service/ledger</module>
+    <module>service/host</module>
+    <module>testing/world</module>
+    <module>service/raft</module>
+    <module>service/store</module>
     <module>api</module>
-    <module>node</module>
+    <module>service/node</module>
     <module>client</module>
-    <module>server</module>
-    <module>workload</module>
-    <module>simulator</module>
-    <module>bench</module>
+    <module>service/server</module>
+    <module>testing/workload</module>
+    <module>testing/simulator</module>
+    <module>testing/bench</module>
     <module>cli</module>
   </modules>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- tools/long-tests runs these, and the tests on real processes. -->
+    <!-- testing/tools/long-tests runs these, and the tests on real processes. -->
     <excludedGroups>long</excludedGroups>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
@@ -42,7 +43,12 @@
     <dependencies>
       <dependency>
         <groupId>dev.escrow</groupId>
-        <artifactId>escrow-core</artifactId>
+        <artifactId>escrow-base</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.escrow</groupId>
+        <artifactId>escrow-ledger</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -57,7 +63,7 @@
       </dependency>
       <dependency>
         <groupId>dev.escrow</groupId>
-        <artifactId>escrow-log</artifactId>
+        <artifactId>escrow-raft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -360,4 +366,27 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- For the inner loop: -Dquick compiles without the linters, which take most of the time. -->
+    <profile>
+      <id>quick</id>
+      <activation>
+        <property>
+          <name>quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <compilerArgs combine.self="override"/>
+              <annotationProcessorPaths combine.self="override"/>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -40,7 +40,7 @@ at least 50 minutes, and the source keeps 10 GB of log meanwhile (both computed)
 The node that fetches keeps the pace. Our first version delayed chunks at the source, which then sent one more to each node that had crashed, and `LargeStateTest` failed on the waste.
 
 ## Runs
-All use `tools/Soak.java`, whose header says how to start it. It repeats 1% of the IDs at every age, and at the end checks that each ID was paid for exactly once. Every run passed that. In the stretches that we summarise, none read the disk on a node's thread.
+All use `testing/tools/Soak.java`, whose header says how to start it. It repeats 1% of the IDs at every age, and at the end checks that each ID was paid for exactly once. Every run passed that. In the stretches that we summarise, none read the disk on a node's thread.
 Waits are the median, and in brackets the worst, of the p99 of each 10 s. "Uncached" drops the IDs' files from the page cache twice a second. The eight-core machines ran all nodes and the load on one disk.
 
 **One real node with 2.1 billion IDs,** in a heap of 3,400 MiB: a fifth of a 16 GiB node's filters, and all of its other needs. This was before `acdcecd`, with the same store.

@@ -38,7 +38,7 @@ While the members change, the sum must hold for the lists before and after; if t
 **A wrong guess.** A declaration first stayed with the nodes that were told. In `AbsentNodesTest` the only node with the last entries started after the
 command, and kept waiting, so nobody could be elected. Answers to a roll call now carry the declarations of a node that is still waiting.
 
-**Evidence.** `models/rejoin.pml` lets a roll call do without nodes that keep running. It also asserts that each decision still has its majority when it is made.
+**Evidence.** `testing/models/rejoin.pml` lets a roll call do without nodes that keep running. It also asserts that each decision still has its majority when it is made.
 
 | Nodes | Terms | Variant | Result | States |
 |---|---|---|---|---|

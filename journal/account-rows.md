@@ -14,7 +14,7 @@ and a write that does not fit widens that chunk alone. A separate index of 8-byt
 | Four-byte columns, and a side table for larger values | 80, or more than before if units are bytes | Argued |
 | **Rows end to end, columns as wide as their values** | About 100 | 20 million fit |
 
-    taskset -c 9-12 tools/one-site accounts
+    taskset -c 9-12 testing/tools/one-site accounts
 
 Three nodes opened 20 million accounts, served 208,000 redemptions a second on four shared cores, and passed the audit. Each peaked at 2.60 GiB resident.
 An earlier run had 2.62 GiB and 135,000 a second. A restart at that size was not tried, and the heap then has little room for the [filters of IDs](request-id-store.md).

@@ -13,4 +13,4 @@ which is stricter than before on a lost steward's accounts.
 
 **Cost.** For that period no own ID gets a 404. No design can avoid that, since an ID that only the lost site charged looks unused to every survivor.
 
-**Rerun.** On real processes, `check/spot lookup_after_a_fence` holds.
+**Rerun.** On real processes, `testing/blackbox/spot lookup_after_a_fence` holds.

@@ -16,8 +16,8 @@ An independent check found 76 such IDs in 20 runs of ordinary pauses and kills.
 
 **Tests.** `FinalRefusalsTest` has a paused node, a far attempt, a random game of callers who hang up, and again the broken connection that an earlier change had taken out. `PausedDoorsTest` has real sockets.
 The workloads' `charged_twice` no longer excuses an attempt that timed out.
-On real processes, `check/spot paused_node_charges_after_a_refusal grpc_deadline_then_404` now holds.
-`check/run --seed 7101 --sites iad,fra,sin --duration 110 --rate 30 --faults pause_follower,pause_leader,pause_half,kill_leader,short_cuts` had 85 timeouts and broken connections in 35,567 calls, and no wrong answer.
+On real processes, `testing/blackbox/spot paused_node_charges_after_a_refusal grpc_deadline_then_404` now holds.
+`testing/blackbox/run --seed 7101 --sites iad,fra,sin --duration 110 --rate 30 --faults pause_follower,pause_leader,pause_half,kill_leader,short_cuts` had 85 timeouts and broken connections in 35,567 calls, and no wrong answer.
 
 **Cost.** A byte for each redemption in the log, and a search of the recent refusals. Each door thread wakes 50 times a second. A retry within about 20 ms of its refusal, or a round trip if it is forwarded, waits for one question to its node.
 A caller that shuts its side of the connection after sending looks like one that has hung up, so if its attempt is stale it gets `unavailable`. The ledger's rules, the briefing and the peers' frames have new versions.

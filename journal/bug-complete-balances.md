@@ -14,7 +14,7 @@
 **An attempt that failed.** Calling every balance incomplete while a listed site has yet to speak is simpler, but would last for the whole of a rolling restart.
 
 **Tests.** The first three of `CompleteBalanceTest` failed before. `ReadsTest.inAnyOrder` now also holds each balance to the calls that were charged in the end.
-On real processes, `check/run --lab --seed 7305 --retention 60 --faults cuts,kill_leader,pause_leader,power_cut,short_cuts --duration 200 --rate 25` found no wrong answer in 76,170 calls.
+On real processes, `testing/blackbox/run --lab --seed 7305 --retention 60 --faults cuts,kill_leader,pause_leader,power_cut,short_cuts --duration 200 --rate 25` found no wrong answer in 76,170 calls.
 Its cores were full, so about 1,150 answers were late.
 
 **What it cost.** A few bytes in `Polled`.

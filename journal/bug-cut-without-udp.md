@@ -1,6 +1,6 @@
 # Without UDP, a cut gets no verdict for 10 s (open)
 
-**How it shows.** While UDP is blocked, which raises an alarm, callers who need a site that is cut off are told `unavailable` for 10 s, and not for one. `check/spot cut_without_udp` shows it, and so does `DatagramsTest.withoutUdpACutGetsItsVerdictAfterItsFirstSecond`, which is expected to fail.
+**How it shows.** While UDP is blocked, which raises an alarm, callers who need a site that is cut off are told `unavailable` for 10 s, and not for one. `testing/blackbox/spot cut_without_udp` shows it, and so does `DatagramsTest.withoutUdpACutGetsItsVerdictAfterItsFirstSecond`, which is expected to fail.
 
 **The cause.** A connection that loses one packet twice is silent for seconds, exactly as in a cut. [Shorter waits were tried](cut-or-hiccup.md), and gave wrong refusals, which are worse than late ones.
 

@@ -13,7 +13,7 @@
 
 The random games also showed that a site confirmed a grant which it did not take, if it still had a record of the ID that the steward had let lapse. It now withdraws that ask.
 
-**Tests.** `SurvivorsKnowledgeTest` (the stories on IDs), `AdmittedLedgerLimitsTest`, and `BooksInAnyOrderTest`. That game, `LossesBounded` and `check/loss.py` no longer excuse a retry after the fence.
+**Tests.** `SurvivorsKnowledgeTest` (the stories on IDs), `AdmittedLedgerLimitsTest`, and `BooksInAnyOrderTest`. That game, `LossesBounded` and `testing/blackbox/loss.py` no longer excuse a retry after the fence.
 
 **Cost.**
 - Always: 15 bytes to the heir, and a stored record there, for each own ID that a steward's own site charges.
@@ -36,7 +36,7 @@ It costs the witness what the heir pays, for as long as the heir is away, and ev
   That assertion is unchanged, and is expected to fail (`afterThatHealTheSlowestCallsWaitAsUsualToo`).
 - The IDs that a steward charged while it was alone leave it at 4,000 a second, and for its heir only from ten seconds after the heal. If it is lost before then, they are new again.
 
-**Rerun.** On real processes, `check/spot retries_after_a_stewards_fence` holds.
+**Rerun.** On real processes, `testing/blackbox/spot retries_after_a_stewards_fence` holds.
 
 **An independent attempt to break it** made rights in two ways, each with two fences in a row and an ID near the end of its period (`LateInquiriesTest`). The note that a payment from before the fence had been booked lapsed,
 while a reply that a cut had delayed still found the ID's records by its date. And a reply's date revived the heir's own lapsed charge from before the fence. The note no longer lapses, and no reply is matched with such a charge.

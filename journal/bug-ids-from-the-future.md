@@ -11,7 +11,7 @@ With a retention period of 20 minutes, a site's clock that was half an hour out 
 - Age is judged by the median of the members' wall clocks, where that is up to an hour behind the site's own.
 
 **Tests.** `IdFromTheFutureTest` and `AdmittedLedgerLimitsTest.aClockThatWasOnce…` failed before. `RetentionTest` has the short periods.
-On real processes, `check/spot id_from_the_future slow_clock_with_short_retention wrong_clock_with_short_retention` now holds, and `clocks_days_ahead` still does.
+On real processes, `testing/blackbox/spot id_from_the_future slow_clock_with_short_retention wrong_clock_with_short_retention` now holds, and `clocks_days_ahead` still does.
 
 **What it cost.** Under a period of less than two hours, one early ID keeps all of a site's IDs on its disks for up to four hours more. An ID that was never charged may be accepted for up to an hour after its period, if the other sites' clocks are slow or their news is old.
 
@@ -32,7 +32,7 @@ By reading, it found no fault in the store's merges, and could not refute the se
 ## What no design can cure
 Each has a test that is expected to fail.
 - Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast
-  (`RetentionTest.aCallersSlowClockChangesNoYes…`). We tried to refute that by keeping IDs for two hours, and accepting an old one that was never charged. But the contract calls any minted ID `expired` that is too old, charged or not, and `check/spot one_odd_retention` relies on it.
+  (`RetentionTest.aCallersSlowClockChangesNoYes…`). We tried to refute that by keeping IDs for two hours, and accepting an old one that was never charged. But the contract calls any minted ID `expired` that is too old, charged or not, and `testing/blackbox/spot one_odd_retention` relies on it.
 - **IDs that had expired by every clock before the clocks went back** (`IdFromTheFutureTest.andOneAtTheTimeOfAnIdThatHadExpiredByThemAll`). Until then, the sites see exactly what they would if their clocks were right, so any design with bounded disks comes to forget such IDs.
   Two histories that charged different IDs then leave the same state. When the time comes again, an ID that is a retry in one is fresh in the other, and gets the same answer in both. A yes would charge the retry twice, so the fresh one is refused.
   The same holds for IDs that full disks had no room to spare.

@@ -12,7 +12,7 @@ Such a request now takes the path of one that is just under the ceiling. While t
 **Not chosen.** Polling the holders would leave their rights in place, but takes four hops, which for far sites is over 500 ms.
 
 **Tests.** `LateDuplicatesTest.whileConnectedAChargedIdIsNotToldInsufficientForMoreUnits` failed before. `AnyViewsTest` and the checker's `WrongRefusal` no longer excuse it.
-On real processes, `check/spot reused_id_at_another_site` now holds.
+On real processes, `testing/blackbox/spot reused_id_at_another_site` now holds.
 
 **What it cost.** Such a refusal takes three or four hops instead of two, and draws the account's rights to the steward, so its other calls wait on the WAN until they are lent again.
 After a cut it waits for all of that account's IDs, and not only for those that could cover it. `./escrow simulate workloads/racers.json --nodes 3` went from a median of 160 ms to 163, and from 189 late answers to 193, all of racers caught by a cut.

@@ -24,7 +24,7 @@ and the steward keeps the record of an ID's last use beside that of its present 
 
 **Tests.** `LateDuplicatesTest`, `AdmittedLedgerLimitsTest.aRetryWithinTheRetentionPeriod…` and `TightDisksTest.aRetryAtAnotherSite…` failed before. `ExpiringIdsInAnyOrderTest` retries and reuses IDs across cuts,
 outages and full disks, and holds the books to the unit. `AnyViewsTest` now does so too in its games that last for days.
-On real processes, `check/spot duplicate_across_a_long_cut` now holds.
+On real processes, `testing/blackbox/spot duplicate_across_a_long_cut` now holds.
 
 **What it cost.**
 - **Disk and availability.** While any site is cut off or down, a steward's redemption IDs grow without expiring, from the third hour on by default. If its disks fill, it turns new IDs away until the heal, a fence or more space.
@@ -85,7 +85,7 @@ Giving such notes to the payments of grants too took a full steward below its re
 
 **What it cost.** In a cut, a new use of an ID rewrites its chain, with reads on the node's thread. While all lanes are prompt, nothing is set aside any more.
 
-After all of these changes, `check/spot duplicate_across_a_long_cut retries_after_a_stewards_fence` still holds on real processes. No spot has a late fence or a suspension.
+After all of these changes, `testing/blackbox/spot duplicate_across_a_long_cut retries_after_a_stewards_fence` still holds on real processes. No spot has a late fence or a suspension.
 
 ## Uses of an ID around a fence
 

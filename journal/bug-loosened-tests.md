@@ -17,11 +17,11 @@ Each is now restored, shown to have been wrong, or named here as still loose. No
 | Its hidden heal | Only one world of several need show `heal_unheard` | That assertion only shows that the case arose, which is up to chance. Every world must give no wrong answer |
 | Seeds with operations | Late answers went uncounted; with a fence, `cut_off` and finality went unchecked | All three are checked, and `cut_off` before a join too. They still lose only one site |
 | `LossesBounded` | It excused sums lost in a join's census, what a lost site had acknowledged, and any duplicate on a lost steward's accounts | It excuses [what only the lost site knew](bug-what-only-a-lost-site-knew.md), and [duplicates from before the fence](bug-duplicates-before-a-fence.md), which are a known issue |
-| `check/loss.py` | It excused IDs that survivors knew | It excuses only those that the lost site alone knew. It takes the write-off as stated, so it does not see those duplicates |
+| `testing/blackbox/loss.py` | It excused IDs that survivors knew | It excuses only those that the lost site alone knew. It takes the write-off as stated, so it does not see those duplicates |
 | `CensusInAnyOrderTest` | It allowed second charges of lapsed IDs | Restored, with [the fix](bug-late-duplicates.md) |
-| `check/timeline.py` | A leader without a majority may relay for 1 s | The old rule was wrong. The figures that it rejected were the far site's own, and relaying needs no majority |
+| `testing/blackbox/timeline.py` | A leader without a majority may relay for 1 s | The old rule was wrong. The figures that it rejected were the far site's own, and relaying needs no majority |
 | Without UDP | `cut_off` is due after 10 s, not one | [A known issue](bug-cut-without-udp.md), whose strict test is expected to fail |
-| `tools/planted-bugs` | A bug may survive 1,000 seeds, not 500 | Still so. It measures the seeds and not the service, and `SEEDS=500` gives the old limit |
+| `testing/tools/planted-bugs` | A bug may survive 1,000 seeds, not 500 | Still so. It measures the seeds and not the service, and `SEEDS=500` gives the old limit |
 | `bench` | It warms its driver, and uses `nice` on a crowded machine | Still so. Neither changes what is judged, but both can spare it late answers |
 | `one-site-deaths` | Its new seed had never been run | It passes in the simulator with `--scale 0.001`. We did not run it on real processes |
 
@@ -72,7 +72,7 @@ Any change of timing can make one pass by chance, so `LateSeedsTest.norDuringOpe
 | Retries at a retired node, after the load | Yes, no service can answer at a machine that is off | Yes |
 | `SuspensionsTest`'s operator | Yes, the command does not reopen while a purchase is undecided | Yes. Each game must still end with the accounts reopened |
 
-The changes to `check/selftest.py` are stricter, and those to `FreePorts` judge nothing. With `CI=true`, a missing browser, compiler, Node.js or JDK 17 fails its test.
+The changes to `testing/blackbox/selftest.py` are stricter, and those to `FreePorts` judge nothing. With `CI=true`, a missing browser, compiler, Node.js or JDK 17 fails its test.
 So does a missing `mount`. One test of `DisksIT` is still skipped without the right to mount, and `ArrivalsTest` with 8,400 file descriptors or fewer, since a build cannot install either.
 
 ## Every change since `07b9ba7`
@@ -93,10 +93,10 @@ Where a change looked looser and the old form was easy to bring back, it ran tha
 | `BackpressureTest` fills the lane from another account, and `RacesTest` forces its second fence | Fail | Their assertions are the same. A fix now turns the old stories' calls away, or refuses that fence |
 | `LedgerTest` bounds what 3,000 unknown accounts add to an image by 40 bytes, and not the image by 500 | Fails, as three accounts leave 550 bytes | Stricter for a leak, and blind to a fixed size |
 | `ReusedIdsInAnyOrderTest` has no upper bound on the cost once a survivor's disks fill and the steward is fenced. `ExpiringIdsInAnyOrderTest` lets a use in doubt be free | Exact bounds fail, at seeds 1 and 2 | Only their newer cases are loose, for [known issues](bug-late-duplicates.md#what-remains). We did not trace those seeds, and the loose bounds could hide another bug |
-| `check/loss.py` lets a lookup get 503 after a fence on any account, and not only on an inherited one | Not run | The old rule was wrong, since a lost site may have charged any own ID. A survivor's yes must now be found, which is stricter |
-| `check/lateness.py` gives a verdict 500 ms if the one site that seemed down gave a fresh yes meanwhile | Not run | The old rule was wrong, since that yes shows that there was no partition |
+| `testing/blackbox/loss.py` lets a lookup get 503 after a fence on any account, and not only on an inherited one | Not run | The old rule was wrong, since a lost site may have charged any own ID. A survivor's yes must now be found, which is stricter |
+| `testing/blackbox/lateness.py` gives a verdict 500 ms if the one site that seemed down gave a fresh yes meanwhile | Not run | The old rule was wrong, since that yes shows that there was no partition |
 
-The other new excuses in `check/` apply only to new kinds of call or fault.
+The other new excuses in `testing/blackbox/` apply only to new kinds of call or fault.
 
 **The changes from `8b297955` to `286d008e`** were read too, and none is looser.
 `LeasesTest.retriesDoNotKeepALeaseThatHasBecomeUntrue` had required a `cut_off` that was [itself a bug](bug-cut-off-behind-a-duplicate.md), and its new story has the same assertions.

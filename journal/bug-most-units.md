@@ -7,7 +7,7 @@
 **The fix** (`Headroom`). Each site may sell an account a sixtieth of the most, about 150 trillion units, unasked. A purchase beyond that waits until every site has answered its `Intent`, and so do all of that account's later ones.
 The answers go by way of the steward, behind their senders' own sales, so they bring the whole total. Purchases that race, and would not all fit, are told `unavailable`.
 
-**Tests.** `MostUnitsTest`, with random races. On real processes, `check/spot most_units` now holds.
+**Tests.** `MostUnitsTest`, with random races. On real processes, `testing/blackbox/spot most_units` now holds.
 
 **What it cost.** Three kinds of message, and three more hops for the purchases of such an account, which can make them late between far sites. Other accounts pay one look at a row.
 

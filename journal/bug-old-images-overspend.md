@@ -32,7 +32,7 @@ An image that includes a machine's memory brings its mark back too. So does a `-
 
 `OldImagesTest` covers the marks and the command, and `VouchingTest` the other sites' word. `MembersStorm` ends by starting a restored minority beside all retired machines. `OldImagesIT` gives the command on real processes.
 `VouchingTest.aSiteThatLosesPowerInACutServesWithinThirtySeconds` and `OldImagesTest.aSiteThatLostPowerStartsWithNobodysWord` show the wait, and are expected to fail.
-A simulated loss of power clears the mark, and a simulated operator then gives the command only where no other site can vouch, so that the command hides no stall. The operator of `check/lab.py` does the same.
+A simulated loss of power clears the mark, and a simulated operator then gives the command only where no other site can vouch, so that the command hides no stall. The operator of `testing/blackbox/lab.py` does the same.
 
 ## Cost
 

@@ -9,7 +9,7 @@ The fix below has been replaced by [generations](generations.md), under which no
 **The fix.** An own ID is replayed for an eighth more than the period, however long it is stored. And the [dates](bug-late-duplicates.md) that other sites put on their lanes show a returning site how long ago its last reading was,
 so the IDs from before that reading age by as much. The wall clock is still not trusted to drop an ID.
 
-**Tests.** `RetentionTest.anOwnIdIsNewSoonAfterAShortPeriod` and `ownIdsAgeWhileTheirSiteIsOff`. On real processes, `check/spot own_id_is_new_in_time` now holds. It cost nothing beyond those dates.
+**Tests.** `RetentionTest.anOwnIdIsNewSoonAfterAShortPeriod` and `ownIdsAgeWhileTheirSiteIsOff`. On real processes, `testing/blackbox/spot own_id_is_new_in_time` now holds. It cost nothing beyond those dates.
 
 **What remains.** The time off does not count for the IDs that came after the last reading which another site had, nor until the site has heard from one. Readings used to be a 64th of the period apart, and a site that is at work
 now sends one each minute (`RetentionTest.soDoThoseOfItsLastMinutes`, which failed before), at the cost of three small messages for each pair of sites and direction.

@@ -16,7 +16,7 @@ If only its heir had been cut off, every purchase of that cut was missing. A hol
 - A new site that hears of its steward's fence also waits until the heir knows of it. Before, the heir could call that purchase's units `insufficient`.
 
 **Tests.** `SurvivorsKnowledgeTest` (the stories on purchases), `WitnessTest`, and `RosterInAnyOrderTest`, whose games now require every purchase that was acknowledged in reach.
-`LossesBounded` and `check/loss.py` excuse a forgotten purchase only if its seller was cut off from all others.
+`LossesBounded` and `testing/blackbox/loss.py` excuse a forgotten purchase only if its seller was cut off from all others.
 
 **Cost.**
 - A purchase at its own steward takes a round trip to the nearest site, where it took one commit. So does a minted one while its steward is cut off. If that site is over 150 ms away, a partitioned seller first says `unavailable`, and the retry gets the yes.
@@ -29,7 +29,7 @@ If only its heir had been cut off, every purchase of that cut was missing. A hol
 - In the urgent lane alone, a burst of 20,000 purchases blocked a 50 kB/s link (`BackgroundTrafficTest`). Beyond 128 unanswered, they now take the bulk lane.
 - A handover at the forwarding site cost a purchase a second trip (`HandOverTest`), until the briefing carried the frames.
 
-**Rerun.** On real processes, `check/spot last_purchases_of_a_lost_steward` holds: `purchased` was 972, of which 968 had been acknowledged.
+**Rerun.** On real processes, `testing/blackbox/spot last_purchases_of_a_lost_steward` holds: `purchased` was 972, of which 968 had been acknowledged.
 
 **An independent attempt to break it** found that an operator could block an acknowledged purchase whose witness was cut off from the heir. The customer was then to be paid for it, and its units came back in the write-off as well.
 A purchase is now neither called unknown nor blocked until the census has ended (`SuspensionsTest.aPurchaseThatAWitnessHasYetToPassOnIsNotBlocked`), so reopening waits for as long as a member is cut off.
@@ -52,7 +52,7 @@ The losses that are listed for a lost book include [what the lost sites last spe
 **What failed.** With a message for each sale, a flood of purchases took more work than `HostileTenantTest` allows. An entry's sales to one account now share one.
 And a witness that was sent a copy as well fell behind 20,000 minted purchases a second on one core (`SettlingAfterACutTest`). It now takes the total from the request to attest, and passes it on to the members that are cut off.
 
-**Rerun.** On real processes, `check/spot two_sites_lost` and `last_purchases_of_a_lost_steward` hold. Neither checks the purchases after two losses.
+**Rerun.** On real processes, `testing/blackbox/spot two_sites_lost` and `last_purchases_of_a_lost_steward` hold. Neither checks the purchases after two losses.
 
 **What remains.** A purchase is [lost with all the sites that it has reached](bug-what-only-a-lost-site-knew.md).
 

@@ -19,7 +19,7 @@ A node that runs on two machines counts among the minority of disks that may be 
 A roll call that just half of the site vouches for may now do without a quarter of it at most (`Attendance.meetsEveryRollCall`).
 
 **Tests.** `TwinsTest`; `RandomFaultsTest.everyPromiseHoldsWhileTwoMachinesRunAsOneNode`; `PeerNetworkTest.twoMachinesThatRunAsOnePeerAreBothHeardAndBothReached`;
-and `models/twins.pml`, which has one twin and leaves out terms and lost disks.
+and `testing/models/twins.pml`, which has one twin and leaves out terms and lost disks.
 
 **Rerun** on four real processes with TLS: the old machine was not admitted and raised the alarm, and only one of the two redemptions of 100 was accepted.
 

@@ -15,7 +15,7 @@ Between leaders, only the file's first five members spoke, and only to those gat
 **An option that lost.** A leader that hears no site could hand over. But it cannot tell its own fault from its site's, so an isolated site would change leaders for ever. And no successor helps if each node lacks some route.
 
 **Tests.** `LeaderWithoutUplinkTest`, `HalfLostRoutesTest`, `GatewaysDownTest` and `NewcomersNotYetStartedTest` fail without the fix, as does `LostRoutesGameTest`, which draws such faults at every site at once.
-That game also passed 500 further seeds. On real processes, `check/spot leader_off_the_wan` now holds.
+That game also passed 500 further seeds. On real processes, `testing/blackbox/spot leader_off_the_wan` now holds.
 
 **What it cost.** Packets have one more field, and two kinds are new. A carried packet takes one or two more hops inside the sites, and is sent twice. While a site is cut off, its followers pass on about 75 small datagrams a second for each link between them.
 

@@ -29,7 +29,7 @@ A flood of 44,000 balance reads a second also crowds out those redemptions, but 
 ## The stall that real processes still showed
 
     ./escrow train
-    tools/overload pause
+    testing/tools/overload pause
 
 This is the first case on real processes: twelve one-node sites on six cores, beside one process that makes the calls through the library and also plays the wide-area network.
 [An independent check](checks-before-the-new-ledger.md#overload) ran it at `ac4fefd`, on idle cores. Before the pause there were 601,021 verdicts in 10 s, and after it no call was told `insufficient` until 8 s after the load had stopped.
@@ -55,7 +55,7 @@ That process carries every packet between sites, so its stall of over a second w
 
 **What it cost.** The ledger's rules and its checkpoint changed. After an outage of more than a second or so, the library's backlog leaves gradually: over some seconds, if its calls need a far site. A call that is near its deadline by then may end undecided where it would have had one more try.
 
-**Rerun.** `tools/overload pause` **passed** at `614e70a`, with its load and limits unchanged, on six cores of a machine whose other cores were busy.
+**Rerun.** `testing/tools/overload pause` **passed** at `614e70a`, with its load and limits unchanged, on six cores of a machine whose other cores were busy.
 It had 600,040 verdicts in the 10 s before the pause, and 633,484 from 20 to 30 s after it. The books were exact 2.3 s after the load stopped, other accounts kept their 120 yeses a second, and nobody was told `cut_off`.
 
 **The recovery is not smooth.** Verdicts returned 4 s after the pause, at up to 100,000 a second. They then stopped twice more, for 4 and 5 s, so the backlog took 30 s to drain and about 700,000 calls ended undecided or turned away.
@@ -90,7 +90,7 @@ Calls that can only fail used up the spare tokens too, once they were over a thi
 
 ## The relapses
 
-**How it showed.** `tools/overload pause` both passed and [failed](checks-before-the-new-ledger.md#overload) in independent checks, and where it passed, verdicts stopped again and again for half a minute.
+**How it showed.** `testing/tools/overload pause` both passed and [failed](checks-before-the-new-ledger.md#overload) in independent checks, and where it passed, verdicts stopped again and again for half a minute.
 At `a842324b`, on six cores of a busy machine, it failed in both of two runs, and before the pause: 16,742 and 31,161 of 600,000 calls got a verdict.
 
 **The causes.** We traced it with a build that printed each leader's entries, stalls, pings and verdicts every second, and with a profile of the callers' process.
@@ -107,7 +107,7 @@ The batches would have let a busy account's line outlive the snapshot that refus
 Two tests had to change. `BackpressureTest.aStewardThatTakesNothingLimitsItsLaneToo` makes its first calls on another account, so that it still meets the lane's limit and not the new one.
 The games of `HostileTenantTest` give the steward the further entries that it asks for, with no time passing.
 
-**Rerun.** `tools/overload pause` **passed once and failed once,** with its load and limits unchanged, so the bug is still open. In the first run verdicts returned 2 s after the pause and did not stop again. The backlog was gone after 7 s, no call ended undecided or turned away after the pause,
+**Rerun.** `testing/tools/overload pause` **passed once and failed once,** with its load and limits unchanged, so the bug is still open. In the first run verdicts returned 2 s after the pause and did not stop again. The backlog was gone after 7 s, no call ended undecided or turned away after the pause,
 and the books were exact 1.5 s after the load stopped. In the second, on a later commit, they returned as soon but kept stopping for a second or two. From 20 to 30 s after the pause it had 253,530, where 300,012 are needed.
 These are all the runs with the printing or the fixes. The machine's other work varied, so the rows compare only roughly.
 

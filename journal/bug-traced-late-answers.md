@@ -42,5 +42,5 @@ A link could stay with datagrams while they are the faster way, as it does when 
 Three sites served 44 to 55 s after nine nodes on full cores had lost power. The three nodes whose logs we read took 15 to 21 s to start and to ask for `confirm-nodes`. The first word of it reached a node after 36 s, since the check started one command for each site on the same cores.
 At one site the word then came every 8 s, and lapsed after 3 s each time. That is [a bug that has since been fixed](bug-old-images-overspend.md#a-confirmation-after-a-fence), whose test is `ConfirmNodesCommandTest.aHungNodeDoesNotKeepTheWordFromTheOthers`.
 
-We ran `check/run --lab --disks --seed 42002 --faults blackout --duration 70 --rate 40` with nine nodes and their load on three cores. After its second loss of power the nodes took 25 to 34 s to start and to ask, and the commands about 9 s more to start.
+We ran `testing/blackbox/run --lab --disks --seed 42002 --faults blackout --duration 70 --rate 40` with nine nodes and their load on three cores. After its second loss of power the nodes took 25 to 34 s to start and to ask, and the commands about 9 s more to start.
 Each site then served within 0.6 s of its first word, and no word lapsed. The check still reported the nodes as stuck and not ready, since it allows 30 s in all. So what remains is the time that so many Java processes need to start on too few cores.

@@ -15,4 +15,4 @@ A first fix covered only nodes that knew of their own removal, and seed 50166 of
 
 **Reruns.** `DiskStormTest` passes seeds 701034, 702163, 703824, 704404, 704417, 704881, 705087, 705107 and 708394, which failed.
 Seed 703652 was the rig's fault: a node that woke from a pause was handed two editions of the file in the wrong order. It now reads the file as it stands, as a real node does, and the seed passes.
-`./escrow simulate --seed 81006426 --operations` passes. On real processes, `check/spot power_lost_after_a_retirement` passed three times of three.
+`./escrow simulate --seed 81006426 --operations` passes. On real processes, `testing/blackbox/spot power_lost_after_a_retirement` passed three times of three.

@@ -28,7 +28,7 @@ The first argument holds for any group of sites: one that is cut off from the re
 **An independent attempt to break it** could not refute the three arguments. They did not cover the IDs that a steward charged
 while only its heir was cut off, which [now have a witness](bug-ids-after-a-stewards-fence.md). The third rests on reading the contract's "one site per account" as a site that must decide in a cut.
 
-It also found a fourth fault on real processes, twice in one run of `check/run --seed 84201 --duration 60 --lose steward --cut-first --cut-in-census`. A steward refused the loser of a race on the winner's promise not to withdraw.
+It also found a fourth fault on real processes, twice in one run of `testing/blackbox/run --seed 84201 --duration 60 --lose steward --cut-first --cut-in-census`. A steward refused the loser of a race on the winner's promise not to withdraw.
 If a cut caught the grant and the steward was then lost, nobody won, and the units were written off.
 That is [cured](racers.md#when-the-steward-is-lost): the loser's site now carries a copy of the grant.
 

@@ -8,7 +8,7 @@
 
 **The fix.** A node that has just woken passes on nothing from other sites, which repeat what matters (`Switchboard`). That lasts until its next tick, by when it has read its sockets (`Ticker`).
 
-**Tests.** `TroubledLinksTest.aCutStandsWhenAFormerLeaderWakesWithPacketsFromBeforeIt` and `TickerTest` fail without the fix. On real processes, `check/run --seed 9205 --faults pause_leader,all_alone,isolate,pause_follower --duration 110 --rate 40` then had no such answer.
+**Tests.** `TroubledLinksTest.aCutStandsWhenAFormerLeaderWakesWithPacketsFromBeforeIt` and `TickerTest` fail without the fix. On real processes, `testing/blackbox/run --seed 9205 --faults pause_leader,all_alone,isolate,pause_follower --duration 110 --rate 40` then had no such answer.
 It paused four nodes in a cut, one of them a leader. We did not show that it would have had one before.
 
 **What it cost.** What a follower drops after a pause must be sent again.

@@ -23,7 +23,7 @@ and the steward another to its heir. Neither was measured at full scale. The for
 
 **What remains** is [what only the lost sites knew](bug-what-only-a-lost-site-knew.md).
 
-**Rerun.** On real processes, `check/spot steward_lost_in_a_joins_census` holds. It depends on timing, and was run once.
+**Rerun.** On real processes, `testing/blackbox/spot steward_lost_in_a_joins_census` holds. It depends on timing, and was run once.
 
 ## A steward and its heir
 

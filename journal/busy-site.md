@@ -1,7 +1,7 @@
 # Keeping a busy site's nodes at work
 
 **Problem.** At its limit a site of 3 left half of its 8 cores idle, and even the leader's loop, which sets the pace, worked only 70 to 80% of the time.
-Figures are from `tools/one-site`'s load (24,000 calls open) on a machine whose other work moves them by a quarter from run to run.
+Figures are from `testing/tools/one-site`'s load (24,000 calls open) on a machine whose other work moves them by a quarter from run to run.
 
 **Cause** (read from the code, and borne out by the cure). A node applied every committed entry before it looked at its sockets again. So the leader applied a whole round of calls,
 then sent the next round at once; and the followers, who learn of commits with new entries, applied the last round before they acknowledged the new. They worked in turn.

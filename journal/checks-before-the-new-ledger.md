@@ -1,6 +1,6 @@
 # The independent checks before the new ledger
 
-`git show d183e898:check/RESULTS.md` has the last of these records in full. They judged 124 promises.
+`git show d183e898:testing/blackbox/RESULTS.md` has the last of these records in full. They judged 124 promises.
 
 | Promises | Held | Held in part | Broken | Known to break | Not checked | Withdrawn |
 |---|--:|--:|--:|--:|--:|--:|
@@ -19,7 +19,7 @@ Twice, `escrow fence` refused a site that had been killed in a cut, just after t
 
 ## Overload
 
-`tools/overload pause` is the case that first showed [the steward's collapse](bug-steward-collapse.md), and no part of `check/`.
+`testing/tools/overload pause` is the case that first showed [the steward's collapse](bug-steward-collapse.md), and no part of `testing/blackbox/`.
 Twelve sites ask for an empty account 60,000 times a second, and its steward pauses for 0.6 s.
 
 | Commit | Result | What happened |

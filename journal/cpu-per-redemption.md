@@ -12,9 +12,9 @@ This is where the time went. [Keeping the nodes at work](busy-site.md) gained mo
 clusters. So steps were compared by running both builds at once on the same cores. Syncs, TLS and
 tokens were on. CPU is seconds per million redemptions, over all three nodes.
 
-`escrow bench` is open loop, and past capacity its retries measure the driver. So `tools/Flood.java`
+`escrow bench` is open loop, and past capacity its retries measure the driver. So `testing/tools/Flood.java`
 keeps 16,000 or 24,000 calls open, as the peers' driver does, checks each answer, and audits the
-balances. `tools/one-site` runs it. Profiles are async-profiler's, on 2 million Zipf accounts.
+balances. `testing/tools/one-site` runs it. Profiles are async-profiler's, on 2 million Zipf accounts.
 
 ## Steps
 
@@ -77,7 +77,7 @@ At `58c956e`, one after another:
 | In huge pages | 362,000 | 8.7 | 52 | 42 |
 | In huge pages, all touched at the start | 509,000 | 5.4 | 2 | 23 |
 
-`tools/one-site` uses the last, and [the guide](../docs/operating.md) advises it for a busy node. It is not the default, since it takes 60% of any machine at once, and delays a restart.
+`testing/tools/one-site` uses the last, and [the guide](../docs/operating.md) advises it for a busy node. It is not the default, since it takes 60% of any machine at once, and delays a restart.
 
 **Collectors**, each beside a site on G1 at the same time and on the same cores, with touched heaps. CPU on skewed accounts and on one:
 
@@ -157,7 +157,7 @@ The last also shrinks a job array's requests from about 35 bytes to 20, and adds
 What remains is flat: the ledger 40% of the loop, drafting and lookups 20%, and under a tenth each for taking calls in, encoding, TLS and writing the log. Twice PostgreSQL would need about a third of all that to go.
 
 ## Beside the peers, after these changes
-On two eight-core virtual machines, three turns of each commit on each, with `tools/one-site`'s flags and shorter phases. The machines' hosts were shared, and slower than the one that did a million a second.
+On two eight-core virtual machines, three turns of each commit on each, with `testing/tools/one-site`'s flags and shorter phases. The machines' hosts were shared, and slower than the one that did a million a second.
 The new commit is about `767e7e7`, with the four commits that end in `92c68bc`.
 
 | | `6394f50` | New | Peers, in the same turns |
@@ -174,7 +174,7 @@ The longer tail of a skewed flood is not traced; it is not the collector, and bu
 **A later commit did worse.** `128a092` ran once on each machine: 920,000 and 734,000 a second on one account, and 48 and 46 s per million at 33,000 a second. In turns with the "new" commit above, on 500,000 accounts,
 it took 38 to 50 against 29 to 38. We suspect its more frequent checkpoints (`f31993c`), each of which cuts a run of IDs short, since its leader woke readers and the other's hardly did. The hosts' noise is as large.
 
-    taskset -c 0-7 tools/one-site throughput
+    taskset -c 0-7 testing/tools/one-site throughput
 
 ## Against the targets
 
@@ -189,4 +189,4 @@ ready-made WAL segments with no checkpoints (PostgreSQL), and no sync on a repli
 
 20 million accounts did not fit then. [They do now](account-rows.md).
 
-    taskset -c 16-23 tools/one-site throughput http ids idle waits
+    taskset -c 16-23 testing/tools/one-site throughput http ids idle waits

@@ -56,7 +56,7 @@ Such a site says `unavailable`, promptly, for a cut's first 10 s, and raises an 
 since a node that starts during a cut could not tell. Few seeds have a cut of 10 s, so they say little of what follows one.
 
 **What we got wrong.**
-- We first gave every link without beacons 3 s. The simulator was content, and `check/run` had 1,846 late answers: the demo's proxy carried no UDP,
+- We first gave every link without beacons 3 s. The simulator was content, and `testing/blackbox/run` had 1,846 late answers: the demo's proxy carried no UDP,
   so **no run on one machine had ever used a beacon**. The proxy now carries them.
 - With the clock left to beacons alone, a node that had lost them for 700 ms was cut at its next hiccup. An overworked node does lose them.
   So each packet echoes the last one heard, and a proof must be of a moment since the last echo.
@@ -70,7 +70,7 @@ holds up has longer, and should wait. Both begin as a gap; after a step in delay
 - The added delay is the most that beacons show on any link. It used to come from this site's own round trips, which missed other sites' links, and took packets held by a brief cut for delay.
 - Waiting longer for a cut that is still going round its detour (970 ms, not 750) put one seed on time and made three later, since reports of it also come by the detour. We took it out.
 - A busy leader leaves gaps too, and on real processes they were nine in ten of all late answers. So heartbeats say for how long their sender has run without a pause.
-- The contract gives a healing link 500 ms, with nothing for forwarding. We allowed for it, and `check/run` found those calls late. Taking it away for all of the 750 ms after a break
+- The contract gives a healing link 500 ms, with nothing for forwarding. We allowed for it, and `testing/blackbox/run` found those calls late. Taking it away for all of the 750 ms after a break
   then made 820 calls late in `wipe`, so only those made within 400 ms lose it.
 
 **Elections.** The design had several nodes of each site send heartbeats all the time. Here followers

@@ -57,7 +57,7 @@ A follower could keep the links instead. That was argued away: its death would s
 
 ## Every run
 
-With TLS, at 100,000 a second. `tools/machines`, or in the first run of `faults` its forerunner, played the faults. Nothing was overspent, lost, charged twice or wrongly refused in any.
+With TLS, at 100,000 a second. `testing/tools/machines`, or in the first run of `faults` its forerunner, played the faults. Nothing was overspent, lost, charged twice or wrongly refused in any.
 
 | | Commit, or near it | Elections under load | p50 ms | `late` | `unsettled` |
 |---|---|--:|--:|--:|--:|

@@ -34,7 +34,7 @@ Within those 118 ms, any of these can happen at `sin`, and a caller there can be
 A top-up at a third site ends the refusal [as it ends any that is kept](bug-kept-refusal-after-a-top-up.md). `id_reused` and `expired` stay true, so the forwarder simply keeps those, like a yes.
 
 **Tests.** `TimeBoundsTest.aRetryOfAFarMintedIdGetsItsRefusalWhileAThirdSiteIsCutOff` and `AdmittedLinkLimitsTest.inAPartitionARetryGetsAFarSitesRefusal` failed before.
-`LeasesTest` has each rule and a game in any order, and `WaitingInAPartitionTest` a top-up and a reused ID. On real processes, `check/spot far_refusal_in_a_cut` and `far_yes_in_a_cut` held.
+`LeasesTest` has each rule and a game in any order, and `WaitingInAPartitionTest` a top-up and a reused ID. On real processes, `testing/blackbox/spot far_refusal_in_a_cut` and `far_yes_in_a_cut` held.
 
 **Cost.** Five new messages, and one more commit for such a redemption. A top-up at the decider waits for the round trip, so it can be `unavailable` at first, and for up to 1.4 s if the forwarder has just been cut off.
 An attempt just after a revocation, such as one after the heal, waits for it too. The lease assumes that clocks' rates differ by under a tenth. If a leader's two clocks both stand still, it [lacks the notices](bug-kept-refusal-after-a-top-up.md#a-retry-that-outran-the-news) that a repeated refusal needs.

@@ -6,7 +6,7 @@ holder, holder to steward, steward to asker. The prototype took 520 to 603 ms wh
 its way out, and relied on stewards hearing of all spending at once.
 
 These choices were argued from the delays in `wan-12.json`. Their safety is checked in
-`models/escrow.pml`, and their timing by the `late` counter in the simulator.
+`testing/models/escrow.pml`, and their timing by the `late` counter in the simulator.
 
 **A loan on its way out.** The holder has nothing to give when the call for help comes, and waiting
 for the loan to arrive and go back is a fourth hop.

@@ -1,13 +1,13 @@
 # The independent check
 
-`check/` was written from the documents alone, by people who had written none of the service. [`check/PROMISES.md`](../check/PROMISES.md) lists
+`testing/blackbox/` was written from the documents alone, by people who had written none of the service. [`testing/blackbox/PROMISES.md`](../testing/blackbox/PROMISES.md) lists
 the promises and how each is tested. A seed fixes the draws, not the timing, so only a scripted test shows that a finding is mended.
 
 ## After the changes to links, queues and the store
 Six runs at `1e757f9`, each on its own eight-core machine and without the start-up cache, made 1.6 million calls under 258 faults. The check's code was unchanged, and no run was repeated.
 **One balance was judged wrong (finding 18). No yes, refusal or total was, and every run had late answers.**
 
-| `check/run --seed` | Calls | Wrong | Late | Of those, undecided in a partition |
+| `testing/blackbox/run --seed` | Calls | Wrong | Late | Of those, undecided in a partition |
 |---|--:|--:|--:|--:|
 | `601 --duration 300` | 401,365 | 0 | 178 | 92 |
 | `602 --nodes 4 --duration 180` | 266,145 | 0 | 174 | 111 |
@@ -30,7 +30,7 @@ New stories and scenes changed what each seed draws, so these seeds do not compa
 All runs shared a busy machine, so slow answers say little. "Before its merge" means a build of that fix on its own branch. The first seven runs also showed the known faults
 that their builds had not yet fixed: quoted keys, false figures in partial balances, and giving up after 100 ms.
 
-| Build | `check/run --seed` | Calls | Result |
+| Build | `testing/blackbox/run --seed` | Calls | Result |
 |---|---|--:|---|
 | `30e40c5` | `31 --faults short_cuts,isolate,no_leader --duration 70 --rate 60` | 38,888 | **17 of 433 refused IDs were charged afterwards,** 6 after `cut_off` and 11 after a 404. 18 probes were ready without a leader |
 | `30e40c5` | `32 --lose steward --cut-first --faults isolate --duration 20 --rate 50` | 52,846 | **139 purchases were credited twice, and 52 accounts overspent** |
@@ -53,7 +53,7 @@ Two kinds of late answer in these runs may be the check's error. They are still 
 ### After that round's last fixes
 Five runs at `ca04852`, each on its own eight-core machine, made 1.4 million calls under 245 faults. **None had a wrong answer, and all had late ones.**
 
-| `check/run --seed` | Calls | Late | Of those, undecided in a partition |
+| `testing/blackbox/run --seed` | Calls | Late | Of those, undecided in a partition |
 |---|--:|--:|--:|
 | `501 --duration 300` | 393,405 | 220 | 105 |
 | `502 --nodes 4 --duration 180` | 244,883 | 42 | 41 |
@@ -72,7 +72,7 @@ One loss of slack stays. A partitioned site now waits the contract's 150 ms, so 
 Every run is here, on real processes, and none was repeated without a change. **None that was judged had a wrong answer.** The last three are of the last change to the service.
 The others shared their few cores with other work, so their late answers say little.
 
-| Commit | Cores | `check/run` | Calls | Faults | Wrong | Late: connected | partitioned |
+| Commit | Cores | `testing/blackbox/run` | Calls | Faults | Wrong | Late: connected | partitioned |
 |---|--:|---|--:|--:|--:|--:|--:|
 | `4f21600` | 5 | `--seed 11 --sites iad,fra,sin,sjc,gru,syd --lose steward --cut-first --duration 150`, which had shown finding 15 | 285,532 | 80 | 0 | 1 | 12 |
 | `0f6d950` | 5 | `--seed 14 --lose steward --cut-first --duration 120 --rate 60`. **Spoilt:** the shell that had started it ended while a site was paused, so the system woke that site's nodes and hung up on them | 271,533 | 37 | void | | |

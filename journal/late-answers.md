@@ -59,7 +59,7 @@ Each but the last has a scripted test, which failed before its cure. Of seeds 1 
 | A handover left a forwarded call waiting until the last moment | It gets the usual slack |
 | Requests that chased purchases, with no fault at all | [See racers](racers.md) |
 
-On real processes, `check/run --duration 170` (68 faults, 176,278 calls, a busy machine) then had no wrong answer and 11 late ones, against 53 before. Eight were racers caught by a cut.
+On real processes, `testing/blackbox/run --duration 170` (68 faults, 176,278 calls, a busy machine) then had no wrong answer and 11 late ones, against 53 before. Eight were racers caught by a cut.
 One cure there was for [true retries that met a handover](sending-twice.md).
 
 **Being on time cost three wrong answers.** Seed 4553 said `cut_off` while the only way round a cut link was a 604 ms round trip, which beacons took too long to prove.

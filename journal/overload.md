@@ -17,7 +17,7 @@ entry had no room for counts.
 nothing. Every figure is from a busy machine, on which the same step varies by a third, so rows compare only roughly.
 
     mvn -q package -DskipTests
-    ESCROW_BUILT=1 taskset -c 3-7 java -XX:+UseZGC -cp cli/target/escrow.jar:bench/target/test-classes \
+    ESCROW_BUILT=1 taskset -c 3-7 java -XX:+UseZGC -cp cli/target/escrow.jar:testing/bench/target/test-classes \
       dev.escrow.bench.run.OverloadBenchmark 0,1,2 2 100000 200000 400000 800000 800000 100000 '400000?'
 
 | Step | Most served, a second | Offered | Yeses a second then |

@@ -79,7 +79,7 @@ larger than the balance. Two of twelve busy sites then held nothing for an hour.
 The first version made every ask wait for its grant before it counted in full. The average rises while a batch is granted, so that
 undercounted a new account's first burst: `bursts` had 10.84% of its yeses wait over five seeds, against 10.70% with the threshold.
 
-These are the runs of `tools/compare-placement`, just before and after this change and the [bounds on one account](hostile-tenants.md).
+These are the runs of `testing/tools/compare-placement`, just before and after this change and the [bounds on one account](hostile-tenants.md).
 
 | | `peak` | `hot-drain` | `churn` | `silence` | `bursts` | `swing` | `uneven` |
 |---|--:|--:|--:|--:|--:|--:|--:|

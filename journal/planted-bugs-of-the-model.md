@@ -1,7 +1,7 @@
 # Planting the model's bugs in the ledger
 
 The ledger's model has 53 deliberate bugs. That the model notices them says nothing about whether the code's tests would.
-`tools/planted-bugs` had only six of them among its 22, and only the simulator hunted them.
+`testing/tools/planted-bugs` had only six of them among its 22, and only the simulator hunted them.
 
 It now has 64 bugs, of which 48 are the model's. **At `83e50c90` all 64 were caught,** in under 13 minutes on four cores of a crowded machine, with `SEEDS=40`. The work found no bug in the ledger itself.
 

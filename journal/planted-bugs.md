@@ -1,6 +1,6 @@
 # Would the simulator notice a bug?
 
-**Problem.** Seeds that pass say little unless a wrong protocol would fail them. `tools/planted-bugs` makes sixteen one-line edits, each alone,
+**Problem.** Seeds that pass say little unless a wrong protocol would fail them. `testing/tools/planted-bugs` makes sixteen one-line edits, each alone,
 and runs seeds until one fails. Each edit is compiled with `javac` into a folder that leads the class path. Switches in the shipped code
 and a Maven build for each bug were not tried. `BugsTest` fails the build when an edit no longer applies.
 

@@ -34,7 +34,7 @@ A loser at the steward's own site has nobody to carry a copy, so it always waits
 
 **Tests.** `RacesTest` has the copy before and after the news of the fence, and a game that loses the steward at any step. `SurvivorsKnowledgeTest.oneOfTwoRacersWinsThoughTheirStewardIsLostWithItsGrantOnTheWay`,
 `TimeBoundsTest.aRequestThatBeatNobodyGetsAVerdictDuringACut` and `.aRacerForTheLastUnitsGetsAVerdictDuringACut` failed before.
-On real processes, `check/spot racers_caught_by_a_cut` held three times of three.
+On real processes, `testing/blackbox/spot racers_caught_by_a_cut` held three times of three.
 
 **Cost.** Losers who used to rely on a promise wait a round trip longer, within their 500 ms. Callers at the steward win ties. More sites send an offer with each ask, so an oversized request in a cut's first moment strands their rights too.
 Of seeds 1 to 700 with their faults taken out, the same two have late answers as before. The rules' version is raised.

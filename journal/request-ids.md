@@ -5,7 +5,7 @@
 **The problem.** A retry must count once, and a cut-off site must keep serving. Two sites that
 cannot talk cannot both accept an ID and also agree that only one did. The contract therefore has two
 forms of ID; this entry is about making each of them exact. The choices were argued and then held to
-`LedgerTest`, `AnyOrderTest`, `models/escrow.pml` and the simulator, not compared by benchmark.
+`LedgerTest`, `AnyOrderTest`, `testing/models/escrow.pml` and the simulator, not compared by benchmark.
 
 **What is stored.** A 128-bit fingerprint of account, kind and ID. A site sees 3 billion IDs a day,
 so 64 bits would collide every few days, and a collision is a free job. It is a SHA-256 keyed

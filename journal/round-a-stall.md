@@ -3,7 +3,7 @@
 **Replaced, except for the IDs' window.** Datagrams no longer race the connection: they [carry everything that fits](one-datagram-per-link.md). This entry describes the earlier design.
 
 **The problem.** TCP holds everything behind one lost packet, and needs two round trips to come back after a cut. At `6836501`, 65 of 10,000 seeds were late for a stall that had
-outlasted its fault, and `check/run` on six sites had 16 forwarded calls told `unavailable` too late after a heal. Beacons showed all the while that the network worked.
+outlasted its fault, and `testing/blackbox/run` on six sites had 16 forwarded calls told `unavailable` too late after a heal. Beacons showed all the while that the network worked.
 
 **Datagrams beside the connection** (`Express`). Packets between sites already stand loss and repeats, so a copy can go by UDP. Each is [sealed](security.md).
 The question was when to send them.
@@ -20,7 +20,7 @@ The question was when to send them.
 A lane sends at most 32 KB of copies in a round trip, and [IDs fewer](election-storm.md), so at full load they keep a site up but do not carry its traffic. When an added delay ends, what is sent next still waits behind
 what was sent before, for about a round trip.
 
-`check/run` has since had no wrong answer. On five cores of a busy machine:
+`testing/blackbox/run` has since had no wrong answer. On five cores of a busy machine:
 
 | Commit | Shape | Late while connected |
 |---|---|---|

@@ -19,7 +19,7 @@ in the page cache. 10,000 IDs a second, 770,000 kept, over 30 s (the last row: 1
 passed its audit.
 
     ESCROW_NODE_OPTS='-Xmx1g -Xms1g -Descrow.slices=5 -Descrow.filterBytes=120000' \
-      java --enable-native-access=ALL-UNNAMED -Xmx1g -cp 'cli/target/lib/*' tools/Soak.java \
+      java --enable-native-access=ALL-UNNAMED -Xmx1g -cp 'cli/target/lib/*' testing/tools/Soak.java \
       DIR iad 5 30 rate=10000 wait=70 measure=30 kill=follower wait=2 measure=10 restart wait=5
 
 | Slices | Filters a node, kB | Reads/s: leader; site | Lookup, ms an entry | Leader's TCP segments/s | Cores: leader; follower |
@@ -35,7 +35,7 @@ passed its audit.
 takes 0.1 to 1.1 ms, and disks have no limit. Other work is free, so the probing that slices take
 off the leader does not show. Callers' messages and TCP's acknowledgements are not counted.
 
-    java -cp 'cli/target/lib/*' tools/RoutedSlices.java 20 SLICES FILTER_BYTES 100000
+    java -cp 'cli/target/lib/*' testing/tools/RoutedSlices.java 20 SLICES FILTER_BYTES 100000
 
 | Slices | Filters a node, kB | Reads/s: leader; site | p50; p99.9, ms | Leader's messages/s | One node down: leader's reads/s; p99.9 |
 |---|--:|--:|--:|--:|--:|

@@ -14,7 +14,7 @@ and `faults` is no better than before. This entry gathers the whole-cluster runs
 | A restart does less first | [Cold starts](cold-starts.md) |
 
 ## The runs
-Each is one run with TLS and `tools/machines/play`, on virtual machines that differ up to fourfold in speed. Some lose 10 to 35% of their time to their hosts, load machines included.
+Each is one run with TLS and `testing/tools/machines/play`, on virtual machines that differ up to fourfold in speed. Some lose 10 to 35% of their time to their hosts, load machines included.
 No two rows share machines, so **none of them is a fair comparison of commits.** Nothing was overspent, lost, charged twice or wrongly refused in any.
 
 | Workload | Nodes | Commit | p50 | p99 | p99.9 ms | `late` |

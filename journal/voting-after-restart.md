@@ -18,7 +18,7 @@ The rule must be safe with any minority of such disks, and must let a site recov
 | No floor on logs | It elects a node that lacks committed entries | Spin, and 21 of 300 random runs |
 | One round of roll call, our first design | An entry commits between two answers, on the caller's forgotten acknowledgement, and the leader then loses its disk too | Found by argument, then a scripted test of 5 nodes; 0 of 300 random runs |
 
-**Model.** `models/rejoin.pml` has no error in any of these. The first runs in `mvn verify`; the others were run once, with hash compaction.
+**Model.** `testing/models/rejoin.pml` has no error in any of these. The first runs in `mvn verify`; the others were run once, with hash compaction.
 
 | Nodes | Terms | Nodes that may lose data, one at a time | States |
 |---|---|---|---|

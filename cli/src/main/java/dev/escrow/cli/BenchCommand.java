@@ -103,7 +103,8 @@ final class BenchCommand implements Callable<Integer> {
 
   // Lets a workload with faults run on separate machines, whose links really break. The gain was
   // not measured. It is off because it needs a bench --host on each of them. Turn it on for the
-  // load of such a run, as tools/machines/play does. See journal/injecting-faults.md for what one
+  // load of such a run, as testing/tools/machines/play does. See journal/injecting-faults.md for
+  // what one
   // machine cannot show.
   @Option(names = "--faults-by-hosts", description = "The cluster's machines play the faults.")
   boolean faultsByHosts;

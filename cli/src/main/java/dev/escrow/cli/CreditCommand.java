@@ -2,7 +2,7 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
-import dev.escrow.core.Loss;
+import dev.escrow.ledger.model.Loss;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.escrow.core.Loss;
+import dev.escrow.ledger.model.Loss;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Set;

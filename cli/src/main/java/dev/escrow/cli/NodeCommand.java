@@ -3,10 +3,10 @@ package dev.escrow.cli;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import dev.escrow.core.Digest;
-import dev.escrow.core.IdKind;
-import dev.escrow.core.Rules;
 import dev.escrow.host.Host;
+import dev.escrow.ledger.model.Digest;
+import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.node.Node;
 import dev.escrow.server.Logging;
 import dev.escrow.server.NodeBackend;
@@ -220,7 +220,7 @@ final class NodeCommand implements Callable<Void> {
   static void halt(Throwable failure) {
     try {
       var log = LoggerFactory.getLogger(Server.class);
-      if (failure instanceof Rules.UnknownException
+      if (failure instanceof ProtocolVersion.UnknownException
           || failure instanceof Digest.MismatchException) {
         log.error("Halting: {}", failure.getMessage());
       } else {

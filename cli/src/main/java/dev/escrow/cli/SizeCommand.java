@@ -1,7 +1,7 @@
 package dev.escrow.cli;
 
-import dev.escrow.core.IdKind;
-import dev.escrow.core.Topology;
+import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
 import java.util.List;

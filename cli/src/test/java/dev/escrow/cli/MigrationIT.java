@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.MintedId;
 import dev.escrow.bench.demo.DemoFile;
-import dev.escrow.node.Cluster;
-import dev.escrow.node.Translator;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.request.Translator;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
@@ -59,7 +59,8 @@ class MigrationIT {
   @BeforeAll
   static void requireThePreviousRelease() {
     Tools.require(
-        Files.exists(OLD.resolve("cli/target/escrow.jar")), "run tools/build-previous-release");
+        Files.exists(OLD.resolve("cli/target/escrow.jar")),
+        "run testing/tools/build-previous-release");
   }
 
   @AfterEach

@@ -1,0 +1,51 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.escrow</groupId>
+    <artifactId>escrow</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>escrow-ledger</artifactId>
+  <description>The ledger of one site: pure decisions, with no I/O, threads or clocks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-base</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores.
+         Maven must then load their classes itself. -->
+    <profile>
+      <id>several-jvms</id>
+      <activation>
+        <jdk>[25,)</jdk>
+      </activation>
+      <properties>
+        <forkCount>0.1C</forkCount>
+      </properties>
+    </profile>
+  </profiles>
+</project>

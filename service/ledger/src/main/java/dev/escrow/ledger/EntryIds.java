@@ -1,0 +1,92 @@
+package dev.escrow.ledger;
+
+import dev.escrow.ledger.channel.Frame;
+import dev.escrow.ledger.channel.MessageCodec;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.ids.OwnIds;
+import dev.escrow.ledger.ids.PurchaseIds;
+import dev.escrow.ledger.model.Charge;
+import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.state.LedgerStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The keys that the ledger will look up on its {@link LedgerStorage} when it applies some frames
+ * and requests. A node uses this to read the disk beforehand. A key that is missing here costs a
+ * read on the loop, and never an answer.
+ */
+public final class EntryIds {
+  private final List<Key> own = new ArrayList<>();
+  private final List<Key> minted = new ArrayList<>();
+  private final List<Key> purchases = new ArrayList<>();
+
+  public EntryIds(List<Frame> frames, List<Request> requests, List<IndexReport> reports) {
+    for (Frame frame : frames) {
+      frame.records().forEach(record -> MessageCodec.skim(record, this::add));
+    }
+    reports.forEach(this::add);
+    for (Request request : requests) {
+      RequestId id = request.id();
+      if (id != null) {
+        of(IdKind.of(request, id)).add(id.key());
+      }
+    }
+  }
+
+  public static EntryIds of(Entry entry) {
+    return new EntryIds(entry.frames(), entry.requests(), entry.indexReports());
+  }
+
+  private void add(Message message) {
+    if (message instanceof Message.VoidCharge order) {
+      own.add(OwnIds.returnedKey(order.charge()));
+    } else if (message instanceof Message.Replay replay) {
+      own.add(replay.charge().id());
+    } else if (message instanceof Message.Poll poll && poll.id() != null) {
+      own.add(poll.id());
+    }
+  }
+
+  /** A steward's own duplicates and asks are answered in the entry that reports their matches. */
+  private void add(IndexReport report) {
+    report.matches().forEach(match -> own.add(OwnIds.returnedKey(match.later())));
+    report.askMatches().forEach(match -> own.add(match.charge().id()));
+  }
+
+  public void addAll(EntryIds more) {
+    IdKind.ALL.forEach(kind -> of(kind).addAll(more.of(kind)));
+  }
+
+  public List<Key> of(IdKind kind) {
+    return switch (kind) {
+      case OWN -> own;
+      case MINTED -> minted;
+      case PURCHASE -> purchases;
+    };
+  }
+
+  /** The further keys that the ledger will look up once it has found these charges. */
+  public List<Key> following(IdKind kind, Map<Key, Charge> found) {
+    if (found.isEmpty() || kind == IdKind.MINTED) {
+      return List.of();
+    }
+    List<Key> further = new ArrayList<>();
+    for (Key id : of(kind)) {
+      Charge charge = found.get(id);
+      if (charge != null && kind == IdKind.OWN) {
+        further.addAll(OwnIds.keysFollowing(id));
+        further.add(OwnIds.returnedKey(id, charge.position()));
+      } else if (charge != null) {
+        further.addAll(PurchaseIds.keysFollowing(id));
+      }
+    }
+    return further;
+  }
+}

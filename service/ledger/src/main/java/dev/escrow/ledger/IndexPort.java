@@ -1,0 +1,125 @@
+package dev.escrow.ledger;
+
+import dev.escrow.ledger.context.Comparisons;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.IndexInput;
+import dev.escrow.ledger.dedup.IndexReport.AskMatch;
+import dev.escrow.ledger.dedup.IndexReport.Match;
+import dev.escrow.ledger.dedup.OpenAsk;
+import dev.escrow.ledger.dedup.RecountInput;
+import dev.escrow.ledger.dedup.RecountPage;
+import dev.escrow.ledger.dedup.Watermarks;
+import dev.escrow.ledger.membership.Recount;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.read.Reads;
+import dev.escrow.ledger.steward.Claims;
+import dev.escrow.ledger.steward.Steward;
+import dev.escrow.ledger.steward.Voids;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects a ledger's parts with its duplicate indexes: what an index reads, and who hears its
+ * reports. Redemptions and lookups both ask about IDs, in one sequence of positions.
+ */
+final class IndexPort implements IndexInput, Comparisons.Listener {
+  private final LedgerContext site;
+  private final Claims claims;
+  private final Steward steward;
+  private final Reads reads;
+  private final Voids voids;
+  private final Recount recount;
+
+  IndexPort(
+      LedgerContext site,
+      Claims claims,
+      Steward steward,
+      Reads reads,
+      Voids voids,
+      Recount recount) {
+    this.site = site;
+    this.claims = claims;
+    this.steward = steward;
+    this.reads = reads;
+    this.voids = voids;
+    this.recount = recount;
+  }
+
+  @Override
+  public void onMatch(Match match) {
+    voids.onMatch(match);
+    reads.onMatch(match);
+  }
+
+  @Override
+  public void onAskMatch(int slot, AskMatch match) {
+    steward.onAskMatch(slot, match);
+    reads.onAskMatch(slot, match);
+  }
+
+  @Override
+  public void onRecount(int slot, RecountPage page) {
+    recount.onPage(slot, page);
+  }
+
+  @Override
+  public void onCompared(int slot) {
+    steward.onCompared(slot);
+  }
+
+  @Override
+  public int self() {
+    return site.self;
+  }
+
+  @Override
+  public Topology topology() {
+    return site.topology;
+  }
+
+  @Override
+  public ChargeSource ownStreams() {
+    return site.chargeStreams;
+  }
+
+  @Override
+  public Watermarks logged(int slot, int range) {
+    return site.comparisons.ofRange(slot, range);
+  }
+
+  @Override
+  public List<Match> lastLoggedMatches() {
+    return site.comparisons.lastLoggedMatches();
+  }
+
+  @Override
+  public @Nullable RecountInput awaitedRecount(int slot) {
+    return recount.awaitsIndex(slot) ? recount : null;
+  }
+
+  @Override
+  public long settled(int slot) {
+    return site.generations.settled(slot);
+  }
+
+  @Override
+  public long lastAsk(int slot) {
+    return claims.lastAsk(slot);
+  }
+
+  @Override
+  public List<OpenAsk> openAsks(int slot, long after) {
+    return List.copyOf(claims.openAsks(slot).tailMap(after, false).values());
+  }
+
+  @Override
+  public int openAskCount(int slot) {
+    return claims.openAsks(slot).size();
+  }
+
+  @Override
+  public boolean isOpenAsk(int slot, long position) {
+    return claims.openAsks(slot).containsKey(position);
+  }
+}

@@ -1,0 +1,179 @@
+package dev.escrow.ledger.context;
+
+import com.google.protobuf.ByteString;
+import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.proto.ChargeStreamState;
+import dev.escrow.ledger.state.LedgerStorage;
+import dev.escrow.ledger.state.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This site's charges of callers' own IDs to the accounts of one slot, in the order of their
+ * positions.
+ *
+ * <p>Each generation starts a new {@link ChargeBlock}, and all of its blocks but the last are full.
+ * A position's block therefore follows by division, and a stream of any length needs no index. The
+ * newest block is part of the ledger's snapshot until it is complete, and then goes to the spool.
+ */
+final class ChargeStream {
+  /** The charges of one generation. */
+  private static final class Segment {
+    final long firstBlock;
+    long lastPosition;
+
+    Segment(long firstBlock, long lastPosition) {
+      this.firstBlock = firstBlock;
+      this.lastPosition = lastPosition;
+    }
+
+    long generation() {
+      return Position.generation(lastPosition);
+    }
+  }
+
+  private final int payer;
+  private final int slot;
+  private final LedgerStorage.Spool spool;
+  private final Supplier<Table> accounts;
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private ChargeBlock open = new ChargeBlock();
+  private long awaited;
+
+  /**
+   * @param accounts has a row for each account that is charged
+   */
+  ChargeStream(int payer, int slot, LedgerStorage.Spool spool, Supplier<Table> accounts) {
+    this.payer = payer;
+    this.slot = slot;
+    this.spool = spool;
+    this.accounts = accounts;
+  }
+
+  /** Returns the charge's position. Neither the generation nor the tick ever falls. */
+  long append(Request.Redeem charge, long generation, long tick) {
+    return append(
+        ChargeRecord.Kind.REDEMPTION,
+        charge.id().key(),
+        charge.account(),
+        charge.units(),
+        generation,
+        tick);
+  }
+
+  long append(ChargeRecord.Kind kind, Key id, Key account, long units, long generation, long tick) {
+    if (segments.isEmpty() || segments.getLast().generation() < generation) {
+      seal();
+      segments.add(new Segment(spool.end(), Position.of(generation, 0)));
+    }
+    int accountRow = accounts.get().numberOf(account);
+    open.add(kind, id, accountRow, units, tick);
+    if (open.size() == ChargeBlock.CAPACITY) {
+      seal();
+    }
+    return ++segments.getLast().lastPosition;
+  }
+
+  private void seal() {
+    if (open.size() > 0) {
+      spool.append(open.encode());
+      open.clear();
+    }
+  }
+
+  /** The end of the stream while its site is in that generation. */
+  long end(long generation) {
+    long last = segments.isEmpty() ? Position.START : segments.getLast().lastPosition;
+    return Math.max(last, Position.of(generation, 0));
+  }
+
+  long awaited() {
+    return awaited;
+  }
+
+  void markAwaited(long position) {
+    awaited = Math.max(awaited, position);
+  }
+
+  /** The batch ends early at a block that is not yet in memory. */
+  StreamBatch read(long after, int maxRecords, long generation) {
+    List<ChargeRecord> records = new ArrayList<>();
+    long through = after;
+    for (Segment segment : segments) {
+      through = Math.max(through, Position.of(segment.generation(), 0));
+      while (through < segment.lastPosition) {
+        long passed = Position.sequence(through);
+        ChargeBlock block =
+            records.size() < maxRecords
+                ? blockIfInMemory(segment.firstBlock + passed / ChargeBlock.CAPACITY)
+                : null;
+        if (block == null) {
+          return new StreamBatch(payer, slot, after, through, records);
+        }
+        int index = (int) (passed % ChargeBlock.CAPACITY);
+        while (index < block.size() && records.size() < maxRecords) {
+          records.add(recordOf(block, index++, ++through));
+        }
+      }
+    }
+    return new StreamBatch(payer, slot, after, Math.max(through, end(generation)), records);
+  }
+
+  private @Nullable ChargeBlock blockIfInMemory(long number) {
+    if (number == spool.end()) {
+      return open;
+    }
+    byte[] bytes = spool.readWithoutWaiting(number);
+    return bytes == null ? null : ChargeBlock.decode(bytes);
+  }
+
+  private ChargeRecord recordOf(ChargeBlock block, int index, long position) {
+    return new ChargeRecord(
+        block.kind(index),
+        block.id(index),
+        accounts.get().key(block.accountRow(index)),
+        block.units(index),
+        payer,
+        position,
+        block.tick(index));
+  }
+
+  void forgetThrough(long generation) {
+    while (!segments.isEmpty() && segments.getFirst().generation() <= generation) {
+      segments.removeFirst();
+      if (segments.isEmpty()) {
+        open.clear();
+      }
+      spool.trim(segments.isEmpty() ? spool.end() : segments.getFirst().firstBlock);
+    }
+  }
+
+  ChargeStreamState save() {
+    var state =
+        ChargeStreamState.newBuilder()
+            .setOpenBlock(ByteString.copyFrom(open.encode()))
+            .setAwaited(awaited);
+    for (Segment segment : segments) {
+      state.addSegments(
+          ChargeStreamState.Segment.newBuilder()
+              .setFirstBlock(segment.firstBlock)
+              .setLastPosition(segment.lastPosition));
+    }
+    return state.build();
+  }
+
+  void load(ChargeStreamState state) {
+    open = ChargeBlock.decode(state.getOpenBlock().toByteArray());
+    awaited = state.getAwaited();
+    for (ChargeStreamState.Segment segment : state.getSegmentsList()) {
+      segments.add(new Segment(segment.getFirstBlock(), segment.getLastPosition()));
+    }
+  }
+}

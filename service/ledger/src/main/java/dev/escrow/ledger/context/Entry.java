@@ -1,0 +1,200 @@
+package dev.escrow.ledger.context;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.channel.Frame;
+import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.model.Confirmation;
+import dev.escrow.ledger.model.Digest;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Receipt;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a site's log: all that the ledger learns of the world, time included.
+ *
+ * @param elapsedMillis monotonic time since the previous entry; too little is harmless
+ * @param wallMillis the leader's wall clock, used only to judge the age of minted IDs
+ * @param wasAway whether this site may have been down long enough for others to act without it
+ * @param objections what other sites have said of this one's right to serve
+ * @param timing in each leader's first entry and after a change, so that replicas agree even if
+ *     their files do not
+ * @param disks how much space the site has left
+ * @param agreedDigest what a majority of the replicas has as its {@link Ledger#digest}
+ * @param departures news for {@link Ledger#departedFrom}, by site
+ * @param indexReports what this site's duplicate indexes have found
+ * @param confirmations whether the callers of stale redemptions still wait
+ */
+public record Entry(
+    long elapsedMillis,
+    long wallMillis,
+    View view,
+    boolean wasAway,
+    Objections.News objections,
+    Topology.@Nullable Timing timing,
+    List<Receipt> receipts,
+    List<Frame> frames,
+    List<Request> requests,
+    Disks disks,
+    @Nullable Digest agreedDigest,
+    Map<Integer, Long> departures,
+    List<IndexReport> indexReports,
+    List<Confirmation> confirmations) {
+
+  /** The levels of free space that the ledger tells apart. */
+  public enum Disks {
+    AMPLE,
+    /** The site lacks the space to remember more of its callers' IDs. */
+    LOW,
+    /** It also lacks the space for a larger checkpoint. */
+    CRITICAL;
+
+    private static final Disks[] ALL = values();
+  }
+
+  /** An entry without confirmations. */
+  public Entry(
+      long elapsedMillis,
+      long wallMillis,
+      View view,
+      boolean wasAway,
+      Objections.News objections,
+      Topology.@Nullable Timing timing,
+      List<Receipt> receipts,
+      List<Frame> frames,
+      List<Request> requests,
+      Disks disks,
+      @Nullable Digest agreedDigest,
+      Map<Integer, Long> departures,
+      List<IndexReport> indexReports) {
+    this(
+        elapsedMillis,
+        wallMillis,
+        view,
+        wasAway,
+        objections,
+        timing,
+        receipts,
+        frames,
+        requests,
+        disks,
+        agreedDigest,
+        departures,
+        indexReports,
+        List.of());
+  }
+
+  /**
+   * An entry that says nothing of the replicas' disks and digests, or of departures or the indexes.
+   */
+  public Entry(
+      long elapsedMillis,
+      long wallMillis,
+      View view,
+      boolean wasAway,
+      Objections.News objections,
+      Topology.@Nullable Timing timing,
+      List<Receipt> receipts,
+      List<Frame> frames,
+      List<Request> requests) {
+    this(
+        elapsedMillis,
+        wallMillis,
+        view,
+        wasAway,
+        objections,
+        timing,
+        receipts,
+        frames,
+        requests,
+        Disks.AMPLE,
+        null,
+        Map.of(),
+        List.of());
+  }
+
+  public boolean disksFull() {
+    return disks != Disks.AMPLE;
+  }
+
+  public Encoder encode(Encoder out) {
+    view.encode(ProtocolVersion.stamp(out).count(elapsedMillis).signed(wallMillis));
+    objections.encode(out.flag(wasAway)).flag(timing != null);
+    if (timing != null) {
+      timing.encode(out);
+    }
+    out.all(receipts, receipt -> receipt.encode(out)).all(frames, frame -> frame.encode(out));
+    encodeRequests(out);
+    out.count(disks.ordinal()).flag(agreedDigest != null);
+    if (agreedDigest != null) {
+      agreedDigest.encode(out);
+    }
+    out.all(departures.entrySet(), news -> out.count(news.getKey()).bits(news.getValue()));
+    out.all(indexReports, report -> report.encode(out));
+    return out.all(confirmations, confirmation -> confirmation.encode(out));
+  }
+
+  public static Entry decode(Decoder in) {
+    ProtocolVersion.check(in, "an entry of this site's log");
+    return new Entry(
+        in.count(),
+        in.signed(),
+        View.decode(in),
+        in.flag(),
+        Objections.News.decode(in),
+        in.flag() ? Topology.Timing.decode(in) : null,
+        in.all(() -> Receipt.decode(in)),
+        in.all(() -> Frame.decode(in)),
+        decodeRequests(in),
+        in.oneOf(Disks.ALL),
+        in.flag() ? Digest.decode(in) : null,
+        decodeDepartures(in),
+        in.all(() -> IndexReport.decode(in)),
+        in.all(() -> Confirmation.decode(in)));
+  }
+
+  /** Consecutive requests for one account, such as a job array's, name it only once. */
+  private void encodeRequests(Encoder out) {
+    out.count(requests.size());
+    Key account = null;
+    for (Request request : requests) {
+      boolean repeated = request.account().equals(account);
+      out.flag(repeated);
+      if (!repeated) {
+        account = request.account();
+        account.encode(out);
+      }
+      request.encodeWithoutAccount(out);
+    }
+  }
+
+  private static List<Request> decodeRequests(Decoder in) {
+    List<Request> requests = new ArrayList<>();
+    in.repeat(
+        () -> {
+          boolean repeated = in.flag();
+          if (repeated && requests.isEmpty()) {
+            throw new MalformedException("the first request names no account");
+          }
+          Key account = repeated ? requests.getLast().account() : Key.decode(in);
+          requests.add(Request.decodeFor(account, in));
+        });
+    return requests;
+  }
+
+  private static Map<Integer, Long> decodeDepartures(Decoder in) {
+    Map<Integer, Long> bySite = new TreeMap<>();
+    in.repeat(() -> bySite.put(in.below(Topology.MAX_SITES), in.bits()));
+    return bySite;
+  }
+}

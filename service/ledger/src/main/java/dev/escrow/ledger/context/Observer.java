@@ -1,0 +1,32 @@
+package dev.escrow.ledger.context;
+
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request;
+
+/** Hears what a ledger does. Every replica of a site tells its own observer the same story. */
+public interface Observer {
+  /** What follows, up to {@link #applied}, is the work of this entry. They count from 0. */
+  default void applying(long number, Entry entry) {}
+
+  default void applied() {}
+
+  /**
+   * Each request gets exactly one answer, in its own entry or a later one. Tickets number the
+   * requests in the order of the log.
+   */
+  default void answered(long ticket, Answer answer) {}
+
+  /** News of this purchase has been put in the streams to the sites that want it. */
+  default void toppedUp(Key purchaseId) {}
+
+  /** Rights left for another site. */
+  default void transferred(int to, Key account, long units) {}
+
+  /** So many more units of this site's charge have come back, since it was a duplicate. */
+  default void returned(ChargeRecord charge, long units) {}
+
+  /** A redemption could not be answered in its own entry. */
+  default void waited(Request.Redeem request) {}
+}

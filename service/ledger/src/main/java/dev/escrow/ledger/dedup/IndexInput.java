@@ -1,0 +1,36 @@
+package dev.escrow.ledger.dedup;
+
+import dev.escrow.ledger.model.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an index replica reads from the ledger on its own node, which may lag behind the log. */
+public interface IndexInput {
+  int self();
+
+  Topology topology();
+
+  ChargeSource ownStreams();
+
+  /** The watermarks that the log last took for the range. */
+  Watermarks logged(int slot, int range);
+
+  /** The matches in the last entry that had any. A replica need not report these again. */
+  List<IndexReport.Match> lastLoggedMatches();
+
+  /** It is null unless the ledger waits for the slot's {@link RecountPage}s. */
+  @Nullable RecountInput awaitedRecount(int slot);
+
+  /** No charge of this generation or an earlier one is voided again. It starts at -1. */
+  long settled(int slot);
+
+  /** The position of the slot's latest own-ID ask, whether or not that is still open. */
+  long lastAsk(int slot);
+
+  /** The open asks beyond that position. The cost does not depend on how many precede it. */
+  List<OpenAsk> openAsks(int slot, long after);
+
+  int openAskCount(int slot);
+
+  boolean isOpenAsk(int slot, long position);
+}

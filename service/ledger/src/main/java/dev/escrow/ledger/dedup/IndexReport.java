@@ -1,0 +1,107 @@
+package dev.escrow.ledger.dedup;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an index replica tells its site's log. Reports may be lost, repeated and reordered.
+ *
+ * @param ranges the hash ranges for which the watermarks hold, a bit each. A report that names none
+ *     only brings some matches early
+ * @param generation at least the highest among the records that it has compared
+ * @param tick likewise
+ * @param matches every match within these watermarks that has not been logged, and perhaps others
+ */
+public record IndexReport(
+    int slot,
+    int ranges,
+    long generation,
+    long tick,
+    Watermarks watermarks,
+    List<Match> matches,
+    List<AskMatch> askMatches,
+    @Nullable RecountPage recount) {
+  /** The most of each kind in one report, which keeps it under 80 KB. */
+  public static final int MAX_MATCHES = 256;
+
+  public IndexReport(
+      int slot,
+      int ranges,
+      long generation,
+      long tick,
+      Watermarks watermarks,
+      List<Match> matches,
+      List<AskMatch> askMatches) {
+    this(slot, ranges, generation, tick, watermarks, matches, askMatches, null);
+  }
+
+  static IndexReport empty(int slot) {
+    return new IndexReport(slot, 0, 0, 0, Watermarks.NONE, List.of(), List.of());
+  }
+
+  IndexReport with(RecountPage page) {
+    return new IndexReport(slot, ranges, generation, tick, watermarks, matches, askMatches, page);
+  }
+
+  /** Two duplicates, in {@link ChargeRecord#ORDER}. */
+  public record Match(ChargeRecord earlier, ChargeRecord later) {
+    public static Match of(ChargeRecord one, ChargeRecord other) {
+      return ChargeRecord.ORDER.compare(one, other) < 0
+          ? new Match(one, other)
+          : new Match(other, one);
+    }
+
+    public int range() {
+      return ChargeRecord.rangeOf(later.id());
+    }
+
+    /** Whether the log may still lack it, given its range's watermarks and its slot's settling. */
+    public boolean isNeeded(Watermarks logged, long settled) {
+      return later.generation() > settled
+          && later.kind() != ChargeRecord.Kind.IMPORTED
+          && !(logged.cover(earlier) && logged.cover(later));
+    }
+
+    void encode(Encoder out) {
+      earlier.encode(out);
+      later.encode(out);
+    }
+
+    static Match decode(Decoder in) {
+      ChargeRecord earlier = ChargeRecord.decode(in);
+      ChargeRecord later = ChargeRecord.decode(in);
+      if (!earlier.duplicates(later) || ChargeRecord.ORDER.compare(earlier, later) >= 0) {
+        throw new MalformedException("a match is not two duplicates in order");
+      }
+      return new Match(earlier, later);
+    }
+  }
+
+  /** A charge of the ID of the {@link OpenAsk} at that position. */
+  public record AskMatch(long ask, ChargeRecord charge) {}
+
+  public Encoder encode(Encoder out) {
+    watermarks.encode(out.count(slot).count(ranges).count(generation).count(tick));
+    out.all(matches, match -> match.encode(out));
+    out.all(askMatches, match -> match.charge.encode(out.count(match.ask)));
+    out.flag(recount != null);
+    return recount == null ? out : recount.encode(out);
+  }
+
+  public static IndexReport decode(Decoder in) {
+    return new IndexReport(
+        in.below(Topology.MAX_SITES),
+        in.below(ChargeRecord.ALL_RANGES + 1),
+        in.count(),
+        in.count(),
+        Watermarks.decode(in),
+        in.all(() -> Match.decode(in)),
+        in.all(() -> new AskMatch(in.count(), ChargeRecord.decode(in))),
+        in.flag() ? RecountPage.decode(in) : null);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.escrow.ledger.dedup;
+
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Configuration;
+import dev.escrow.ledger.model.Key;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records and cursors of one {@link DuplicateIndex}.
+ *
+ * <p>A crash may lose the latest additions, but a cursor never outlives the records before it. A
+ * read sees every record that was added before it began, and may give a record twice, though not in
+ * two pages of one scan. It hands its result over on the caller's thread, either at once or later.
+ */
+public interface IndexStorage {
+  /** A scan goes from 0 up to this. Only the storage knows what the numbers between them mean. */
+  long SCAN_END = Long.MAX_VALUE;
+
+  /**
+   * One step of a scan, which may have found nothing.
+   *
+   * @param next where the following step begins, or {@link #SCAN_END}
+   */
+  record Page(List<ChargeRecord> records, long next) {}
+
+  /** Every record up to these positions is stored or forgotten. */
+  Positions cursors();
+
+  /** The highest among the records that were ever added. */
+  long highestGeneration();
+
+  /** The highest among the records that were ever added. */
+  long highestTick();
+
+  /** Whether the caller may add more. If not, the disk is full or has fallen behind. */
+  boolean hasRoom();
+
+  /** Adding a record again changes nothing. */
+  void add(List<ChargeRecord> records);
+
+  /** Raises a cursor. A lower position changes nothing. */
+  void advance(int payer, long position);
+
+  /** The last configuration that was {@linkplain #markRecovered marked}, if any. */
+  @Nullable Configuration recoveredUnder();
+
+  /**
+   * Notes that it holds fenced payers' records as recovered under this configuration. Like a
+   * cursor, the mark never outlives the records before it.
+   */
+  void markRecovered(Configuration configuration);
+
+  /** Allows the records of this generation and earlier ones to go. */
+  void forgetThrough(long generation);
+
+  /** Finds every record of these IDs. */
+  void find(List<Key> ids, Consumer<List<ChargeRecord>> done);
+
+  /** Finds some of the records beyond the floors, and aims for no more than so many. */
+  void scan(Positions floors, long from, int records, Consumer<Page> done);
+
+  /**
+   * Finds some of the IDs that have several records, of which one is beyond the floors. A page has
+   * every record of such an ID, and may have other records too.
+   */
+  void scanRepeated(Positions floors, long from, Consumer<Page> done);
+
+  /**
+   * Sets what to run when damage has emptied the storage, cursors included. Reads that were under
+   * way then never finish.
+   */
+  void whenLost(Runnable listener);
+}

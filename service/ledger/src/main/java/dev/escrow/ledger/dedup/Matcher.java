@@ -1,0 +1,227 @@
+package dev.escrow.ledger.dedup;
+
+import static dev.escrow.ledger.dedup.IndexReport.MAX_MATCHES;
+
+import dev.escrow.ledger.dedup.IndexReport.AskMatch;
+import dev.escrow.ledger.dedup.IndexReport.Match;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Configuration;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Position;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a steward's {@link DuplicateIndex} that compares. All of its state is in memory.
+ *
+ * <p>Each record and each ask is looked up once, as it arrives, so a pair is found by the second of
+ * the two. Records that were stored before the matcher was made are compared by one scan. Lookups
+ * finish in any order, so the watermarks are those from before the oldest that is unfinished.
+ */
+final class Matcher {
+  /** Bounds the memory that a slow disk can tie up. */
+  private static final int MAX_IDS_IN_LOOKUPS = 1 << 16;
+
+  private final int slot;
+  private final IndexStorage storage;
+  private final Supplier<@Nullable Configuration> recoveredUnder;
+  private final Runnable wake;
+  private final WatchedAsks asks;
+  private final Set<Match> matches = new LinkedHashSet<>();
+  private final SequencedMap<Long, Watermarks> marksBeforeLookup = new LinkedHashMap<>();
+  private final Positions scanFloors;
+  private IndexInput input;
+  private long lookups;
+  private int idsInLookups;
+  private long scanPoint;
+  private boolean awaitsPage;
+
+  Matcher(
+      int slot,
+      IndexStorage storage,
+      IndexInput input,
+      Supplier<@Nullable Configuration> recoveredUnder,
+      Runnable wake) {
+    this.slot = slot;
+    this.storage = storage;
+    this.input = input;
+    this.recoveredUnder = recoveredUnder;
+    this.wake = wake;
+    asks = new WatchedAsks(slot);
+    scanFloors = scanFloors(slot, input);
+  }
+
+  /**
+   * A match that is still needed has a record beyond the logged watermarks, and also a record of an
+   * unsettled generation. Either set is therefore enough to scan. The first is the smaller after a
+   * restart, and the second at a new steward.
+   */
+  private static Positions scanFloors(int slot, IndexInput input) {
+    List<Watermarks> logged = logged(slot, input);
+    Positions covered =
+        Positions.byPayer(
+            payer -> logged.stream().mapToLong(marks -> marks.covered(payer)).min().orElseThrow());
+    Positions settled = Positions.byPayer(_ -> Position.of(input.settled(slot) + 1, 0));
+    return covered.reach(settled, input.topology().roster().members()) ? covered : settled;
+  }
+
+  private static List<Watermarks> logged(int slot, IndexInput input) {
+    return IntStream.range(0, ChargeRecord.RANGES)
+        .mapToObj(range -> input.logged(slot, range))
+        .toList();
+  }
+
+  /** Whether the node has gone back to an older checkpoint, whose asks this has passed. */
+  boolean isAheadOf(IndexInput latest) {
+    return latest.lastAsk(slot) < asks.last();
+  }
+
+  boolean hasRoom() {
+    return idsInLookups < MAX_IDS_IN_LOOKUPS && matches.size() <= MAX_MATCHES;
+  }
+
+  boolean isBusy() {
+    return isScanning() || !marksBeforeLookup.isEmpty();
+  }
+
+  private boolean isScanning() {
+    return scanPoint < IndexStorage.SCAN_END;
+  }
+
+  void advance(IndexInput latest) {
+    input = latest;
+    if (!matches.isEmpty()) {
+      input.lastLoggedMatches().forEach(matches::remove);
+    }
+    if (isScanning() && !awaitsPage && hasRoom()) {
+      awaitsPage = true;
+      storage.scanRepeated(scanFloors, scanPoint, this::takePage);
+    }
+    if (input.lastAsk(slot) > asks.last() && idsInLookups < 2 * MAX_IDS_IN_LOOKUPS) {
+      Watermarks before = arrived();
+      lookUp(before, asks.watchNew(input), found -> found.forEach(asks::compare));
+    }
+  }
+
+  private void takePage(IndexStorage.Page page) {
+    pairUp(page.records(), this::keep);
+    scanPoint = page.next();
+    awaitsPage = false;
+    wake.run();
+  }
+
+  /** Compares records that are about to be stored. */
+  void compare(List<ChargeRecord> records) {
+    records.forEach(asks::compare);
+    Map<Key, List<ChargeRecord>> byId = pairUp(records, this::keep);
+    lookUp(
+        arrived(),
+        records.stream().map(ChargeRecord::id).toList(),
+        found ->
+            found.forEach(
+                stored -> pair(stored, byId.getOrDefault(stored.id(), List.of()), this::keep)));
+  }
+
+  /** Compares the records with each other, and returns them by ID. */
+  static Map<Key, List<ChargeRecord>> pairUp(List<ChargeRecord> records, Consumer<Match> found) {
+    Map<Key, List<ChargeRecord>> byId = HashMap.newHashMap(records.size());
+    for (ChargeRecord record : records) {
+      List<ChargeRecord> others = byId.putIfAbsent(record.id(), List.of(record));
+      if (others != null) {
+        pair(record, others, found);
+        List<ChargeRecord> all = new ArrayList<>(others);
+        all.add(record);
+        byId.put(record.id(), all);
+      }
+    }
+    return byId;
+  }
+
+  private static void pair(ChargeRecord record, List<ChargeRecord> others, Consumer<Match> found) {
+    for (ChargeRecord other : others) {
+      if (record.duplicates(other) && !record.equals(other)) {
+        found.accept(Match.of(record, other));
+      }
+    }
+  }
+
+  private void keep(Match match) {
+    if (isNeeded(match)) {
+      matches.add(match);
+    }
+  }
+
+  private boolean isNeeded(Match match) {
+    return match.isNeeded(input.logged(slot, match.range()), input.settled(slot));
+  }
+
+  private void lookUp(Watermarks before, List<Key> ids, Consumer<List<ChargeRecord>> compare) {
+    long number = lookups++;
+    marksBeforeLookup.put(number, before);
+    idsInLookups += ids.size();
+    storage.find(
+        ids,
+        found -> {
+          compare.accept(found);
+          marksBeforeLookup.remove(number);
+          idsInLookups -= ids.size();
+          wake.run();
+        });
+  }
+
+  /** The watermarks that hold once every lookup so far has finished. */
+  private Watermarks arrived() {
+    return new Watermarks(storage.cursors(), asks.last(), recoveredUnder.get());
+  }
+
+  @Nullable IndexReport report() {
+    List<Match> needed = neededMatches(MAX_MATCHES + 1);
+    List<AskMatch> askMatches = asks.matches(input, MAX_MATCHES + 1);
+    Watermarks marks =
+        marksBeforeLookup.isEmpty() ? arrived() : marksBeforeLookup.firstEntry().getValue();
+    boolean complete =
+        !isScanning() && needed.size() <= MAX_MATCHES && askMatches.size() <= MAX_MATCHES;
+    int ranges = complete ? rangesAdvancedBy(marks) : 0;
+    if (ranges == 0 && needed.isEmpty() && askMatches.isEmpty()) {
+      return null;
+    }
+    return new IndexReport(
+        slot,
+        ranges,
+        storage.highestGeneration(),
+        storage.highestTick(),
+        ranges == 0 ? Watermarks.NONE : marks,
+        needed.subList(0, Math.min(needed.size(), MAX_MATCHES)),
+        askMatches.subList(0, Math.min(askMatches.size(), MAX_MATCHES)));
+  }
+
+  /** Also drops the matches that it finds to be no longer needed. */
+  private List<Match> neededMatches(int most) {
+    List<Match> needed = new ArrayList<>();
+    for (Iterator<Match> all = matches.iterator(); all.hasNext() && needed.size() < most; ) {
+      Match match = all.next();
+      if (isNeeded(match)) {
+        needed.add(match);
+      } else {
+        all.remove();
+      }
+    }
+    return needed;
+  }
+
+  private int rangesAdvancedBy(Watermarks marks) {
+    return marks.rangesAdvanced(
+        range -> input.logged(slot, range), input.topology().configuration());
+  }
+}

@@ -1,0 +1,160 @@
+package dev.escrow.ledger.dedup;
+
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Configuration;
+import dev.escrow.ledger.model.Key;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link IndexStorage} in plain collections. Tests use it, and hold the real one against it. */
+public final class MemoryIndexStorage implements IndexStorage {
+  /** Small, so that a test's scan takes several steps. */
+  private static final int REPEATED_RECORDS_PER_PAGE = 16;
+
+  private final NavigableMap<Key, Set<ChargeRecord>> byId =
+      new TreeMap<>(
+          Comparator.comparing(Key::high, Long::compareUnsigned).thenComparingLong(Key::low));
+  private final Consumer<Runnable> completions;
+  private Positions cursors = Positions.START;
+  private @Nullable Configuration recoveredUnder;
+  private long highestGeneration;
+  private long highestTick;
+  private long forgotten = -1;
+  private int losses;
+  private Runnable lossListener = () -> {};
+
+  /** Its reads finish at once. */
+  public MemoryIndexStorage() {
+    this(Runnable::run);
+  }
+
+  /** Each read finishes when the task that it gave to {@code completions} is run. */
+  public MemoryIndexStorage(Consumer<Runnable> completions) {
+    this.completions = completions;
+  }
+
+  public List<ChargeRecord> records() {
+    return byId.values().stream().flatMap(Set::stream).toList();
+  }
+
+  /** Acts as a damaged disk does. */
+  public void lose() {
+    byId.clear();
+    cursors = Positions.START;
+    recoveredUnder = null;
+    losses++;
+    lossListener.run();
+  }
+
+  @Override
+  public void whenLost(Runnable listener) {
+    lossListener = listener;
+  }
+
+  @Override
+  public Positions cursors() {
+    return cursors;
+  }
+
+  @Override
+  public long highestGeneration() {
+    return highestGeneration;
+  }
+
+  @Override
+  public long highestTick() {
+    return highestTick;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public void add(List<ChargeRecord> records) {
+    for (ChargeRecord record : records) {
+      highestGeneration = Math.max(highestGeneration, record.generation());
+      highestTick = Math.max(highestTick, record.tick());
+      if (record.generation() > forgotten) {
+        byId.computeIfAbsent(record.id(), _ -> new LinkedHashSet<>()).add(record);
+      }
+    }
+  }
+
+  @Override
+  public void advance(int payer, long position) {
+    cursors = cursors.raised(payer, position);
+  }
+
+  @Override
+  public @Nullable Configuration recoveredUnder() {
+    return recoveredUnder;
+  }
+
+  @Override
+  public void markRecovered(Configuration configuration) {
+    recoveredUnder = configuration;
+  }
+
+  @Override
+  public void forgetThrough(long generation) {
+    if (generation > forgotten) {
+      forgotten = generation;
+      byId.values().forEach(all -> all.removeIf(record -> record.generation() <= generation));
+      byId.values().removeIf(Set::isEmpty);
+    }
+  }
+
+  @Override
+  public void find(List<Key> ids, Consumer<List<ChargeRecord>> done) {
+    List<ChargeRecord> found = new ArrayList<>();
+    ids.forEach(id -> found.addAll(byId.getOrDefault(id, Set.of())));
+    finish(found, done);
+  }
+
+  @Override
+  public void scan(Positions floors, long from, int records, Consumer<Page> done) {
+    finish(page(from, records, all -> all.stream().filter(r -> !floors.cover(r)).toList()), done);
+  }
+
+  @Override
+  public void scanRepeated(Positions floors, long from, Consumer<Page> done) {
+    Function<Set<ChargeRecord>, List<ChargeRecord>> ifRepeated =
+        all ->
+            all.size() < 2 || all.stream().allMatch(floors::cover) ? List.of() : List.copyOf(all);
+    finish(page(from, REPEATED_RECORDS_PER_PAGE, ifRepeated), done);
+  }
+
+  private Page page(long from, int most, Function<Set<ChargeRecord>, List<ChargeRecord>> choose) {
+    List<ChargeRecord> found = new ArrayList<>();
+    long last = from;
+    for (var id : byId.tailMap(new Key(from << Integer.SIZE, Long.MIN_VALUE)).entrySet()) {
+      long point = id.getKey().high() >>> Integer.SIZE;
+      if (found.size() >= most && point > last) {
+        return new Page(found, point);
+      }
+      found.addAll(choose.apply(id.getValue()));
+      last = point;
+    }
+    return new Page(found, SCAN_END);
+  }
+
+  private <T> void finish(T result, Consumer<T> done) {
+    int lossesBefore = losses;
+    completions.accept(
+        () -> {
+          if (losses == lossesBefore) {
+            done.accept(result);
+          }
+        });
+  }
+}

@@ -1,0 +1,24 @@
+package dev.escrow.ledger.dedup;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.ledger.model.Configuration;
+
+/**
+ * Asks another replica of a slot's index for one page of its fenced payers' records. The source
+ * keeps no state, so a request may be lost or repeated.
+ *
+ * @param configuration the source answers only under the same one
+ * @param held the asker already has the records up to these positions
+ * @param from where in the source's {@link IndexStorage#scan} the page begins
+ */
+public record RecoveryRequest(Configuration configuration, Positions held, long from) {
+  public Encoder encode(Encoder out) {
+    configuration.encode(out);
+    return held.encode(out).count(from);
+  }
+
+  public static RecoveryRequest decode(Decoder in) {
+    return new RecoveryRequest(Configuration.decode(in), Positions.decode(in), in.count());
+  }
+}

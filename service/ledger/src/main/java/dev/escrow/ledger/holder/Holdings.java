@@ -1,0 +1,644 @@
+package dev.escrow.ledger.holder;
+
+import static dev.escrow.base.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.LedgerImport;
+import dev.escrow.ledger.context.Deferrals;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.context.Sweep;
+import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.Borrow;
+import dev.escrow.ledger.model.Message.Bought;
+import dev.escrow.ledger.model.Message.Confirm;
+import dev.escrow.ledger.model.Message.Gift;
+import dev.escrow.ledger.model.Message.Help;
+import dev.escrow.ledger.model.Message.Lend;
+import dev.escrow.ledger.model.Message.Offer;
+import dev.escrow.ledger.model.Message.Recall;
+import dev.escrow.ledger.model.Message.Release;
+import dev.escrow.ledger.model.Message.Report;
+import dev.escrow.ledger.model.Message.Return;
+import dev.escrow.ledger.model.Message.VoidCharge;
+import dev.escrow.ledger.model.Message.Voided;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Reach;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Stock;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.Totals;
+import dev.escrow.ledger.proto.HoldingsState;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.state.Restatement;
+import dev.escrow.ledger.state.Table;
+import dev.escrow.ledger.state.Table.Row;
+import dev.escrow.ledger.state.UnsettledColumns;
+import dev.escrow.ledger.steward.Books;
+import dev.escrow.ledger.steward.Placement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rights that this site holds, for every account. All safety rests here: a site spends only
+ * what it holds, and gives rights up before it sends them.
+ *
+ * <p>Spending is reported lazily. A steward that has not heard thinks the balance larger than it
+ * is, which costs a recall and never an answer.
+ */
+public final class Holdings implements Component {
+  // A local redemption touches only the first five columns, and UNSETTLED for an own ID.
+  private static final int HELD = 0;
+  private static final int SPENT = 1;
+  private static final int POSITION = 2;
+
+  // What has been spent since the last Report, and on how many requests.
+  private static final int SPENT_LATELY = 3;
+  private static final int REQUESTS = 4;
+
+  /** The flags below. */
+  private static final int FLAGS = 5;
+
+  /** What the present steward's pool has lent, less what has gone back. It may wrap round. */
+  private static final int BORROWED = 6;
+
+  /** A bit for each steward that has introduced an alias. */
+  private static final int INTRODUCED = 7;
+
+  private static final int SOLD = 8;
+
+  /** The part of that which was bought under minted IDs. */
+  private static final int MINTED_TOTAL = 9;
+
+  private static final int RETURNED = 10;
+
+  /** One more than the steward that the holding answers to, or 0 for the account's first. */
+  private static final int STEWARD = 11;
+
+  /** The first of the {@link UnsettledColumns}. */
+  private static final int UNSETTLED = 12;
+
+  /** The steward lacks something other than the latest requests. */
+  private static final int UNREPORTED = 1;
+
+  /** That includes a minted purchase. */
+  private static final int BOUGHT = 2;
+
+  /** The account is among the {@link Deferrals} for its steward. */
+  private static final int DEFERRED = 4;
+
+  public final Table table = new Table();
+  public final Gifts gifts = new Gifts();
+
+  /** A column for each site: its grants, and what was borrowed from it while it was the steward. */
+  private final Table fromStewards = new Table();
+
+  private final UnsettledColumns unsettled = new UnsettledColumns();
+
+  private final LedgerContext site;
+  private final Placement placement;
+  private final RequestIds ids;
+  private final Books books;
+  private final Deferrals deferrals;
+
+  /** What is still owed on each pledge that the steward has not released, oldest first. */
+  private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
+
+  private final Sweep sweep;
+
+  public Holdings(
+      LedgerContext site, Placement placement, RequestIds ids, Books books, Deferrals deferrals) {
+    this.site = site;
+    this.placement = placement;
+    this.ids = ids;
+    this.books = books;
+    this.deferrals = deferrals;
+    sweep = new Sweep(site, table);
+  }
+
+  public long held(Key account) {
+    Row row = table.find(account);
+    return row == null ? 0 : row.get(HELD);
+  }
+
+  /** The account's row, if it has one, ready to be changed. */
+  private @Nullable Row find(Key account) {
+    Row row = table.find(account);
+    return row == null ? null : movedIfDue(account, row);
+  }
+
+  public Row open(Key account) {
+    return movedIfDue(account, table.findOrAdd(account));
+  }
+
+  public long mintedTotal(Key account) {
+    return table.findOrBlank(account).get(MINTED_TOTAL);
+  }
+
+  /** For a {@link LedgerImport}: these rights count as a loan from the present steward's pool. */
+  public void importRights(Key account, long held, long mintedTotal) {
+    Row row = importedRow(account);
+    row.set(HELD, held);
+    row.set(BORROWED, held);
+    row.set(MINTED_TOTAL, mintedTotal);
+  }
+
+  /** For a {@link LedgerImport}: the totals that the steward's book has for this site already. */
+  public void importTotals(Key account, Totals totals) {
+    Row row = importedRow(account);
+    row.set(SOLD, totals.sold());
+    row.set(SPENT, totals.spent());
+  }
+
+  private Row importedRow(Key account) {
+    Row row = table.findOrAdd(account);
+    int steward = site.topology.stewardOf(account);
+    if (stewardOf(account, row) != steward) {
+      row.set(STEWARD, steward + 1L);
+    }
+    return row;
+  }
+
+  public void introduce(Key account) {
+    Row row = open(account);
+    row.set(INTRODUCED, row.get(INTRODUCED) | bitOf(site.topology.stewardOf(account), account));
+  }
+
+  public boolean isIntroduced(Key account, Row row, int steward) {
+    return (row.get(INTRODUCED) & bitOf(steward, account)) != 0;
+  }
+
+  /** The first steward has the lowest, so that the column is narrow. */
+  private long bitOf(int steward, Key account) {
+    return steward == site.topology.firstStewardOf(account) ? 1 : 2L << steward;
+  }
+
+  /** A new steward has lent nothing, and must hear of the holding before any other news of it. */
+  private Row movedIfDue(Key account, Row row) {
+    if (site.topology.roster().fenced() == 0) {
+      return row;
+    }
+    int steward = site.topology.stewardOf(account);
+    int last = stewardOf(account, row);
+    if (last != steward) {
+      addFromSteward(account, last, row.get(BORROWED));
+      row.set(BORROWED, 0);
+      row.set(STEWARD, steward + 1L);
+      row.set(REQUESTS, 0); // The new steward could not tell which of the spending was theirs.
+      raise(row, UNREPORTED);
+      report(account, row);
+      noteGiftsReported(account);
+      lower(row, DEFERRED);
+    }
+    return row;
+  }
+
+  private int stewardOf(Key account, Row row) {
+    return row.get(STEWARD) == 0
+        ? site.topology.firstStewardOf(account)
+        : (int) row.get(STEWARD) - 1;
+  }
+
+  /** Charges the request if its units are all here. */
+  boolean spend(Request.Redeem request) {
+    Key account = request.account();
+    Row row = find(account);
+    if (row == null || row.get(HELD) < request.units()) {
+      return false;
+    }
+
+    charge(row, request);
+    row.add(SPENT_LATELY, request.units());
+    row.add(REQUESTS, 1);
+    site.leaveTrace();
+    sweep.schedule();
+    if (site.view.up(site.topology.stewardOf(account))
+        && placement.worthReporting(row.get(HELD), row.get(SPENT_LATELY), row.get(REQUESTS))) {
+      report(account, row);
+    }
+    return true;
+  }
+
+  private void charge(Row row, Request.Redeem request) {
+    row.add(HELD, -request.units());
+    long position = ids.charge(request);
+    if (position != Position.START) {
+      addUnsettled(request, row, position);
+      row.set(POSITION, position);
+    }
+    row.add(SPENT, request.units());
+  }
+
+  /** Only the account's first charge in a generation has to move the earlier figures. */
+  private void addUnsettled(Request.Redeem request, Row row, long position) {
+    if (row.get(UNSETTLED) > 0
+        && Position.generation(row.get(POSITION)) == Position.generation(position)) {
+      row.add(UNSETTLED + UnsettledColumns.LATEST, request.units());
+    } else {
+      Totals after = totalsIn(request.account(), row).plusCharges(request.units(), position);
+      unsettled.write(request.account(), row, UNSETTLED, after.unsettled());
+    }
+  }
+
+  /**
+   * Charges a request to its grant. The confirmation and the new totals take effect together, so
+   * that the grant never counts both as a claim and as spent.
+   */
+  void take(int granter, Request.Redeem request, Confirm confirm) {
+    Key account = request.account();
+    Row row = open(account);
+    report(account, row); // Placement has counted this request, and must not mix it with others.
+    addGrant(granter, account, request.units());
+    charge(row, request);
+    if (granter == site.topology.stewardOf(account)) {
+      site.streams.sendTogether(granter, List.of(takeReport(account, row), confirm));
+    } else {
+      report(account, row);
+    }
+  }
+
+  /** Keeps the rights of a grant whose request no longer needs them. */
+  void receive(int granter, Key account, long units) {
+    addGrant(granter, account, units);
+    site.noteGivenBack(account, units);
+    report(account);
+  }
+
+  private void addGrant(int granter, Key account, long units) {
+    credit(account, units);
+    addFromSteward(account, granter, units);
+  }
+
+  private void addFromSteward(Key account, int steward, long units) {
+    if (steward != site.self && units != 0) {
+      Row row = fromStewards.findOrAdd(account);
+      row.set(steward, row.get(steward) + units);
+    }
+  }
+
+  /** Takes back whatever part of a duplicate has not come back before, and returns that. */
+  public long onVoid(int steward, VoidCharge order) {
+    ChargeRecord charge = order.charge();
+    long units = ids.applyVoid(charge, order.upTo());
+    if (units > 0) {
+      credit(charge.account(), units);
+      Row row = open(charge.account());
+      Totals after = totalsIn(charge.account(), row).plusReturned(units, charge.generation());
+      row.set(RETURNED, after.returned());
+      unsettled.write(charge.account(), row, UNSETTLED, after.unsettled());
+      site.observer.returned(charge, units);
+      site.noteGivenBack(charge.account(), units);
+    }
+    report(charge.account());
+    site.send(steward, new Voided(charge.account(), charge.position(), order.upTo(), units));
+    return units;
+  }
+
+  public Totals totals(Key account) {
+    return totalsIn(account, table.findOrBlank(account));
+  }
+
+  private Totals totalsIn(Key account, Row row) {
+    return new Totals(
+            row.get(SOLD),
+            row.get(SPENT),
+            row.get(RETURNED),
+            row.get(POSITION),
+            unsettled.read(account, row, UNSETTLED))
+        .settledThrough(site.generations.settled(site.topology.slotOf(account)));
+  }
+
+  /** What this holder has had from those other sites, less what it has sent them. */
+  public long netFrom(Key account, int sites) {
+    long net = 0;
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      int other = Integer.numberOfTrailingZeros(rest);
+      Row row = table.findOrBlank(account);
+      net += other == stewardOf(account, row) ? row.get(BORROWED) : 0;
+      net += fromStewards.findOrBlank(account).get(other) + gifts.netFrom(account, other);
+    }
+    return net;
+  }
+
+  /**
+   * A fence writes off the spending that only lost sites knew of. So all spending is reported
+   * sooner or later, however little it is.
+   */
+  public void sweep() {
+    sweep.advance(this::reportIfInReach);
+  }
+
+  private void reportIfInReach(Key account) {
+    if (!hasNews(table.findOrBlank(account))) {
+      return;
+    }
+    if (site.stewardReach(account) == Reach.UP) {
+      report(account);
+    } else {
+      sweep.schedule(); // In a long cut, each sweep would add to the urgent lane's backlog.
+    }
+  }
+
+  public long maxIdleMillis() {
+    return sweep.maxIdleMillis();
+  }
+
+  /** Brings the steward's book up to date with everything that this site has done. */
+  public void report(Key account) {
+    Row row = find(account);
+    if (row != null) {
+      report(account, row);
+    }
+  }
+
+  /** The same for a caller who waits, and so needs the account's charges compared soon too. */
+  public void reportAwaited(Key account) {
+    Row row = find(account);
+    if (row != null) {
+      report(account, row);
+      site.chargeStreams.markAwaited(site.topology.slotOf(account), row.get(POSITION));
+    }
+  }
+
+  @Override
+  public List<Restatement> restatements() {
+    return List.of(Restatement.of(table, this::restate));
+  }
+
+  /** Reports whatever a fence has changed: the account's steward, or its transfers that count. */
+  private void restate(Key account) {
+    Row row = table.findOrBlank(account);
+    int fenced = site.topology.roster().fenced();
+    for (int rest = fenced; rest != 0; rest &= rest - 1) {
+      if (netFrom(account, Integer.lowestOneBit(rest)) != 0) {
+        raise(row, UNREPORTED);
+      }
+    }
+    report(account);
+  }
+
+  private void report(Key account, Row row) {
+    if (hasNews(row)) {
+      site.send(site.topology.stewardOf(account), takeReport(account, row));
+    }
+  }
+
+  private static boolean hasNews(Row row) {
+    return row.get(REQUESTS) != 0 || has(row, UNREPORTED);
+  }
+
+  private Report takeReport(Key account, Row row) {
+    Totals totals = totalsIn(account, row);
+    var report =
+        new Report(
+            account,
+            totals,
+            row.get(HELD) - row.get(BORROWED) - totals.unspent(),
+            netFrom(account, site.topology.roster().fenced()),
+            row.get(REQUESTS),
+            has(row, BOUGHT));
+    row.set(SPENT_LATELY, 0);
+    row.set(REQUESTS, 0);
+    lower(row, UNREPORTED | BOUGHT);
+    return report;
+  }
+
+  /** Leaves the account's news until after the cut, if its steward is cut off. */
+  private boolean defer(Key account) {
+    if (!deferrals.applyTo(site.topology.stewardOf(account))) {
+      return false;
+    }
+    Row row = open(account);
+    if (!has(row, DEFERRED)) {
+      raise(row, DEFERRED);
+      deferrals.addHolding(account);
+    }
+    return true;
+  }
+
+  public void reportDeferred(Key account) {
+    lower(open(account), DEFERRED);
+    report(account);
+    noteGiftsReported(account);
+  }
+
+  private void noteGiftsReported(Key account) {
+    if (gifts.received(account, site.topology.size()) != 0) {
+      int steward = site.topology.stewardOf(account);
+      gifts.reportedBy(account, steward == site.self ? 0 : site.streams.urgentEnd(steward));
+    }
+  }
+
+  /** What this holder has sent to other sites and to a pool, less what it has had from them. */
+  long partOfLoss(Key account) {
+    return totals(account).unspent() - held(account);
+  }
+
+  /** Counts a sale, and returns all that this site has sold to the account. */
+  public long addSold(Key account, long units) {
+    Row row = open(account);
+    row.add(SOLD, units);
+    return row.get(SOLD);
+  }
+
+  /** Takes the rights of a sale that this site has counted as the account's steward. */
+  public void addToPool(Key account, long units, int madeAt) {
+    books.addToPool(account, units, open(account).get(SOLD), madeAt);
+    report(account);
+  }
+
+  /**
+   * Takes the rights of a minted purchase, and returns whether the steward has been told. This
+   * site's first sale to an account is never deferred, since it brings the account's name.
+   */
+  public boolean onBought(Bought bought) {
+    Key account = bought.account();
+    credit(account, bought.units());
+    open(account).add(MINTED_TOTAL, bought.units());
+    raise(open(account), BOUGHT);
+    if (bought.sold() > bought.units() && defer(account)) {
+      return false;
+    }
+    site.streams.sendTogether(
+        site.topology.stewardOf(account), List.of(takeReport(account, open(account)), bought));
+    return true;
+  }
+
+  /** Adds rights that the steward does not know to be here. */
+  private void credit(Key account, long units) {
+    Row row = open(account);
+    row.add(HELD, units);
+    raise(row, UNREPORTED);
+  }
+
+  /** No more loans will come from a fenced steward, and no release. */
+  @Override
+  public void onReconfigured(Topology before) {
+    pledges
+        .keySet()
+        .removeIf(account -> site.topology.roster().isFenced(before.stewardOf(account)));
+  }
+
+  public void onLend(Lend loan) {
+    long units = loan.units();
+    List<Long> owed = pledges.getOrDefault(loan.account(), List.of());
+    for (int i = 0; i < owed.size() && units > 0; i++) {
+      long takenBack = Math.min(units, owed.get(i));
+      owed.set(i, owed.get(i) - takenBack);
+      units -= takenBack;
+    }
+    Row row = open(loan.account());
+    row.add(HELD, units);
+    row.set(BORROWED, row.get(BORROWED) + units);
+  }
+
+  public void onRecall(int steward, Recall recall) {
+    long units = debitForPool(recall.account(), recall.units());
+    if (units < recall.units()) {
+      reportAwaited(recall.account());
+    } else {
+      report(recall.account());
+    }
+    site.transfer(steward, new Return(recall.account(), units, recall.units()), units);
+  }
+
+  /**
+   * A loan may be on its way here, and waiting for it to arrive and go back would add a fourth hop
+   * to the asker's wait. So what cannot be given now is pledged. The steward takes it back from the
+   * loans that it sent before it read the offer, and those are exactly the loans that arrive here
+   * before its {@link Release}.
+   */
+  public void onHelp(int asker, Help help) {
+    Key account = help.account();
+    int steward = site.topology.stewardOf(account);
+    if (!site.view.up(steward)) {
+      return; // Rights sent now could be stranded in an outbox for the whole of a cut.
+    }
+    long units = debitForPool(account, help.units());
+    long lacking = help.units() - units;
+    if (lacking > 0) {
+      pledges.computeIfAbsent(account, _ -> new ArrayList<>()).add(lacking);
+    }
+    report(account);
+    site.transfer(steward, new Offer(account, units, lacking), units);
+    site.rushIfFar(steward, site.topology.helpMillis(asker, steward, site.self));
+  }
+
+  /** Sends units that have just come here after their news, to save the steward a recall. */
+  public void offerBought(Key account, long wanted) {
+    int steward = site.topology.stewardOf(account);
+    long units = site.view.up(steward) ? debitForPool(account, wanted) : 0;
+    if (units > 0) {
+      report(account);
+      site.transfer(steward, new Offer(account, units, 0), units);
+    }
+  }
+
+  public void onRelease(Release release) {
+    List<Long> owed = requireNonNull(pledges.get(release.account()));
+    owed.removeFirst();
+    if (owed.isEmpty()) {
+      pledges.remove(release.account());
+    }
+  }
+
+  /**
+   * @param unheard what was bought here that the steward may not know of. If an ID were paid from
+   *     that, its retry could be told that the balance is too small
+   * @param kept what this site's own requests have the better claim to
+   */
+  public void onBorrow(int borrower, Borrow borrow, long unheard, long kept) {
+    Key account = borrow.account();
+    long spare = Math.max(0, held(account) - unheard);
+    long wanted = borrow.first() ? placement.gift(spare, borrow.units()) : borrow.units();
+    long units = debit(account, Math.clamp(spare - kept, 0, wanted));
+    if (units > 0) {
+      raise(open(account), UNREPORTED);
+      gifts.gave(account, borrower, units);
+    }
+    Stock left = stock(account, spare - units);
+    site.transfer(borrower, new Gift(account, borrow.round(), units, left), units);
+  }
+
+  Stock stock(Key account, long units) {
+    boolean deferred = has(table.findOrBlank(account), DEFERRED);
+    return new Stock(
+        units,
+        site.uncutSites(),
+        gifts.of(account, site.topology.size()),
+        deferred ? Long.MAX_VALUE : gifts.reportsEnd(account));
+  }
+
+  void onGift(int giver, Gift gift) {
+    if (gift.units() > 0) {
+      credit(gift.account(), gift.units());
+      gifts.got(gift.account(), giver, gift.units());
+      // The steward recalls only from sites that it knows to hold something.
+      if (!defer(gift.account())) {
+        report(gift.account());
+        noteGiftsReported(gift.account());
+      }
+    }
+  }
+
+  private long debitForPool(Key account, long wanted) {
+    long units = debit(account, wanted);
+    Row row = table.findOrBlank(account);
+    row.set(BORROWED, row.get(BORROWED) - units);
+    return units;
+  }
+
+  /** Gives up as much of what is wanted as is here. */
+  private long debit(Key account, long wanted) {
+    check(wanted >= 0, "a debit never makes rights");
+    Row row = find(account);
+    if (row == null) {
+      return 0;
+    }
+    long units = Math.min(wanted, row.get(HELD));
+    row.add(HELD, -units);
+    return units;
+  }
+
+  private static boolean has(Row row, int flag) {
+    return (row.get(FLAGS) & flag) != 0;
+  }
+
+  private static void raise(Row row, int flags) {
+    row.set(FLAGS, row.get(FLAGS) | flags);
+  }
+
+  private static void lower(Row row, int flags) {
+    row.set(FLAGS, row.get(FLAGS) & ~flags);
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(table, gifts.table, fromStewards, unsettled.older);
+  }
+
+  @Override
+  public HoldingsState save() {
+    var state = HoldingsState.newBuilder().setSweep(sweep.save());
+    pledges.forEach(
+        (account, owed) ->
+            state.addPledges(
+                HoldingsState.Pledges.newBuilder().setAccount(account.toProto()).addAllOwed(owed)));
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = HoldingsState.parseFrom(saved);
+    sweep.load(state.getSweep());
+    for (HoldingsState.Pledges each : state.getPledgesList()) {
+      pledges.put(Key.of(each.getAccount()), new ArrayList<>(each.getOwedList()));
+    }
+  }
+}

@@ -1,0 +1,311 @@
+package dev.escrow.ledger.holder;
+
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Charge;
+import dev.escrow.ledger.model.Confirmation;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.Gift;
+import dev.escrow.ledger.model.Message.Poll;
+import dev.escrow.ledger.model.Message.ToppedUp;
+import dev.escrow.ledger.model.Reach;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Request.Redeem;
+import dev.escrow.ledger.model.RequestId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides this site's redemptions. One that local rights cover is answered in its own entry. Any
+ * other is parked, and waits in one of three ways:
+ *
+ * <ul>
+ *   <li>It asks the steward ({@link Asks}), which grants or refuses it ({@link Verdicts}).
+ *   <li>If the steward is cut off, it borrows from the sites still in reach ({@link Borrower}).
+ *   <li>If the steward has refused it without the rights of sites that only this one reaches, it
+ *       borrows from those and asks again ({@link Errand}).
+ * </ul>
+ *
+ * An ID that has asked the steward spends local rights only by withdrawing that ask, so no ID is
+ * paid for twice at one site.
+ *
+ * <p>A refusal, or a lookup's "not charged", is final for the attempts that their callers had given
+ * up on by then. Such an attempt can reach the log after the call that was refused, so one that may
+ * have been overtaken is <em>stale</em>. It is refused or replayed like any other, but not charged.
+ * If it is parked, a {@link Confirmation} that its caller still waits can renew it, and its grant
+ * is {@linkplain HeldVerdicts held} for that. Otherwise it is turned back with {@link No#STALE}.
+ * Two copies of one attempt are treated like two attempts, so the refusal of either is final for
+ * the other, unless that one {@linkplain Redeem#replaces replaces} it.
+ */
+public final class Redemptions {
+  public final ParkedAttempts parked = new ParkedAttempts();
+  public final Verdicts verdicts;
+  public final Borrower borrower;
+
+  private final LedgerContext site;
+  private final Holdings holdings;
+  private final RequestIds ids;
+  private final Asks asks;
+  private final LateRefusals lateRefusals;
+  private final RecentRefusals recentRefusals;
+  private final GivenLeases leases;
+  private final Outcomes outcomes;
+
+  /** This lasts only until the end of an entry. */
+  private final List<Attempt> newlyParked = new ArrayList<>();
+
+  /**
+   * @param localRights an account's rights at this site, a steward's pool included
+   */
+  public Redemptions(
+      LedgerContext site,
+      Holdings holdings,
+      RequestIds ids,
+      Asks asks,
+      ToLongFunction<Key> localRights,
+      LateRefusals lateRefusals,
+      RecentRefusals recentRefusals,
+      GivenLeases leases) {
+    this.site = site;
+    this.holdings = holdings;
+    this.ids = ids;
+    this.asks = asks;
+    this.lateRefusals = lateRefusals;
+    this.recentRefusals = recentRefusals;
+    this.leases = leases;
+    outcomes =
+        new Outcomes(site, holdings, ids, asks, parked, lateRefusals, recentRefusals, leases);
+    verdicts = new Verdicts(site, holdings, ids, asks, parked, outcomes, localRights);
+    borrower = new Borrower(site, holdings, parked, outcomes);
+  }
+
+  public void redeem(long ticket, Redeem request, boolean disksFull) {
+    if (leases.covers(request.id().key())) {
+      leases.decide(ticket, request);
+      return;
+    }
+    boolean stale =
+        request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
+    long toppedUp = lateRefusals.toppedUp(request.account());
+    Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, 0, stale);
+    Answer answer = disksFull ? answerWithoutSpace(request) : answerAtOnce(attempt);
+    if (answer != null) {
+      outcomes.answer(attempt, answer);
+      if (answer == No.CUT_OFF) {
+        outcomes.offerLease(request);
+      }
+      return;
+    }
+    // A kept refusal must not answer a retry while this attempt may be charged.
+    lateRefusals.forget(attempt.id());
+    parked.add(attempt);
+    newlyParked.add(attempt);
+    if (site.stewardReach(request.account()) == Reach.CUT) {
+      borrower.borrowFor(attempt);
+    } else {
+      verdicts.await(attempt);
+    }
+  }
+
+  /**
+   * Whether a call that was sent after the caller gave up on this one may be ahead of it in the
+   * log, and has been refused or may yet be.
+   */
+  private boolean isStale(long ticket, Redeem request, long awaitedMillis) {
+    return recentRefusals.anySince(request, awaitedMillis)
+        || parked.twinOf(
+                request,
+                a ->
+                    a.ticket() < ticket
+                        && a.sinceMillis() >= awaitedMillis
+                        && !request.replaces(a.request().copy()))
+            != null;
+  }
+
+  public void onConfirmation(Confirmation news) {
+    Attempt attempt = parked.find(news.ticket());
+    if (attempt == null || !attempt.stale()) {
+      return;
+    }
+    if (news.waiting()) {
+      renewUnlessStale(attempt, site.nowMillis - news.ageMillis());
+      return;
+    }
+    outcomes.abandon(attempt, No.UNDECIDED);
+    // Or each of an impatient caller's retries could leave the next one stale.
+    for (Attempt twin : parked.withId(attempt.id())) {
+      if (twin.stale()) {
+        renewUnlessStale(twin, twin.awaitedMillis());
+      }
+    }
+  }
+
+  private void renewUnlessStale(Attempt attempt, long awaitedMillis) {
+    if (!isStale(attempt.ticket(), attempt.request(), awaitedMillis)) {
+      parked.replace(attempt.renewed());
+      if (parked.isAsking(attempt)) {
+        asks.renew(attempt);
+      }
+    }
+  }
+
+  /** Null if the request must wait for other sites. */
+  private @Nullable Answer answerAtOnce(Attempt attempt) {
+    Redeem request = attempt.request();
+    Answer answer = outcomes.decideLocally(attempt, !parked.hasId(attempt.id()));
+    if (answer == No.STALE && request.forwarded() && !site.partitioned()) {
+      answer = null; // Others could spend these rights before it came again, but not its grant.
+    }
+    if (answer == null && isInDoubt(attempt.id())) {
+      answer = keepPromiseLocally(attempt);
+    } else if (answer == null && site.partitioned()) {
+      answer = lateRefusals.take(request);
+    }
+    return answer != null ? answer : objectionToWaiting(attempt);
+  }
+
+  private @Nullable No objectionToWaiting(Attempt attempt) {
+    Key account = attempt.account();
+    if (!parked.hasRoomFor(attempt)) {
+      return turnAway(attempt.id(), No.OVERLOADED);
+    }
+    int steward = site.topology.stewardOf(account);
+    Reach reach = site.view.of(steward);
+    boolean inVain = reach != Reach.CUT && asks.areOverdue(account);
+    int needed = reach == Reach.CUT ? site.upSites() : 1 << steward;
+    if (!inVain && site.backpressure.admits(needed, parked.isModest(account))) {
+      return null;
+    }
+    return reach == Reach.SILENT ? No.UNDECIDED : turnAway(attempt.id(), No.OVERLOADED);
+  }
+
+  /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */
+  private Answer answerWithoutSpace(Redeem request) {
+    Answer settled = ids.settled(request.id(), request.units());
+    return settled != null ? settled : turnAway(request.id().key(), No.DISKS_FULL);
+  }
+
+  /** An ID with a parked attempt may yet be charged, so it cannot be called turned away. */
+  private No turnAway(Key id, No reason) {
+    return parked.hasId(id) ? No.UNDECIDED : reason;
+  }
+
+  /** Whether the ID has a bound ask at a steward that is out of reach, or has been replaced. */
+  private boolean isInDoubt(Key id) {
+    return asks.areAnyBound() && parked.withId(id).stream().anyMatch(asks::isInDoubt);
+  }
+
+  /** A bound ask promises only that the ID is charged, and local rights can see to that too. */
+  private Answer keepPromiseLocally(Attempt retry) {
+    List<Attempt> earlier = parked.withId(retry.id());
+    Answer answer =
+        outcomes.decideLocally(retry, earlier.stream().allMatch(a -> a.units() == retry.units()));
+    if (answer == null) {
+      return No.UNDECIDED;
+    }
+    if (answer != No.STALE) {
+      earlier.forEach(attempt -> outcomes.abandon(attempt, No.UNDECIDED));
+    }
+    return answer;
+  }
+
+  public boolean isParked(long ticket, Request request) {
+    Attempt attempt = parked.find(ticket);
+    return attempt != null && attempt.request().withAge(0, 0).equals(request);
+  }
+
+  public boolean isParkedAsStale(long ticket) {
+    Attempt attempt = parked.find(ticket);
+    return attempt != null && attempt.stale();
+  }
+
+  public boolean holdsGrantFor(long ticket) {
+    Attempt attempt = parked.get(ticket);
+    return attempt != null && parked.held.hasGrant(attempt.request().account(), ticket);
+  }
+
+  /** What this site alone knows of an ID. Another site may have charged an own ID more. */
+  public Answer lookUp(Request.Lookup lookup) {
+    RequestId id = lookup.id();
+    if (!id.minted()) {
+      return No.UNDECIDED;
+    }
+    Charge charge = ids.find(id);
+    if (charge != null) {
+      return Answer.replay(charge, charge.units());
+    }
+    if (parked.hasId(id.key()) || recentRefusals.expects(id.key(), site.nowMillis)) {
+      return No.UNDECIDED;
+    }
+    recentRefusals.addLookup(lookup.account(), id.key(), site.nowMillis);
+    return ids.expired(id) ? No.EXPIRED : No.NOT_CHARGED;
+  }
+
+  /**
+   * The steward's poll may be for a lookup, and what that calls uncharged must stay so.
+   *
+   * @return whether the lookup must not say that, because an attempt here may yet be charged
+   */
+  public boolean onPoll(Poll poll) {
+    Key id = poll.id();
+    boolean mayBeRenewed = id != null && awaitsItsCaller(id);
+    borrower.abandonAll(poll.account());
+    if (id == null || mayBeRenewed || parked.hasId(id)) {
+      return id != null;
+    }
+    recentRefusals.addLookup(poll.account(), id, site.nowMillis);
+    return false;
+  }
+
+  private boolean awaitsItsCaller(Key id) {
+    return recentRefusals.expects(id, site.nowMillis)
+        || parked.withId(id).stream().anyMatch(Attempt::stale);
+  }
+
+  public void onTopUp(ToppedUp news) {
+    lateRefusals.noteTopUp(news.account(), news.units(), site.nowMillis);
+    leases.review(news.account());
+  }
+
+  public void onGift(int giver, Gift gift) {
+    holdings.onGift(giver, gift);
+    verdicts.onGift(giver, gift);
+    borrower.onGift(giver, gift);
+  }
+
+  /** An attempt asks while its steward is in reach, and borrows while it is not. */
+  public void viewChanged() {
+    for (Attempt attempt : parked.all()) {
+      boolean stewardCut = site.stewardReach(attempt.account()) == Reach.CUT;
+      if (parked.isBorrowing(attempt) != stewardCut && !asks.isBound(attempt.ticket())) {
+        outcomes.abandon(attempt, No.UNDECIDED);
+        if (stewardCut) {
+          borrower.borrowForRetryOf(attempt);
+        }
+      }
+    }
+    verdicts.viewChanged();
+    borrower.viewChanged();
+  }
+
+  public void flush() {
+    borrower.flush();
+    verdicts.flush();
+    asks.flush();
+  }
+
+  public void endEntry() {
+    for (Attempt attempt : newlyParked) {
+      if (parked.find(attempt.ticket()) != null) {
+        site.observer.waited(attempt.request());
+      }
+    }
+    newlyParked.clear();
+    lateRefusals.expire(site.nowMillis);
+    recentRefusals.expire(site.nowMillis);
+  }
+}

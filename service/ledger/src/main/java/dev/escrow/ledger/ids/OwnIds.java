@@ -1,0 +1,189 @@
+package dev.escrow.ledger.ids;
+
+import static dev.escrow.base.Invariants.check;
+import static java.util.Comparator.comparingLong;
+
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Charge;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.proto.OwnIdsState;
+import dev.escrow.ledger.proto.OwnIdsState.Start;
+import dev.escrow.ledger.state.LedgerStorage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The redemptions with callers' own IDs that this site has said yes to: its own charges, and other
+ * sites' charges that it has replayed. A charge replays for {@link ChargeRecord#WINDOW} generations
+ * after its own, which is as long as another charge of its ID would be a duplicate.
+ *
+ * <p>Nearly every ID has one record, which lies in storage under the ID's key. Any others lie under
+ * {@linkplain #keyOf keys derived from it}, with the latest generation first. A charge that has
+ * been voided also has a note of {@linkplain #returnedKey how much of it has been returned}.
+ */
+public final class OwnIds {
+  /** It is odd, so different numbers give different keys. */
+  private static final long KEY_STRIDE = 0x9e3779b97f4a7c15L;
+
+  private final LedgerContext site;
+  private final LedgerStorage.Charges charges;
+
+  /** The second of the first record that was stored in each generation, with the oldest first. */
+  private final ArrayDeque<Start> starts = new ArrayDeque<>();
+
+  /** No record gets an earlier second than this, since the storage may have forgotten those. */
+  private long leastSecond;
+
+  OwnIds(LedgerContext site, LedgerStorage storage) {
+    this.site = site;
+    charges = storage.charges(IdKind.OWN);
+  }
+
+  /** The key of the ID's record of this rank. The first has rank 0, and the ID's own key. */
+  private static Key keyOf(Key id, int rank) {
+    return new Key(id.high() + rank * KEY_STRIDE, id.low());
+  }
+
+  /** The keys that are looked up once the first record has been found, unless there are three. */
+  public static List<Key> keysFollowing(Key id) {
+    return List.of(keyOf(id, 1), keyOf(id, 2));
+  }
+
+  public static Key returnedKey(ChargeRecord charge) {
+    return returnedKey(charge.id(), charge.position());
+  }
+
+  public static Key returnedKey(Key id, long position) {
+    return new Key(id.high() + position * KEY_STRIDE, ~id.low());
+  }
+
+  boolean isVoided(Key id, Charge charge) {
+    return charge.site() == site.self && charges.get(returnedKey(id, charge.position())) != null;
+  }
+
+  /** The ID's charges that still replay, with the latest generation first. */
+  private List<Charge> chargesOf(Key id) {
+    Charge next = replaying(id);
+    if (next == null) {
+      return List.of();
+    }
+    List<Charge> all = new ArrayList<>(2);
+    for (; next != null; next = replaying(keyOf(id, all.size()))) {
+      all.add(next);
+    }
+    return all;
+  }
+
+  private @Nullable Charge replaying(Key key) {
+    Charge charge = charges.get(key);
+    return charge != null && site.generations.current() - charge.generation() <= ChargeRecord.WINDOW
+        ? charge
+        : null;
+  }
+
+  /** The largest charge that replays here. Of equal ones, it is the earliest. */
+  @Nullable Charge find(Key id) {
+    Charge largest = null;
+    for (Charge charge : chargesOf(id)) {
+      largest = largest == null || charge.units() >= largest.units() ? charge : largest;
+    }
+    return largest;
+  }
+
+  /** An ID replays for each amount that got a yes. The result is null if the ID is new. */
+  @Nullable Answer settled(Key id, long units) {
+    Charge best = null;
+    for (Charge charge : chargesOf(id)) {
+      best = best == null || charge.units() == units ? charge : best;
+    }
+    return best == null ? null : Answer.replay(best, units);
+  }
+
+  /** Stores and lists a charge by this site, and returns its position. */
+  long charge(Request.Redeem request) {
+    long position = site.chargeStreams.append(request);
+    Key id = request.id().key();
+    add(id, new Charge(request.units(), site.self, second(), position), chargesOf(id));
+    return position;
+  }
+
+  void noteReplay(ChargeRecord charge) {
+    List<Charge> known = chargesOf(charge.id());
+    if (known.stream()
+        .noneMatch(each -> each.site() == charge.payer() && each.position() == charge.position())) {
+      var note = new Charge(charge.units(), charge.payer(), second(), charge.position());
+      add(charge.id(), note, known);
+    }
+  }
+
+  private void add(Key id, Charge charge, List<Charge> known) {
+    if (known.isEmpty()) {
+      put(id, charge);
+      return;
+    }
+    List<Charge> all = new ArrayList<>(known);
+    all.addFirst(charge);
+    all.sort(comparingLong(Charge::generation).reversed());
+    for (int rank = 0; rank < all.size(); rank++) {
+      Charge each = all.get(rank);
+      put(keyOf(id, rank), new Charge(each.units(), each.site(), second(), each.position()));
+    }
+  }
+
+  /** See {@link RequestIds#applyVoid}. A void that comes after its charge has gone is a repeat. */
+  long applyVoid(ChargeRecord charge, long upTo) {
+    check(charge.payer() == site.self, "only its payer undoes a charge");
+    if (charge.generation() <= site.generations.forgotten(site.topology.slotOf(charge.account()))) {
+      return 0;
+    }
+    Charge note = charges.get(returnedKey(charge));
+    long before = note == null ? 0 : note.units();
+    long after = Math.min(upTo, charge.units());
+    if (after <= before) {
+      return 0;
+    }
+    put(returnedKey(charge), new Charge(after, site.self, second()));
+    return after - before;
+  }
+
+  private long second() {
+    return Math.max(site.nowSecond(), leastSecond);
+  }
+
+  private void put(Key key, Charge record) {
+    long generation = site.generations.current();
+    if (starts.isEmpty() || starts.getLast().getGeneration() < generation) {
+      starts.add(Start.newBuilder().setGeneration(generation).setSecond(record.second()).build());
+    }
+    leastSecond = record.second();
+    charges.put(key, record);
+  }
+
+  /**
+   * Frees what was stored in the generations that every slot has forgotten. A record is stored in
+   * its charge's generation or later, so it stays for at least as long as it is needed.
+   */
+  void dropForgotten() {
+    charges.keepFor(IdKind.OWN.keptSeconds(site.wallClock.retentionSeconds()));
+    long forgotten = site.generations.forgottenInEverySlot();
+    while (!starts.isEmpty() && starts.getFirst().getGeneration() <= forgotten) {
+      starts.removeFirst();
+      charges.forgetBefore(starts.isEmpty() ? ++leastSecond : starts.getFirst().getSecond());
+    }
+  }
+
+  OwnIdsState save() {
+    return OwnIdsState.newBuilder().addAllStarts(starts).setLeastSecond(leastSecond).build();
+  }
+
+  void load(OwnIdsState state) {
+    starts.addAll(state.getStartsList());
+    leastSecond = state.getLeastSecond();
+  }
+}

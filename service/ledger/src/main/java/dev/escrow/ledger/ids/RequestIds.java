@@ -1,0 +1,103 @@
+package dev.escrow.ledger.ids;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Charge;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.proto.RequestIdsState;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.state.LedgerStorage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The redemptions that this site has said yes to. Only one site ever charges a minted ID, so those
+ * expire by that site's time ({@link TimedIds}). Any site may charge a caller's own ID, so those
+ * expire by the generations that all sites share ({@link OwnIds}).
+ */
+public final class RequestIds implements Component {
+  private final LedgerContext site;
+  private final TimedIds minted;
+  private final OwnIds own;
+
+  public RequestIds(LedgerContext site, LedgerStorage storage) {
+    this.site = site;
+    minted = new TimedIds(site, IdKind.MINTED, storage);
+    own = new OwnIds(site, storage);
+  }
+
+  /** Follows the time of an entry. */
+  public void advance(boolean disksFull) {
+    minted.advance(disksFull);
+  }
+
+  /** Ends an entry, which may have settled a generation. */
+  public void dropForgotten() {
+    own.dropForgotten();
+    site.chargeStreams.dropForgotten();
+  }
+
+  /** The largest of the ID's charges that replay at this site. */
+  public @Nullable Charge find(RequestId id) {
+    return id.minted() ? minted.find(id) : own.find(id.key());
+  }
+
+  /** The answer that the ID alone decides, or null if it is new. */
+  public @Nullable Answer settled(RequestId id, long units) {
+    return id.minted() ? minted.settled(id, units) : own.settled(id.key(), units);
+  }
+
+  /** Whether this site has taken back any of that charge of an own ID. */
+  public boolean isVoided(Key id, Charge charge) {
+    return own.isVoided(id, charge);
+  }
+
+  public boolean expired(RequestId id) {
+    return minted.expired(id);
+  }
+
+  /**
+   * Records that this site has paid for the request from its rights.
+   *
+   * @return the charge's position in the site's stream, or {@link Position#START} for a minted ID
+   */
+  public long charge(Request.Redeem request) {
+    if (!request.id().minted()) {
+      return own.charge(request);
+    }
+    minted.remember(request.id(), request.units(), site.self);
+    return Position.START;
+  }
+
+  /** Keeps a charge with which a steward has answered an ask, so that retries replay it here. */
+  public void noteReplay(ChargeRecord charge) {
+    own.noteReplay(charge);
+  }
+
+  /**
+   * Undoes one of this site's charges up to so many units in all. Repeating it changes nothing.
+   *
+   * @return the units that had not been returned before, which the caller adds to the site's rights
+   */
+  public long applyVoid(ChargeRecord charge, long upTo) {
+    return own.applyVoid(charge, upTo);
+  }
+
+  @Override
+  public RequestIdsState save() {
+    return RequestIdsState.newBuilder().setMinted(minted.save()).setOwn(own.save()).build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    RequestIdsState state = RequestIdsState.parseFrom(saved);
+    minted.load(state.getMinted());
+    own.load(state.getOwn());
+  }
+}

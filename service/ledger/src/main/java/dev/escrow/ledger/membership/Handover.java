@@ -1,0 +1,303 @@
+package dev.escrow.ledger.membership;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.channel.Outbox;
+import dev.escrow.ledger.context.Deferrals;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.Configuration;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Message.BookCopy;
+import dev.escrow.ledger.model.Message.PassedOn;
+import dev.escrow.ledger.model.Message.Sale;
+import dev.escrow.ledger.model.Message.Settled;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.proto.HandoverState;
+import dev.escrow.ledger.proto.HandoverState.Stage;
+import dev.escrow.ledger.purchase.AccountNames;
+import dev.escrow.ledger.purchase.PurchaseList;
+import dev.escrow.ledger.purchase.SaleCopies;
+import dev.escrow.ledger.purchase.Suspensions;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.steward.Books;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+
+/**
+ * After a fence or a join, copies again what lost sites knew and what new ones lack. It takes the
+ * bulk lane, in paced stages, and no redemption or refusal waits for it.
+ *
+ * <ol>
+ *   <li>Every member passes on the lost sites' latest sales, which some member may lack.
+ *   <li>It sends each steward the lost sites' totals as it knows them, the generations that it
+ *       knows to be settled, and then {@link PassedOn}.
+ *   <li>A steward that has had all that, and every restatement, starts a {@link Recount}.
+ *   <li>It copies its books to the sites that may lack them: new members, its heir, and all members
+ *       if it has inherited a slot.
+ *   <li>It sends the members that are not founders the IDs of its accounts' purchases.
+ * </ol>
+ *
+ * <p>Everything here may be sent twice, so a further change simply starts the stages again.
+ */
+public final class Handover implements Component {
+  // The items that are visited in one lap of the links, and in one that found a queue.
+  private static final int BATCH = 8_000;
+  private static final int QUEUED_BATCH = 500;
+
+  /** A batch waits while a member has yet to confirm so many records, of a kilobyte at most. */
+  private static final int WINDOW = 1024;
+
+  private final LedgerContext site;
+  private final Books books;
+  private final AccountNames names;
+  private final SaleCopies copies;
+  private final PurchaseList purchases;
+  private final Suspensions suspensions;
+  private final Deferrals deferrals;
+  private final Recount recount;
+
+  /** By site, this one included, the fenced sites whose sales and totals it has passed on. */
+  private final int[] passedOn = new int[Topology.MAX_SITES];
+
+  private Stage stage = Stage.DONE;
+
+  /** How many of the stage's items have been visited. */
+  private long position;
+
+  // The sites to which this steward has yet to copy its books, and its purchases' IDs.
+  private int owedBooks;
+  private int owedIds;
+
+  /** The slots whose stewards have all sent this site their own spending as they reported it. */
+  private int wholeSlots;
+
+  public Handover(
+      LedgerContext site,
+      Books books,
+      AccountNames names,
+      SaleCopies copies,
+      PurchaseList purchases,
+      Suspensions suspensions,
+      Deferrals deferrals,
+      Recount recount) {
+    this.site = site;
+    this.books = books;
+    this.names = names;
+    this.copies = copies;
+    this.purchases = purchases;
+    this.suspensions = suspensions;
+    this.deferrals = deferrals;
+    this.recount = recount;
+  }
+
+  @Override
+  public void onReconfigured(Topology before) {
+    Topology now = site.topology;
+    if (now.isSteward(site.self)) {
+      boolean inherits = (now.slotsOf(site.self) & ~before.slotsOf(site.self)) != 0;
+      int lacking = site.others() & (inherits ? ~0 : ~before.roster().members());
+      owedIds |= lacking & -(1 << now.founders());
+      // After a fence, this steward may have the only record of what the lost site has spent.
+      int informed = fenced() == before.roster().fenced() ? heirsIn(before) : 0;
+      owedBooks |= lacking | (heirsIn(now) & ~informed);
+    }
+    owedBooks &= site.others();
+    owedIds &= site.others();
+    enter(Stage.LOST_SALES);
+  }
+
+  private int heirsIn(Topology topology) {
+    return topology.heirsOf(topology.slotsOf(site.self));
+  }
+
+  public void onPassedOn(int from, PassedOn marker) {
+    passedOn[from] = marker.fenced();
+    wholeSlots |= marker.wholeSlots();
+  }
+
+  /** Whether every other member has told this site all that it should know of the lost sites. */
+  public boolean isReceived() {
+    for (int rest = site.others(); rest != 0; rest &= rest - 1) {
+      if (passedOn[Integer.numberOfTrailingZeros(rest)] != fenced()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether this site has sent all the sales and totals that it owes. */
+  public boolean hasSentTotals() {
+    return stage == Stage.DONE || stage == Stage.PURCHASE_IDS;
+  }
+
+  /**
+   * The first stewards of the slots that came to this site before it had their books as the heir.
+   * Its write-offs include all that the lost sites spent after their last sweep.
+   */
+  public int lostBooks() {
+    Topology topology = site.topology;
+    var founding = Configuration.founding(topology.founders(), topology.stewards());
+    int firstStewards = 0;
+    for (int rest = topology.slotsOf(site.self) & ~wholeSlots; rest != 0; rest &= rest - 1) {
+      int slot = Integer.numberOfTrailingZeros(rest);
+      if (founding.stewardOf(slot) != site.self && founding.heirOf(slot) != site.self) {
+        firstStewards |= 1 << founding.stewardOf(slot);
+      }
+    }
+    return firstStewards;
+  }
+
+  private int fenced() {
+    return site.topology.roster().fenced();
+  }
+
+  /** Does an entry's share of the work. */
+  public void advance() {
+    if (stage == Stage.LOST_SALES && passOnLostSales()) {
+      enter(Stage.LOST_TOTALS);
+    }
+    // A witness's copies that a cut has held back must be ahead of the marker.
+    if (stage == Stage.LOST_TOTALS && passOnLostTotals() && deferrals.isEmpty()) {
+      passOnSettled();
+      passedOn[site.self] = fenced();
+      site.sendInBulk(fenced() == 0 ? 0 : site.others(), new PassedOn(fenced(), 0));
+      enter(Stage.REWIND);
+    }
+    if (stage == Stage.REWIND && rewindBooks()) {
+      recount.askIndexes();
+      enter(Stage.BOOKS);
+    }
+    if (stage == Stage.BOOKS && (owedBooks == 0 || copyBooks())) {
+      int whole = site.topology.slotsOf(site.self) & ~lostBooks();
+      site.sendInBulk(owedBooks & heirsIn(site.topology), new PassedOn(fenced(), whole));
+      owedBooks = 0;
+      enter(Stage.PURCHASE_IDS);
+    }
+    if (stage == Stage.PURCHASE_IDS && (owedIds == 0 || copyIds())) {
+      owedIds = 0;
+      enter(Stage.DONE);
+    }
+    if (stage == Stage.DONE) {
+      suspensions.passOnTokens();
+    }
+  }
+
+  private void enter(Stage next) {
+    stage = next;
+    position = 0;
+  }
+
+  private boolean passOnLostSales() {
+    return visit(position + copies.ofLostSites(), _ -> copies.passOnNext());
+  }
+
+  private boolean passOnLostTotals() {
+    return passedOn[site.self] == fenced()
+        || visit(names.size(), each -> passOnLostTotals(names.get(each)));
+  }
+
+  /**
+   * An account's first steward was the source of all news of its spending, but not of its sales.
+   */
+  private void passOnLostTotals(AccountNames.Name name) {
+    Key account = name.account();
+    boolean isInherited = site.topology.stewardOf(account) != site.topology.firstStewardOf(account);
+    var copy = BookCopy.of(books.read(account), fenced(), name.text());
+    if (copy.totals().stream()
+        .anyMatch(lost -> lost.sold() > 0 || (isInherited && lost.spent() > 0))) {
+      site.sendInBulk(site.others() & 1 << site.topology.stewardOf(account), copy);
+    }
+  }
+
+  /** A steward that has missed a {@link Settled} would recount charges that the members forgot. */
+  private void passOnSettled() {
+    for (int slot = 0; slot < site.topology.slots() && fenced() != 0; slot++) {
+      if (site.generations.settled(slot) >= 0) {
+        int steward = site.others() & 1 << site.topology.stewardOfSlot(slot);
+        site.sendInBulk(steward, new Settled(slot, site.generations.settled(slot)));
+      }
+    }
+  }
+
+  private boolean rewindBooks() {
+    int slots = site.topology.slotsOf(site.self);
+    int complete = site.topology.slotsWhere(site.reconfiguration::isComplete);
+    return slots == 0
+        || ((slots & ~complete) == 0
+            && isReceived()
+            && visit(
+                fenced() == 0 ? 0 : books.table.size(),
+                row -> recount.rewind(books.table.key((int) row))));
+  }
+
+  private boolean copyBooks() {
+    return visit(names.size(), each -> copyBook(names.get(each)));
+  }
+
+  private void copyBook(AccountNames.Name name) {
+    if (site.topology.stewardOf(name.account()) == site.self) {
+      site.sendInBulk(owedBooks, BookCopy.of(books.read(name.account()), ~0, name.text()));
+    }
+  }
+
+  private boolean copyIds() {
+    position = Math.max(position, purchases.start());
+    return visit(purchases.end(), each -> copyId(purchases.get(each)));
+  }
+
+  private void copyId(Sale sale) {
+    int slot = site.topology.slotOf(sale.account());
+    if (site.topology.stewardOfSlot(slot) == site.self || suspensions.holdsToken(slot)) {
+      site.sendInBulk(owedIds, sale);
+    }
+  }
+
+  /** Visits the next batch if the links can take one, and tells whether the end is reached. */
+  private boolean visit(long end, LongConsumer visitor) {
+    if (site.congestion.lapIsOver() && (position == 0 || longestBulkLane() < WINDOW)) {
+      long last = Math.min(end, position + (site.congestion.queued() ? QUEUED_BATCH : BATCH));
+      while (position < last) {
+        visitor.accept(position++);
+      }
+    }
+    return position >= end;
+  }
+
+  private long longestBulkLane() {
+    long longest = 0;
+    for (int rest = site.others(); rest != 0; rest &= rest - 1) {
+      Outbox outbox = site.streams.outbox(Integer.numberOfTrailingZeros(rest), Lane.BULK);
+      longest = Math.max(longest, outbox.end() - outbox.start());
+    }
+    return longest;
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return stage != Stage.DONE;
+  }
+
+  @Override
+  public HandoverState save() {
+    return HandoverState.newBuilder()
+        .setStage(stage)
+        .setPosition(position)
+        .addAllPassedOn(Arrays.stream(passedOn, 0, site.topology.size()).boxed().toList())
+        .setOwedBooks(owedBooks)
+        .setOwedIds(owedIds)
+        .setWholeSlots(wholeSlots)
+        .build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    HandoverState state = HandoverState.parseFrom(saved);
+    stage = state.getStage();
+    position = state.getPosition();
+    Arrays.setAll(passedOn, from -> from < state.getPassedOnCount() ? state.getPassedOn(from) : 0);
+    owedBooks = state.getOwedBooks();
+    owedIds = state.getOwedIds();
+    wholeSlots = state.getWholeSlots();
+  }
+}

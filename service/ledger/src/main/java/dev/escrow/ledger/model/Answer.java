@@ -1,0 +1,99 @@
+package dev.escrow.ledger.model;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.purchase.Suspensions;
+import java.util.List;
+
+/** What the ledger tells a caller. */
+public sealed interface Answer {
+  record Yes(long units, int site, boolean replayed) implements Answer {}
+
+  /** Everything short of a yes. */
+  enum No implements Answer {
+    INSUFFICIENT,
+    CUT_OFF,
+    ID_REUSED,
+    EXPIRED,
+    MINTED_IN_THE_FUTURE,
+    ACCOUNT_FULL,
+    NOT_CHARGED,
+    OVERLOADED,
+    /** The site has no disk space for the request, and has not acted on it. */
+    DISKS_FULL,
+    /** The ID was minted for a site that is fenced, so its fate will never be known. */
+    MINTED_FOR_FENCED,
+    /** Only a site that is cut off can be fenced. */
+    NOT_CUT_OFF,
+    /** The other side of the cut could fence this one in turn. */
+    NO_MAJORITY,
+    NOT_WRITTEN_OFF,
+    /** A lost steward may have credited this ID: see {@link Suspensions}. */
+    SUSPENDED,
+    /** An operator has ruled that this ID is not to be credited, for the same reason. */
+    BLOCKED,
+    NOT_SUSPENDED,
+    /**
+     * The redemption was not charged, because a refusal or a lookup of its ID overtook it on its
+     * way to the log. The leader enters it again if its caller is still waiting.
+     */
+    STALE,
+    /** Nothing is known yet, and the caller should ask again. */
+    UNDECIDED;
+
+    static final No[] ALL = values();
+  }
+
+  /**
+   * What was bought and is not held has been redeemed. Unless the balance {@link #hasTotals},
+   * {@code purchased} is only what this site has heard of, and a site's rights may be {@link
+   * #UNKNOWN}.
+   *
+   * @param unchecked at most how many of the redeemed units may yet come back as duplicates
+   */
+  record Balance(long purchased, List<Long> heldBySite, boolean complete, long unchecked)
+      implements Answer {
+    public static final long UNKNOWN = -1;
+
+    public Balance(long purchased, List<Long> heldBySite, boolean complete) {
+      this(purchased, heldBySite, complete, 0);
+    }
+
+    /** Whether every site has replied, even if some of their IDs have yet to be compared. */
+    public boolean hasTotals() {
+      return complete || unchecked > 0;
+    }
+  }
+
+  record Held(long units) implements Answer {}
+
+  /** The answer to a second attempt at a request that has been charged. */
+  static Answer replay(Charge charge, long units) {
+    return charge.units() == units ? new Yes(units, charge.site(), true) : No.ID_REUSED;
+  }
+
+  default void encode(Encoder out) {
+    switch (this) {
+      case Yes yes -> out.tag(0).count(yes.units).count(yes.site).flag(yes.replayed);
+      case No no -> out.tag(1).count(no.ordinal());
+      case Balance b ->
+          out.tag(2)
+              .count(b.purchased)
+              .all(b.heldBySite, out::signed)
+              .flag(b.complete)
+              .count(b.unchecked);
+      case Held held -> out.tag(3).count(held.units);
+    }
+  }
+
+  static Answer decode(Decoder in) {
+    return switch (in.tag()) {
+      case 0 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag());
+      case 1 -> in.oneOf(No.ALL);
+      case 2 -> new Balance(in.count(), in.all(in::signed), in.flag(), in.count());
+      case 3 -> new Held(in.count());
+      default -> throw new MalformedException("unknown kind of answer");
+    };
+  }
+}

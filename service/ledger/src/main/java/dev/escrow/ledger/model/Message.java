@@ -1,0 +1,799 @@
+package dev.escrow.ledger.model;
+
+import com.google.protobuf.MessageLite;
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.context.Generations;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.context.Listings;
+import dev.escrow.ledger.context.WallClock;
+import dev.escrow.ledger.holder.Barriers;
+import dev.escrow.ledger.holder.Gifts;
+import dev.escrow.ledger.holder.GivenLeases;
+import dev.escrow.ledger.holder.LateRefusals;
+import dev.escrow.ledger.membership.Handover;
+import dev.escrow.ledger.membership.TotalsSweep;
+import dev.escrow.ledger.proto.AdoptedProto;
+import dev.escrow.ledger.proto.ClockProto;
+import dev.escrow.ledger.proto.CountedProto;
+import dev.escrow.ledger.proto.GrantCopyProto;
+import dev.escrow.ledger.proto.IntentProto;
+import dev.escrow.ledger.proto.IntentsProto;
+import dev.escrow.ledger.proto.LargeProto;
+import dev.escrow.ledger.proto.ListedProto;
+import dev.escrow.ledger.proto.PassedOnProto;
+import dev.escrow.ledger.proto.ReadyProto;
+import dev.escrow.ledger.proto.RemainderProto;
+import dev.escrow.ledger.proto.ReplayProto;
+import dev.escrow.ledger.proto.RestatedProto;
+import dev.escrow.ledger.proto.RoomProto;
+import dev.escrow.ledger.proto.SettledProto;
+import dev.escrow.ledger.proto.StaleProto;
+import dev.escrow.ledger.proto.TokenProto;
+import dev.escrow.ledger.proto.YieldProto;
+import dev.escrow.ledger.purchase.Headroom;
+import dev.escrow.ledger.purchase.SaleCopies;
+import dev.escrow.ledger.purchase.Subscriptions;
+import dev.escrow.ledger.purchase.Suspensions;
+import dev.escrow.ledger.steward.Book;
+import dev.escrow.ledger.steward.RemainderHints;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one site's ledger tells another's. Each is delivered exactly once, in its lane's order. A
+ * ticket is the number that the asking site gave to an attempt.
+ */
+public sealed interface Message {
+  /** A message that names an account. */
+  sealed interface About extends Message {
+    Key account();
+  }
+
+  /** A message that no caller waits for, and that can share the next heartbeat's packet. */
+  sealed interface Leisurely extends Message {}
+
+  /** A message that travels as Protocol Buffers. {@code RareMessages} lists every such kind. */
+  sealed interface Rare extends Message {
+    MessageLite toProto();
+  }
+
+  // From a holder to the account's steward.
+
+  /**
+   * All that a holder has done to an account.
+   *
+   * @param received its net transfers from everywhere but this steward's loans. It may wrap round
+   * @param fromFenced its net transfers from the sites that it knows to be fenced
+   * @param requests how many it has served from its own rights since its last report
+   * @param bought whether it has sold under a minted ID since then
+   */
+  record Report(
+      Key account, Totals totals, long received, long fromFenced, long requests, boolean bought)
+      implements About, Leisurely {
+    private static final int RECEIVED = 1;
+    private static final int FROM_FENCED = 2;
+    private static final int BOUGHT = 4;
+    private static final int FLAG_BITS = 3;
+
+    public void encode(Encoder out) {
+      int flags =
+          (received == 0 ? 0 : RECEIVED)
+              | (fromFenced == 0 ? 0 : FROM_FENCED)
+              | (bought ? BOUGHT : 0);
+      totals.encode(out.count(requests << FLAG_BITS | flags));
+      if (received != 0) {
+        out.anySigned(received);
+      }
+      if (fromFenced != 0) {
+        out.anySigned(fromFenced);
+      }
+    }
+
+    public static Report decode(Key account, Decoder in) {
+      long head = in.count();
+      return new Report(
+          account,
+          Totals.decode(in),
+          (head & RECEIVED) == 0 ? 0 : in.anySigned(),
+          (head & FROM_FENCED) == 0 ? 0 : in.anySigned(),
+          head >> FLAG_BITS,
+          (head & BOUGHT) != 0);
+    }
+  }
+
+  /**
+   * The reply to a {@link VoidCharge}. It follows the {@link Report} of what has come back.
+   *
+   * @param units how many more of the charge's units this void has returned
+   */
+  record Voided(Key account, long position, long upTo, long units) implements About {}
+
+  /**
+   * The holder cannot cover this attempt, and asks the steward to pay for it.
+   *
+   * @param barrier the number of the holder's {@link Barrier} that names the account
+   * @param barrierSites the sites that are sent that barrier, a bit each
+   */
+  record Ask(
+      Key account, long ticket, Key id, boolean minted, long units, long barrier, int barrierSites)
+      implements About {
+    public void encode(Encoder out) {
+      id.encode(out.count(ticket));
+      out.flag(minted).count(units).count(barrier).count(barrierSites);
+    }
+
+    public static Ask decode(Key account, Decoder in) {
+      return new Ask(
+          account,
+          in.count(),
+          Key.decode(in),
+          in.flag(),
+          Units.decodePositive(in),
+          in.count(),
+          in.below(1 << Topology.MAX_SITES));
+    }
+  }
+
+  /**
+   * To every member: report these accounts to their steward. See {@link Barriers}.
+   *
+   * @param last whether the barrier's list of accounts ends here, so that {@link Passed} is due
+   */
+  record Barrier(int steward, long number, List<Key> accounts, boolean last) implements Message {
+    public void encode(Encoder out) {
+      out.count(steward).count(number).all(accounts, account -> account.encode(out)).flag(last);
+    }
+
+    public static Barrier decode(Decoder in) {
+      return new Barrier(
+          in.below(Topology.MAX_SITES), in.count(), in.all(() -> Key.decode(in)), in.flag());
+    }
+  }
+
+  /**
+   * The holder has reported the accounts of that site's {@link Barrier}.
+   *
+   * @param wasCut whether any purchase that it has reported since its last reply may have been
+   *     acknowledged before the steward heard of it
+   */
+  record Passed(int origin, long number, boolean wasCut) implements Message {}
+
+  /** The holder has charged the attempt's ID from its {@link Grant}. */
+  record Confirm(long ticket) implements Message {}
+
+  /** The holder will say yes if the attempt is granted, however long that takes to arrive. */
+  record Bound(long ticket) implements Message {}
+
+  /** The attempt is stale, and its grant will be held for about so long after its ask. */
+  record Stale(long ticket, long waitMillis) implements Rare {
+    @Override
+    public StaleProto toProto() {
+      return StaleProto.newBuilder().setTicket(ticket).setWaitMillis(waitMillis).build();
+    }
+
+    public static Stale of(StaleProto proto) {
+      return new Stale(proto.getTicket(), proto.getWaitMillis());
+    }
+  }
+
+  /** The holder will never say yes to this attempt. */
+  record Withdraw(long ticket) implements Message {}
+
+  /** The reply to a {@link Recall} of {@code wanted}. */
+  record Return(Key account, long units, long wanted) implements About {}
+
+  /**
+   * Units for the pool, mostly in reply to a {@link Help}. If the holder had too little, it {@code
+   * pledges} the rest out of any loans still on their way to it, which the steward may take back at
+   * once.
+   */
+  record Offer(Key account, long units, long pledges) implements About {}
+
+  /**
+   * A minted purchase. Its rights start at the site that decided it.
+   *
+   * @param sold all that the holder has now sold to the account
+   */
+  record Bought(Key account, Key id, String name, long units, long sold) implements About {}
+
+  /**
+   * The reply to a {@link Poll}. For a balance, it follows the {@link Report} of these totals.
+   *
+   * @param undecided whether the holder may yet charge the ID that the poll asked about
+   * @param charged the largest charge of that ID that it knows of
+   */
+  record Polled(
+      long number, Totals totals, long held, boolean undecided, Cost charged, List<Exchange> gifts)
+      implements Message {
+    public void encode(Encoder out) {
+      charged.encode(totals.encode(out.count(number)).count(held).flag(undecided));
+      out.all(gifts, each -> each.encode(out));
+    }
+
+    public static Polled decode(Decoder in) {
+      return new Polled(
+          in.count(),
+          Totals.decode(in),
+          in.count(),
+          in.flag(),
+          Cost.decode(in),
+          in.all(() -> Exchange.decode(in)));
+    }
+
+    /** What a site has charged an ID, and whether that charge is known to be a duplicate. */
+    public record Cost(long units, int site, boolean voided) {
+      public static final Cost NONE = new Cost(0, 0, false);
+
+      /** Of two equal charges, it prefers the one that has stood. */
+      public Cost orLarger(Cost other) {
+        return other.units > units || (other.units == units && voided) ? other : this;
+      }
+
+      void encode(Encoder out) {
+        out.count(units);
+        if (units > 0) {
+          out.count(site).flag(voided);
+        }
+      }
+
+      static Cost decode(Decoder in) {
+        long units = in.count();
+        return units == 0 ? NONE : new Cost(units, in.below(Topology.MAX_SITES), in.flag());
+      }
+    }
+
+    /** The holder's {@link Gifts} to one other site and from it. */
+    public record Exchange(int site, long gave, long got) {
+      void encode(Encoder out) {
+        out.count(site).word(gave).word(got);
+      }
+
+      static Exchange decode(Decoder in) {
+        return new Exchange(in.below(Topology.MAX_SITES), in.word(), in.word());
+      }
+    }
+  }
+
+  /** The reply to a {@link Ping}. */
+  record Pong() implements Message {}
+
+  /** The reply to that seller's {@link Intent}: what the holder's waiting purchases may add. */
+  record Intents(Key account, int seller, long ticket, long units) implements Rare, About {
+    @Override
+    public IntentsProto toProto() {
+      return IntentsProto.newBuilder().setSeller(seller).setTicket(ticket).setUnits(units).build();
+    }
+
+    public static Intents of(Key account, IntentsProto proto) {
+      return new Intents(
+          account, Topology.checkSite(proto.getSeller()), proto.getTicket(), proto.getUnits());
+    }
+  }
+
+  // From a steward to its heir.
+
+  // From the seller of a purchase, or its witness, to those who keep the account's figures.
+
+  /**
+   * The copy of a purchase that outlives its seller. It may come twice, and by any route.
+   *
+   * @param sold all that the seller had sold to the account, with this purchase
+   * @param credited all that an operator had given back. It goes wherever {@code sold} does, since
+   *     a credit that was known only as a sale could be given again
+   */
+  record Sale(
+      Key account, String name, Key id, Kind kind, long units, int seller, long sold, long credited)
+      implements About, Leisurely {
+    public enum Kind {
+      OWN_ID,
+      MINTED_ID,
+      CREDIT;
+
+      private static final Kind[] ALL = values();
+    }
+
+    /** Its units are the total that has been credited. */
+    public static Sale ofCredit(Key account, long total, int steward, long sold) {
+      Key id = new Request.Credit(account, total).key();
+      return new Sale(account, "", id, Kind.CREDIT, total, steward, sold, total);
+    }
+
+    /** It brings only a caller's own ID, and leaves the totals to other messages. */
+    public static Sale ofId(Key account, Key id, long units, int seller) {
+      return new Sale(account, "", id, Kind.OWN_ID, units, seller, 0, 0);
+    }
+
+    public boolean minted() {
+      return kind == Kind.MINTED_ID;
+    }
+
+    public Sale withSold(long total) {
+      return new Sale(account, name, id, kind, units, seller, total, credited);
+    }
+
+    public Encoder encode(Encoder out) {
+      id.encode(out.text(name));
+      return out.count(kind.ordinal()).count(units).count(seller).count(sold).count(credited);
+    }
+
+    public static Sale decode(Key account, Decoder in) {
+      return new Sale(
+          account,
+          in.text(),
+          Key.decode(in),
+          in.oneOf(Kind.ALL),
+          Units.decodePositive(in),
+          in.below(Topology.MAX_SITES),
+          in.count(),
+          in.count());
+    }
+  }
+
+  /**
+   * Some sales to one account: see {@link SaleCopies}.
+   *
+   * @param latest the last of them, whose total includes the others
+   * @param earlier those of the others that have own IDs
+   * @param number its place among the seller's copies, from 1
+   * @param spread every member has the seller's copies up to this number
+   */
+  record Copy(Sale latest, List<Earlier> earlier, long number, long spread) implements Leisurely {
+    public record Earlier(Key id, long units) {}
+
+    public void encode(Encoder out) {
+      latest.encode(out).all(earlier, each -> each.id.encode(out.count(each.units)));
+      out.count(number).count(number - spread);
+    }
+
+    public static Copy decode(Key account, Decoder in) {
+      Sale latest = Sale.decode(account, in);
+      List<Earlier> earlier = in.all(() -> decodeEarlier(in));
+      long number = in.count();
+      return new Copy(latest, earlier, number, number - in.count());
+    }
+
+    private static Earlier decodeEarlier(Decoder in) {
+      long units = Units.decodePositive(in);
+      return new Earlier(Key.decode(in), units);
+    }
+  }
+
+  /**
+   * Asks a witness to pass the sale on, and to reply with {@link Heard}.
+   *
+   * @param forwarders the sites that keep its yes until they get a {@link Heard} too, a bit each
+   * @param copy every member has the sale once the {@link Copy} with this number has spread
+   */
+  record Attest(Sale sale, int forwarders, long copy) implements Message {
+    public void encode(Encoder out) {
+      sale.encode(out).count(forwarders).count(copy);
+    }
+
+    public static Attest decode(Key account, Decoder in) {
+      return new Attest(Sale.decode(account, in), in.below(1 << Topology.MAX_SITES), in.count());
+    }
+  }
+
+  /**
+   * What the sender knows of an account: see {@link TotalsSweep} and {@link Handover}.
+   *
+   * @param name the account's, or empty
+   * @param credited all that an operator has given back
+   * @param totals by site. Those at the end may be left out
+   */
+  record BookCopy(Key account, String name, long credited, List<Totals> totals)
+      implements About, Leisurely {
+    /** Has the totals of those sites only. */
+    public static BookCopy of(Book book, int sites, String name) {
+      List<Totals> totals = new ArrayList<>();
+      for (int holder = 0; holder < book.sites(); holder++) {
+        totals.add((sites >> holder & 1) == 0 ? Totals.ZERO : book.totals(holder));
+      }
+      while (!totals.isEmpty() && totals.getLast().equals(Totals.ZERO)) {
+        totals.removeLast();
+      }
+      return new BookCopy(book.account, name, book.row.get(Book.CREDITED), totals);
+    }
+
+    public void encode(Encoder out) {
+      out.text(name).count(credited).all(totals, each -> each.encode(out));
+    }
+
+    public static BookCopy decode(Key account, Decoder in) {
+      return new BookCopy(account, in.text(), in.count(), in.all(() -> Totals.decode(in)));
+    }
+  }
+
+  /** No charge of the slot up to this generation will be voided again: see {@link TotalsSweep}. */
+  record Settled(int slot, long generation) implements Rare, Leisurely {
+    @Override
+    public SettledProto toProto() {
+      return SettledProto.newBuilder().setSlot(slot).setGeneration(generation).build();
+    }
+
+    public static Settled of(SettledProto proto) {
+      return new Settled(Topology.checkSite(proto.getSlot()), proto.getGeneration());
+    }
+  }
+
+  /** The right to decide the slot's purchases under callers' own IDs: see {@link Suspensions}. */
+  record Token(int slot) implements Rare {
+    @Override
+    public TokenProto toProto() {
+      return TokenProto.newBuilder().setSlot(slot).build();
+    }
+
+    public static Token of(TokenProto proto) {
+      return new Token(Topology.checkSite(proto.getSlot()));
+    }
+  }
+
+  /**
+   * Ends a stage of a {@link Handover}.
+   *
+   * @param fenced the sites whose sales and totals the sender has passed on, a bit each
+   * @param wholeSlots the slots of which the receiver now has all that an heir needs, a bit each
+   */
+  record PassedOn(int fenced, int wholeSlots) implements Rare {
+    @Override
+    public PassedOnProto toProto() {
+      return PassedOnProto.newBuilder().setFenced(fenced).setWholeSlots(wholeSlots).build();
+    }
+
+    public static PassedOn of(PassedOnProto proto) {
+      return new PassedOn(proto.getFenced(), proto.getWholeSlots());
+    }
+  }
+
+  // From a steward to a holder.
+
+  record Lend(Key account, long units) implements About, Leisurely {}
+
+  record Recall(Key account, long units) implements About {}
+
+  /**
+   * Another site is after the same units, and could not wait for the holder's confirmation. So its
+   * asks for them should be {@link Bound}.
+   */
+  record Race(Key account) implements About {}
+
+  /** The oldest pledge of an {@link Offer} is void from here on. */
+  record Release(Key account) implements About, Leisurely {}
+
+  /**
+   * Rights from the pool, for this attempt to spend. It gets {@link Confirm} or {@link Withdraw}.
+   */
+  record Grant(Key account, long ticket, long units) implements About {}
+
+  /**
+   * The account has only these units left: see {@link RemainderHints}.
+   *
+   * @param ageMillis of a correction, the age of the hint that it replaces
+   */
+  record Remainder(Key account, long units, long ageMillis) implements About, Rare {
+    @Override
+    public RemainderProto toProto() {
+      return RemainderProto.newBuilder().setUnits(units).setAgeMillis(ageMillis).build();
+    }
+
+    public static Remainder of(Key account, RemainderProto proto) {
+      return new Remainder(account, proto.getUnits(), proto.getAgeMillis());
+    }
+  }
+
+  /** The attempt's ID has been charged already, by that charge. */
+  record Replay(long ticket, ChargeRecord charge) implements Rare {
+    @Override
+    public ReplayProto toProto() {
+      return ReplayProto.newBuilder()
+          .setTicket(ticket)
+          .setCharge(Encoder.pack(charge::encode))
+          .build();
+    }
+
+    public static Replay of(ReplayProto proto) {
+      return new Replay(
+          proto.getTicket(), ChargeRecord.decode(new Decoder(proto.getCharge().toByteArray())));
+    }
+  }
+
+  /**
+   * A {@link Bound} attempt's {@link Grant}, on which a refusal rests. It goes to the loser's site
+   * ahead of that refusal, and on to the winner's.
+   */
+  record GrantCopy(int winner, long ticket) implements Rare {
+    @Override
+    public GrantCopyProto toProto() {
+      return GrantCopyProto.newBuilder().setWinner(winner).setTicket(ticket).build();
+    }
+
+    public static GrantCopy of(GrantCopyProto proto) {
+      return new GrantCopy(Topology.checkSite(proto.getWinner()), proto.getTicket());
+    }
+  }
+
+  /** The grant of this {@link Stale} attempt keeps another waiting, and should be given back. */
+  record Yield(long ticket) implements Rare {
+    @Override
+    public YieldProto toProto() {
+      return YieldProto.newBuilder().setTicket(ticket).build();
+    }
+
+    public static Yield of(YieldProto proto) {
+      return new Yield(proto.getTicket());
+    }
+  }
+
+  /**
+   * @param lacking of a {@code CUT_OFF}, at least how many more units it would have taken
+   * @param missed of a {@code CUT_OFF}, the sites whose rights were not counted, a bit each
+   */
+  record Refuse(long ticket, Answer.No reason, long lacking, int missed) implements Message {
+    public static Refuse insufficient(long ticket) {
+      return new Refuse(ticket, Answer.No.INSUFFICIENT, 0, 0);
+    }
+
+    public static Refuse cutOff(long ticket, long lacking, int missed) {
+      return new Refuse(ticket, Answer.No.CUT_OFF, lacking, missed);
+    }
+
+    public static Refuse undecided(long ticket) {
+      return new Refuse(ticket, Answer.No.UNDECIDED, 0, 0);
+    }
+
+    public void encode(Encoder out) {
+      out.count(ticket).count(reason.ordinal());
+      if (reason == Answer.No.CUT_OFF) {
+        out.count(lacking).count(missed);
+      }
+    }
+
+    public static Refuse decode(Decoder in) {
+      long ticket = in.count();
+      return switch (in.oneOf(Answer.No.ALL)) {
+        case INSUFFICIENT -> insufficient(ticket);
+        case CUT_OFF -> cutOff(ticket, in.count(), in.below(1 << Topology.MAX_SITES));
+        case UNDECIDED -> undecided(ticket);
+        default -> throw new MalformedException("a steward gives no such refusal");
+      };
+    }
+  }
+
+  /** How far the steward had read each site's urgent lane for the refusals that follow. */
+  record Counted(List<Long> cursors) implements Rare {
+    public static final Counted NOTHING = new Counted(List.of());
+
+    public long cursorOf(int site) {
+      return site < cursors.size() ? cursors.get(site) : 0;
+    }
+
+    @Override
+    public CountedProto toProto() {
+      return CountedProto.newBuilder().addAllCursors(cursors).build();
+    }
+
+    public static Counted of(CountedProto proto) {
+      return new Counted(List.copyOf(proto.getCursorsList()));
+    }
+  }
+
+  record Heard(Key id) implements Message {}
+
+  /** Passes on a holder's {@link Intents}, with all that the account has purchased. */
+  record Room(long ticket, int holder, long purchased, long intended) implements Rare {
+    @Override
+    public RoomProto toProto() {
+      return RoomProto.newBuilder()
+          .setTicket(ticket)
+          .setHolder(holder)
+          .setPurchased(purchased)
+          .setIntended(intended)
+          .build();
+    }
+
+    public static Room of(RoomProto proto) {
+      return new Room(
+          proto.getTicket(),
+          Topology.checkSite(proto.getHolder()),
+          proto.getPurchased(),
+          proto.getIntended());
+    }
+  }
+
+  /** Asks for a holder's figures on behalf of a read. A lookup's poll names the ID. */
+  record Poll(Key account, long number, @Nullable Key id) implements About {
+    public void encode(Encoder out) {
+      out.count(number).flag(id != null);
+      if (id != null) {
+        id.encode(out);
+      }
+    }
+
+    public static Poll decode(Key account, Decoder in) {
+      return new Poll(account, in.count(), in.flag() ? Key.decode(in) : null);
+    }
+  }
+
+  /** An earlier charge of the same ID has paid for so many of this charge's units. */
+  record VoidCharge(ChargeRecord charge, long upTo) implements Message {}
+
+  /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
+  record Ping() implements Message {}
+
+  // From one holder to another.
+
+  /** The sender means to sell to an account that may be nearly full: see {@link Headroom}. */
+  record Intent(Key account, long ticket, boolean insists) implements Rare, About {
+    @Override
+    public IntentProto toProto() {
+      return IntentProto.newBuilder().setTicket(ticket).setInsists(insists).build();
+    }
+
+    public static Intent of(Key account, IntentProto proto) {
+      return new Intent(account, proto.getTicket(), proto.getInsists());
+    }
+  }
+
+  /** Tells a new site of such an account, and whether it is the last that the sender knows. */
+  record Large(Key account, boolean last) implements Rare, About {
+    @Override
+    public LargeProto toProto() {
+      return LargeProto.newBuilder().setLast(last).build();
+    }
+
+    public static Large of(Key account, LargeProto proto) {
+      return new Large(account, proto.getLast());
+    }
+  }
+
+  /** Says nothing, but is remembered: see {@link LedgerContext#leaveTrace}. */
+  record Trace() implements Leisurely {}
+
+  /** The sender's wall clock, and its own retention period: see {@link WallClock}. */
+  record Clock(long wallMillis, long retentionSeconds) implements Rare, Leisurely {
+    @Override
+    public ClockProto toProto() {
+      return ClockProto.newBuilder()
+          .setWallMillis(wallMillis)
+          .setRetentionSeconds(retentionSeconds)
+          .build();
+    }
+
+    public static Clock of(ClockProto proto) {
+      return new Clock(proto.getWallMillis(), proto.getRetentionSeconds());
+    }
+  }
+
+  /** The sender is ready to leave this generation, or none if it is -1: see {@link Generations}. */
+  record Ready(long generation) implements Rare {
+    @Override
+    public ReadyProto toProto() {
+      return ReadyProto.newBuilder().setGeneration(generation).build();
+    }
+
+    public static Ready of(ReadyProto proto) {
+      return new Ready(proto.getGeneration());
+    }
+  }
+
+  /** The sender's cluster file names this many sites: see {@link Listings}. */
+  record Listed(int sites) implements Rare {
+    @Override
+    public ListedProto toProto() {
+      return ListedProto.newBuilder().setSites(sites).build();
+    }
+
+    public static Listed of(ListedProto proto) {
+      return new Listed(Topology.checkSiteCount(proto.getSites()));
+    }
+  }
+
+  /** To a site that has just joined: so many may have been admitted without its word. */
+  record Expected(int sites) implements Rare {
+    @Override
+    public ListedProto toProto() {
+      return new Listed(sites).toProto();
+    }
+
+    public static Expected of(ListedProto proto) {
+      return new Expected(Listed.of(proto).sites());
+    }
+  }
+
+  /** The sender has logged this configuration, and has sent all that it did under earlier ones. */
+  record Adopted(Configuration configuration, Consent consent) implements Rare {
+    @Override
+    public AdoptedProto toProto() {
+      return AdoptedProto.newBuilder()
+          .setConfiguration(configuration.toProto())
+          .setConsent(consent.toProto())
+          .build();
+    }
+
+    public static Adopted of(AdoptedProto proto) {
+      return new Adopted(
+          Configuration.of(proto.getConfiguration()), Consent.of(proto.getConsent()));
+    }
+  }
+
+  /**
+   * The sender has sent the stewards all the figures that this configuration calls for.
+   *
+   * @param slots those for which it has, a bit each
+   */
+  record Restated(Configuration configuration, int slots) implements Rare {
+    @Override
+    public RestatedProto toProto() {
+      return RestatedProto.newBuilder()
+          .setConfiguration(configuration.toProto())
+          .setSlots(slots)
+          .build();
+    }
+
+    public static Restated of(RestatedProto proto) {
+      return new Restated(Configuration.of(proto.getConfiguration()), proto.getSlots());
+    }
+  }
+
+  /** The sender is partitioned, and wants news of top-ups: see {@link Subscriptions}. */
+  record Subscribe() implements Message {}
+
+  /** To a new subscriber: the account was last topped up at the sender so long ago. */
+  record ToppedUpEarlier(Key account, long ageMillis) implements About {}
+
+  /** The receiver has now been sent every top-up of the last so many milliseconds. */
+  record Subscribed(long knownMillis) implements Message {}
+
+  record Unsubscribe() implements Message {}
+
+  /** To a subscriber: the sender has gained these units, so an earlier refusal may not hold. */
+  record ToppedUp(Key account, long units) implements About {}
+
+  /**
+   * In a partition: a caller at the sender wants this ID of the receiver's, so a refusal should be
+   * leased to the sender. See {@link GivenLeases}.
+   *
+   * @param millis the sender's time, from which it counts the top-ups that may end the refusal
+   * @param toppedUp its {@link LateRefusals#toppedUp} at that time
+   */
+  record Watch(Key account, Key id, long units, long millis, long toppedUp) implements About {
+    public void encode(Encoder out) {
+      id.encode(out);
+      out.count(units).count(millis).word(toppedUp);
+    }
+
+    public static Watch decode(Key account, Decoder in) {
+      return new Watch(account, Key.decode(in), Units.decodePositive(in), in.count(), in.word());
+    }
+  }
+
+  /** The receiver may call that request cut off, since at most so many units are in reach. */
+  record Lease(Watch watch, long reachable) implements Message {}
+
+  record Revoke(Key id, long number) implements Message {}
+
+  /** Asks for a term from this time on, and confirms each {@link Revoke} up to that number. */
+  record Renew(long millis, long revocation) implements Message {}
+
+  record Renewed(long millis) implements Message {}
+
+  /** Does the work of a {@link Recall} and a {@link Race} sooner. It gets an {@link Offer}. */
+  record Help(Key account, long units) implements About {}
+
+  /**
+   * Asks for rights directly, because the steward is cut off from the sender or the receiver.
+   *
+   * @param first whether no earlier round is still open, which may bring more than it asked for
+   * @param insistent whether an earlier round has left a request short: see {@code Borrowing}
+   */
+  record Borrow(Key account, long round, long units, boolean first, boolean insistent)
+      implements About {}
+
+  /**
+   * @param left the sender's stock once it had given these units
+   */
+  record Gift(Key account, long round, long units, Stock left) implements About {}
+}

@@ -1,0 +1,187 @@
+package dev.escrow.ledger.model;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.purchase.Purchases;
+import org.jspecify.annotations.Nullable;
+
+/** A caller's question, as the ledger sees it. */
+public sealed interface Request {
+  Key account();
+
+  /**
+   * @param forwarded whether the caller asked another site
+   * @param ageMillis at most how long before its entry the caller may have given up on it, or 0 if
+   *     the caller is surely still waiting
+   * @param copy the number that the copies of one try share: positive in the first copy of a call,
+   *     and negative in any other. It is 0 if the refusal of one copy may be told to the caller
+   *     after another has been sent
+   */
+  record Redeem(Key account, RequestId id, long units, boolean forwarded, long ageMillis, long copy)
+      implements Request {
+    public Redeem(Key account, RequestId id, long units) {
+      this(account, id, units, false);
+    }
+
+    public Redeem(Key account, RequestId id, long units, boolean forwarded) {
+      this(account, id, units, forwarded, 0, 0);
+    }
+
+    /** A node that tries a call again adds this to its {@link #copy}, which starts below it. */
+    public static final long NEXT_TRY = 1L << 53;
+
+    /** Whether it was sent in place of that copy or try, whose answer its sender then ignores. */
+    public boolean replaces(long otherCopy) {
+      long later = -copy - Math.abs(otherCopy);
+      return copy < 0
+          && otherCopy != 0
+          && (later == 0 ? otherCopy > 0 : later > 0 && later % NEXT_TRY == 0);
+    }
+
+    @Override
+    public Redeem withAge(long millis, long copy) {
+      return new Redeem(account, id, units, forwarded, millis, copy);
+    }
+  }
+
+  /**
+   * @param name travels with a purchase so that the steward can list its accounts
+   * @param madeAt the site that the caller asked. If another site decides the purchase, this one is
+   *     its witness: see {@link Purchases}
+   */
+  record Purchase(Key account, String name, RequestId id, long units, int madeAt)
+      implements Request {}
+
+  record Lookup(Key account, RequestId id) implements Request {}
+
+  record Balance(Key account) implements Request {}
+
+  record LocalBalance(Key account) implements Request {}
+
+  /**
+   * An operator's order to give up on a site for ever. It concerns no one account.
+   *
+   * @param asMinority the operator's word that the sites out of reach are gone, though they are
+   *     most
+   */
+  record Fence(int site, boolean asMinority) implements Request {
+    @Override
+    public Key account() {
+      return new Key(0, 1);
+    }
+  }
+
+  /** An operator's order to give back written-off units, until so many have been in all. */
+  record Credit(Key account, long totalUnits) implements Request {
+    /** What stands for a purchase's ID. Its repeats have the same. */
+    public Key key() {
+      return new Key(account.high() ^ totalUnits, account.low());
+    }
+  }
+
+  /**
+   * An operator's question whether a purchase under an own ID has been credited.
+   *
+   * @param block whether to see to it that it never is, if it has not been
+   */
+  record Reconcile(Key account, RequestId id, boolean block) implements Request {}
+
+  /** An operator's order to this site to end the suspension of a first steward's accounts. */
+  record Reopen(int firstSteward) implements Request {
+    @Override
+    public Key account() {
+      return new Key(0, 1);
+    }
+  }
+
+  /** The ID that the request is made under or asks about, if any. */
+  default @Nullable RequestId id() {
+    return null;
+  }
+
+  /** The site whose log must decide this request, when it arrives at {@code here}. */
+  default int decidedBy(Topology topology, int here) {
+    RequestId id = id();
+    if (id != null && id.minted()) {
+      return topology.roster().isFenced(id.mintedFor()) ? here : id.mintedFor();
+    }
+    return switch (this) {
+      case Redeem _, LocalBalance _, Fence _, Reopen _ -> here;
+      case Purchase _, Lookup _, Balance _, Credit _, Reconcile _ -> topology.stewardOf(account());
+    };
+  }
+
+  /**
+   * The same request with another {@link Redeem#ageMillis} and {@link Redeem#copy}, if it is a
+   * redemption.
+   */
+  default Request withAge(long millis, long copy) {
+    return this;
+  }
+
+  /** The same request, as it arrives from the site that the caller asked. */
+  default Request forwardedFrom(int site) {
+    return switch (this) {
+      case Redeem r -> new Redeem(r.account, r.id, r.units, true);
+      case Purchase p -> new Purchase(p.account, p.name, p.id, p.units, site);
+      case Lookup _, Balance _, LocalBalance _, Fence _, Credit _, Reconcile _, Reopen _ -> this;
+    };
+  }
+
+  default void encode(Encoder out) {
+    account().encode(out);
+    encodeWithoutAccount(out);
+  }
+
+  default void encodeWithoutAccount(Encoder out) {
+    switch (this) {
+      case Redeem r when r.forwarded || r.copy != 0 ->
+          r.id.encode(
+              out.tag(5).count(r.units).count(r.ageMillis).signed(r.copy).flag(r.forwarded));
+      case Redeem r -> r.id.encode(out.tag(0).count(r.units).count(r.ageMillis));
+      case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
+      case Lookup l -> l.id.encode(out.tag(2));
+      case Balance _ -> out.tag(3);
+      case LocalBalance _ -> out.tag(4);
+      case Fence f -> out.tag(6).count(f.site).flag(f.asMinority);
+      case Credit c -> out.tag(7).count(c.totalUnits);
+      case Reconcile r -> r.id.encode(out.tag(8).flag(r.block));
+      case Reopen r -> out.tag(9).count(r.firstSteward);
+    }
+  }
+
+  static Request decode(Decoder in) {
+    return decodeFor(Key.decode(in), in);
+  }
+
+  /** Reads what {@link #encodeWithoutAccount} wrote. */
+  static Request decodeFor(Key account, Decoder in) {
+    int kind = in.tag();
+    return switch (kind) {
+      case 0, 5 -> {
+        long units = Units.decodePositive(in);
+        long ageMillis = in.count();
+        long copy = kind == 5 ? in.signed() : 0;
+        boolean forwarded = kind == 5 && in.flag();
+        yield new Redeem(account, RequestId.decode(in), units, forwarded, ageMillis, copy);
+      }
+      case 1 -> {
+        long units = Units.decodePositive(in);
+        int madeAt = in.below(Topology.MAX_SITES);
+        yield new Purchase(account, in.text(), RequestId.decode(in), units, madeAt);
+      }
+      case 2 -> new Lookup(account, RequestId.decode(in));
+      case 3 -> new Balance(account);
+      case 4 -> new LocalBalance(account);
+      case 6 -> new Fence(in.below(Topology.MAX_SITES), in.flag());
+      case 7 -> new Credit(account, Units.decodePositive(in));
+      case 8 -> {
+        boolean block = in.flag();
+        yield new Reconcile(account, RequestId.decode(in), block);
+      }
+      case 9 -> new Reopen(in.below(Topology.MAX_SITES));
+      default -> throw new MalformedException("unknown kind of request");
+    };
+  }
+}

@@ -1,0 +1,35 @@
+package dev.escrow.ledger.model;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+
+/**
+ * A request's identity: the fingerprint of its account, kind and ID.
+ *
+ * @param mintedFor the site that a minted ID names, or {@link #OWN} for a caller's own
+ */
+public record RequestId(Key key, int mintedFor, long mintedMillis) {
+  public static final int OWN = -1;
+
+  public static RequestId own(Key key) {
+    return new RequestId(key, OWN, 0);
+  }
+
+  public boolean minted() {
+    return mintedFor != OWN;
+  }
+
+  void encode(Encoder out) {
+    key.encode(out);
+    out.count(mintedFor + 1L);
+    if (minted()) {
+      out.count(mintedMillis);
+    }
+  }
+
+  static RequestId decode(Decoder in) {
+    Key key = Key.decode(in);
+    int site = in.below(Topology.MAX_SITES + 1) - 1;
+    return new RequestId(key, site, site == OWN ? 0 : in.count());
+  }
+}

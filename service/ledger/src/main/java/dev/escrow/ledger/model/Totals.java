@@ -1,0 +1,163 @@
+package dev.escrow.ledger.model;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.membership.Recount;
+import dev.escrow.ledger.proto.TotalsProto;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * All that one site has ever done to one account. The sums only grow, so totals may be repeated and
+ * reordered, and the later of two can be told by its sums.
+ *
+ * @param returned the part of {@code spent} that has come back, as duplicates. For a fenced site it
+ *     includes what a {@link Recount} has taken off
+ * @param position the site's own-ID charges are included up to this {@link Position}
+ * @param unsettled the own-ID spending of each generation that may be unsettled, less its returned
+ *     duplicates. The first is that of the position's generation, and earlier ones follow
+ */
+public record Totals(long sold, long spent, long returned, long position, List<Long> unsettled) {
+  static final Totals ZERO = ofSold(0);
+
+  /** Older generations are added to the last figure, which can only enlarge a write-off. */
+  public static final int MAX_UNSETTLED = 18;
+
+  // The packed form starts with a bit for each figure that is not zero.
+  private static final int SPENT = 1;
+  private static final int POSITION = 2;
+  private static final int SOLD = 4;
+  private static final int RETURNED = 8;
+  private static final int UNSETTLED = 16;
+
+  static Totals ofSold(long sold) {
+    return new Totals(sold, 0, 0, Position.START, List.of());
+  }
+
+  /** What the site would hold if no rights had ever moved. */
+  public long unspent() {
+    return sold + returned - spent;
+  }
+
+  /** Sales are also told by themselves. The other figures are true only together. */
+  public Totals max(Totals other) {
+    boolean isLater = other.spent > spent || (other.spent == spent && other.returned > returned);
+    Totals later = isLater ? other : this;
+    return new Totals(
+        Math.max(sold, other.sold), later.spent, later.returned, later.position, later.unsettled);
+  }
+
+  /** Drops the separate figures of this generation and the earlier ones. */
+  public Totals settledThrough(long generation) {
+    int kept = Math.clamp(ageOf(generation), 0, unsettled.size());
+    return kept == unsettled.size()
+        ? this
+        : new Totals(sold, spent, returned, position, unsettled.subList(0, kept));
+  }
+
+  /** Adds own-ID charges of one generation, of which the last has that position. */
+  public Totals plusCharges(long units, long last) {
+    long shift = -ageOf(Position.generation(last));
+    int size = unsettled.isEmpty() ? 1 : Math.clamp(unsettled.size() + shift, 1, MAX_UNSETTLED);
+    List<Long> figures = new ArrayList<>(Collections.nCopies(size, 0L));
+    add(figures, 0, units);
+    for (int age = 0; age < unsettled.size(); age++) {
+      add(figures, age + shift, unsettled.get(age));
+    }
+    return new Totals(sold, spent + units, returned, last, figures);
+  }
+
+  /** Takes back units of an included charge of that generation. */
+  public Totals plusReturned(long units, long generation) {
+    List<Long> figures = new ArrayList<>(unsettled);
+    if (isUnsettled(generation)) {
+      add(figures, ageOf(generation), -units);
+    }
+    return new Totals(sold, spent, returned + units, position, figures);
+  }
+
+  /** Whether the included charges of that generation are part of {@link #unsettled}. */
+  public boolean isUnsettled(long generation) {
+    return Math.min(ageOf(generation), MAX_UNSETTLED - 1) < unsettled.size();
+  }
+
+  /** Takes back all of the unsettled spending, and moves the position to before it. */
+  public Totals rewound() {
+    if (unsettled.isEmpty()) {
+      return this;
+    }
+    long start = Position.of(Position.generation(position) - unsettled.size() + 1, 0);
+    return new Totals(sold, spent, returned + unsettledUnits(), start, List.of());
+  }
+
+  public long unsettledUnits() {
+    return unsettled.stream().mapToLong(Long::longValue).sum();
+  }
+
+  private long ageOf(long generation) {
+    return Position.generation(position) - generation;
+  }
+
+  private static void add(List<Long> figures, long age, long units) {
+    int index = Math.clamp(age, 0, figures.size() - 1);
+    figures.set(index, Math.max(0, figures.get(index) + units));
+  }
+
+  Encoder encode(Encoder out) {
+    out.count(
+        (spent == 0 ? 0 : SPENT)
+            | (position == Position.START ? 0 : POSITION)
+            | (sold == 0 ? 0 : SOLD)
+            | (returned == 0 ? 0 : RETURNED)
+            | (unsettled.isEmpty() ? 0 : UNSETTLED));
+    encodeUnlessZero(sold, out);
+    encodeUnlessZero(spent, out);
+    encodeUnlessZero(returned, out);
+    if (position != Position.START) {
+      out.count(Position.generation(position)).count(Position.sequence(position));
+    }
+    return unsettled.isEmpty() ? out : out.all(unsettled, out::count);
+  }
+
+  private static void encodeUnlessZero(long figure, Encoder out) {
+    if (figure != 0) {
+      out.count(figure);
+    }
+  }
+
+  static Totals decode(Decoder in) {
+    int present = in.below(2 * UNSETTLED);
+    var totals =
+        new Totals(
+            (present & SOLD) == 0 ? 0 : in.count(),
+            (present & SPENT) == 0 ? 0 : in.count(),
+            (present & RETURNED) == 0 ? 0 : in.count(),
+            (present & POSITION) == 0 ? Position.START : Position.of(in.count(), in.count()),
+            (present & UNSETTLED) == 0 ? List.of() : in.all(in::count));
+    if (totals.unsettled.size() > Math.min(MAX_UNSETTLED, totals.ageOf(-1))) {
+      throw new MalformedException("totals name too many generations");
+    }
+    return totals;
+  }
+
+  TotalsProto toProto() {
+    return TotalsProto.newBuilder()
+        .setSold(sold)
+        .setSpent(spent)
+        .setReturned(returned)
+        .setPosition(position)
+        .addAllUnsettled(unsettled)
+        .build();
+  }
+
+  static Totals of(TotalsProto saved) {
+    return new Totals(
+        saved.getSold(),
+        saved.getSpent(),
+        saved.getReturned(),
+        saved.getPosition(),
+        List.copyOf(saved.getUnsettledList()));
+  }
+}

@@ -1,0 +1,28 @@
+package dev.escrow.ledger.model;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.MalformedException;
+
+/** The bounds that keep sums of units from overflowing. */
+public final class Units {
+  /** The most in one request, and the most that one site accepts in purchases for an account. */
+  public static final long MAX = (1L << 53) - 1;
+
+  /** More than any account can have. */
+  public static final long PLENTY = MAX * (Topology.MAX_SITES + 1);
+
+  private Units() {}
+
+  /** Adds up what is wanted, which has no bound of its own. */
+  public static long addWants(long some, long more) {
+    return Math.min(PLENTY, some + more);
+  }
+
+  public static long decodePositive(Decoder in) {
+    long units = in.count();
+    if (units < 1 || units > MAX) {
+      throw new MalformedException("units out of range");
+    }
+    return units;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.escrow.ledger.placement;
+
+import dev.escrow.ledger.steward.Book;
+import java.util.Arrays;
+
+/**
+ * How an account's balance would best lie among the sites in reach. It is dealt in layers, the most
+ * pressing first, until it runs out:
+ *
+ * <ol>
+ *   <li>A few seconds of each site's present pace, so that a refill arrives in time.
+ *   <li>A few requests' worth, a lot at a time, to wherever it is likeliest to save a wait.
+ *   <li>A moment of the whole account's pace for every site, since demand can jump.
+ *   <li>What each site habitually spends in a long cut.
+ *   <li>The rest evenly, so that no cut strands much of it.
+ * </ol>
+ *
+ * The first three are what a site needs. All five are its due.
+ */
+final class Shares {
+  private static final double REFILL_SECONDS = 3;
+  private static final double JUMP_SECONDS = 1;
+
+  /** A cut of two hours, and half as much again for demand that was judged too low. */
+  private static final double CUT_SECONDS = 3 * 3600;
+
+  /** A site is refilled once it is down to this much of what its pace calls for. */
+  private static final double LOW_WATER = 0.7;
+
+  // A model of request sizes: most fit in one lot, and each further lot covers some of the rest.
+  private static final double REQUESTS_PER_LOT = 0.7;
+  private static final double OVER_ONE_LOT = 0.25;
+  private static final double OVER_ANOTHER_LOT = 0.7;
+
+  /** Lots that would save fewer waits than this are not needed. */
+  private static final double NEGLIGIBLE_WAITS = 0.0005;
+
+  /** The pool also serves the requests that other sites cannot, without troubling a third. */
+  private static final double POOL_ODDS = 0.05;
+
+  private final Book book;
+  private final Demand demand;
+  private final double[] odds;
+  private final double[] even;
+  private final double lotUnits;
+  private final double[] paced;
+  private final double[] needs;
+  private final double balance;
+
+  private double undealt;
+
+  /** The waits that one more lot would save, at the best site for it. */
+  private double lotWorth;
+
+  Shares(Book book, Demand demand) {
+    this.book = book;
+    this.demand = demand;
+    even = new double[book.sites()];
+    Arrays.fill(even, 1);
+    odds = demand.odds();
+    odds[book.steward()] += POOL_ODDS;
+    lotUnits = Math.max(1, Math.rint(REQUESTS_PER_LOT * demand.requestUnits()));
+    for (int site = 0; site < book.sites(); site++) {
+      undealt += book.reachable(site) ? (double) has(site) : 0;
+    }
+    balance = undealt;
+
+    double[] pace = demand.unitsPerSecond();
+    paced = new double[book.sites()];
+    needs = new double[book.sites()];
+    undealt -= deal(paced, Math.min(undealt, REFILL_SECONDS * sum(pace)), pace);
+    dealLots();
+    undealt -= deal(paced, Math.min(undealt, JUMP_SECONDS * sum(pace) * book.sites()), even);
+    Arrays.setAll(needs, site -> needs[site] + paced[site]);
+  }
+
+  /** Adds the units to the shares of the sites in reach, by weight, and says how many it dealt. */
+  private double deal(double[] shares, double units, double[] weights) {
+    double whole = 0;
+    for (int site = 0; site < shares.length; site++) {
+      whole += book.reachable(site) ? weights[site] : 0;
+    }
+    for (int site = 0; site < shares.length && whole > 0; site++) {
+      shares[site] += book.reachable(site) ? units * weights[site] / whole : 0;
+    }
+    return whole > 0 ? units : 0;
+  }
+
+  private void dealLots() {
+    double[] worths = new double[book.sites()];
+    Arrays.setAll(worths, site -> book.reachable(site) ? odds[site] * (1 - OVER_ONE_LOT) : 0);
+    while (true) {
+      int best = largest(worths);
+      lotWorth = worths[best];
+      if (undealt < 1 || lotWorth < NEGLIGIBLE_WAITS) {
+        return;
+      }
+      worths[best] =
+          needs[best] == 0
+              ? odds[best] * OVER_ONE_LOT * (1 - OVER_ANOTHER_LOT)
+              : worths[best] * OVER_ANOTHER_LOT;
+      double lot = Math.min(lotUnits, undealt);
+      needs[best] += lot;
+      undealt -= lot;
+    }
+  }
+
+  /** The chance that a request is for more than this. */
+  private double risk(double units) {
+    double lots = units / lotUnits;
+    return lots < 1
+        ? 1 - (1 - OVER_ONE_LOT) * lots
+        : OVER_ONE_LOT * StrictMath.pow(OVER_ANOTHER_LOT, lots - 1);
+  }
+
+  double balance() {
+    return balance;
+  }
+
+  /** What the site can spend without the WAN. At the steward that includes the pool. */
+  long has(int site) {
+    return book.out(site) + (site == book.steward() ? book.pool() : 0);
+  }
+
+  double lotUnits() {
+    return lotUnits;
+  }
+
+  long[] needs() {
+    return whole(needs);
+  }
+
+  /** How many waits it is likely to save to bring the site up to its need, at others' cost. */
+  double waitsSavedByRefill(int site) {
+    double has = (double) has(site);
+    double lacking = Math.floor(needs[site]) - has;
+    if (lacking <= 0) {
+      return 0;
+    }
+    if (has < LOW_WATER * paced[site]) {
+      return lacking / lotUnits;
+    }
+    double saved = odds[site] * (risk(has) - risk(needs[site]));
+    return Math.max(0, saved - lotWorth * lacking / lotUnits);
+  }
+
+  long[] dues() {
+    double[] dues = needs.clone();
+    double forCut = Math.min(undealt, CUT_SECONDS * demand.habitualUnitsPerSecond());
+    deal(dues, undealt - deal(dues, forCut, demand.habit()), even);
+    return whole(dues);
+  }
+
+  private static long[] whole(double[] shares) {
+    long[] whole = new long[shares.length];
+    Arrays.setAll(whole, site -> (long) shares[site]);
+    return whole;
+  }
+
+  static double sum(double[] values) {
+    double sum = 0;
+    for (double value : values) {
+      sum += value;
+    }
+    return sum;
+  }
+
+  static int largest(double[] values) {
+    int best = 0;
+    double most = values[0];
+    for (int i = 1; i < values.length; i++) {
+      if (values[i] > most) {
+        best = i;
+        most = values[i];
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,516 @@
+package dev.escrow.ledger.purchase;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.base.Decoder;
+import dev.escrow.ledger.context.Backpressure;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.holder.Asks;
+import dev.escrow.ledger.holder.GivenLeases;
+import dev.escrow.ledger.holder.Holdings;
+import dev.escrow.ledger.ids.PurchaseIds;
+import dev.escrow.ledger.membership.Losses;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Message.Attest;
+import dev.escrow.ledger.model.Message.Bought;
+import dev.escrow.ledger.model.Message.Sale;
+import dev.escrow.ledger.model.Reach;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Request.Purchase;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.Units;
+import dev.escrow.ledger.proto.PurchasesState;
+import dev.escrow.ledger.proto.UnheardPurchase;
+import dev.escrow.ledger.proto.UnheardPurchase.HeldAnswer;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.steward.Books;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides this site's purchases. A double credit could be spent, so each ID has one deciding site:
+ * the one that a minted ID names, or else the account's steward.
+ *
+ * <p>A minted purchase is acknowledged only once the steward has heard of it, so that no site is
+ * then refused for want of it. If the steward is cut off there is no need to wait, since a steward
+ * calls no balance insufficient until it has caught up with every site. That holds only for the
+ * sites that it knows of, so a site that may be new to the steward waits in a cut too.
+ *
+ * <p>A yes must also outlive this site, even if another is lost with it. So it waits until two
+ * others have the sale: the steward if that has been told, and for the rest a <em>witness</em>, the
+ * nearest site that is up, which passes the sale on to the steward and its heir. One is enough if
+ * no other is up and {@linkplain Witnesses prompt}, or if the distances or a partition leave no
+ * time for two. Only a site that is cut off from all others says yes to a purchase of which it has
+ * the sole copy, and a replay of that yes waits for witnesses if there are any by then. The yes
+ * does not wait for the {@link SaleCopies} that all the other sites are sent.
+ *
+ * <p>A site that has forwarded the purchase is a witness, which saves a second round trip. It is
+ * answered at once, and must keep that yes from its caller until its own log has the {@link Attest}
+ * and the other witness's reply.
+ *
+ * <p>An operator's credit is a purchase that the steward decides, and its yes waits in the same
+ * way.
+ */
+public final class Purchases implements Component {
+  /** The room for answers that wait until another site has heard of their purchase. */
+  private static final int SHARED_WAITING = 100_000;
+
+  /**
+   * Beyond this many unanswered, a burst of purchases takes the bulk lane, so that it holds up no
+   * rights.
+   */
+  private static final int MAX_URGENT = 128;
+
+  /** What the commits and the packets at both ends usually add to a round trip. */
+  private static final long SLACK_MILLIS = 50;
+
+  private final LedgerContext site;
+  private final PurchaseIds ids;
+  private final Holdings holdings;
+  private final Asks asks;
+  private final Books books;
+  private final Sales sales;
+  private final SaleCopies copies;
+  private final Losses losses;
+  private final Suspensions suspensions;
+  private final GivenLeases leases;
+  private final Subscriptions subscriptions;
+  private final Map<Key, Unheard> unheard = new LinkedHashMap<>();
+  private final Map<Key, Long> unheardUnits = new HashMap<>();
+  private final Witnesses witnesses;
+  private final Quota quota = new Quota(SHARED_WAITING);
+
+  /** How many of the unheard are {@link Unheard#urgent}. */
+  private int urgentCount;
+
+  /** Whether something has changed that a purchase may wait for. It lasts only for an entry. */
+  private boolean reviewIsDue;
+
+  public Purchases(
+      LedgerContext site,
+      PurchaseIds ids,
+      Holdings holdings,
+      Asks asks,
+      Books books,
+      Sales sales,
+      SaleCopies copies,
+      Losses losses,
+      Suspensions suspensions,
+      GivenLeases leases,
+      Subscriptions subscriptions) {
+    this.site = site;
+    this.ids = ids;
+    this.holdings = holdings;
+    this.asks = asks;
+    this.books = books;
+    this.sales = sales;
+    this.copies = copies;
+    this.losses = losses;
+    this.suspensions = suspensions;
+    this.leases = leases;
+    witnesses = new Witnesses(site);
+    this.subscriptions = subscriptions;
+  }
+
+  void purchase(long ticket, Purchase request, boolean disksFull) {
+    Answer settled = ids.settled(request.id(), request.units());
+    Key id = request.id().key();
+    boolean needsWitness =
+        settled instanceof Answer.Yes
+            && !unheard.containsKey(id)
+            && (!isAlone() || isForwarded(request) || isFromNewSite(request))
+            && ids.isSoleCopy(id);
+    boolean waits = settled == null || needsWitness || unheard.containsKey(id);
+    if (waits && !quota.hasRoomFor(request.account())) {
+      // A retry is of a purchase that has been credited, so it cannot be called turned away.
+      site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
+      return;
+    }
+    if ((settled == null || needsWitness) && isAlone() && isFromNewSite(request)) {
+      site.answer(ticket, Answer.No.UNDECIDED);
+      return;
+    }
+    if (settled == null && !stewardKeepsUp(request.account())) {
+      boolean silent = site.stewardReach(request.account()) == Reach.SILENT;
+      site.answer(ticket, silent ? Answer.No.UNDECIDED : Answer.No.OVERLOADED);
+      return;
+    }
+    if (needsWitness) {
+      unheard.put(
+          id,
+          new Unheard(
+              saleOf(request, holdings.addSold(request.account(), 0)), true, wantedCopies()));
+    }
+    Answer answer = settled != null ? settled : credit(request, disksFull);
+    Unheard waiting = unheard.get(id);
+    if (waiting != null
+        && isForwarded(request)
+        && !witnesses.secondFitsInTimeFor(request.madeAt())) {
+      waiting.wantedCopies = 1;
+    }
+    if (waiting == null) {
+      site.answer(ticket, answer);
+    } else if (isForwarded(request) && !awaitsSteward(waiting) && !awaitsLeases(waiting)) {
+      if (waiting.steward != Topology.NOBODY) {
+        stopAwaitingSteward(waiting); // Its caller may have the yes before this site hears so.
+      }
+      int forwarder = 1 << request.madeAt();
+      if ((waiting.forwarders & forwarder) == 0
+          && !areEnough(waiting, waiting.copiedAt | forwarder)) {
+        addForwarder(waiting, forwarder);
+      }
+      askWitness(waiting, request.madeAt(), Lane.URGENT);
+      site.answer(ticket, answer);
+      advance(waiting, /* askAnother= */ false);
+    } else {
+      waiting.askedByNewSite |= isFromNewSite(request);
+      hold(waiting, ticket, answer);
+      advance(waiting, /* askAnother= */ true);
+    }
+  }
+
+  /**
+   * A credit states a total, so that it counts once however late it is repeated. A repeat waits for
+   * a witness too, since the first yes may have had none.
+   */
+  void giveBack(long ticket, Request.Credit order, boolean disksFull) {
+    Key account = order.account();
+    long more = losses.addedBy(order);
+    Answer objection = losses.objectionTo(order);
+    if (objection == null && more > 0 && disksFull) {
+      objection = Answer.No.DISKS_FULL;
+    }
+    if (objection != null || !quota.hasRoomFor(account)) {
+      site.answer(ticket, objection != null ? objection : Answer.No.UNDECIDED);
+      return;
+    }
+
+    long total = losses.credited(account) + more;
+    Sale sale = Sale.ofCredit(account, total, site.self, holdings.addSold(account, more));
+    Unheard credit =
+        unheard.computeIfAbsent(sale.id(), _ -> new Unheard(sale, more == 0, wantedCopies()));
+    if (more > 0) {
+      holdings.addToPool(account, more, site.self);
+      sales.onOwnSale(sale);
+      endRefusals(credit, more);
+    }
+    hold(credit, ticket, new Answer.Yes(sale.units(), site.self, more == 0));
+    advance(credit, /* askAnother= */ true);
+  }
+
+  /** {@link Backpressure} limits no lane to a site that is cut off, or to this one. */
+  boolean stewardKeepsUp(Key account) {
+    return site.backpressure.admits(1 << site.topology.stewardOf(account), quota.isModest(account));
+  }
+
+  private int wantedCopies() {
+    return witnesses.twoFitInTime() ? 2 : 1;
+  }
+
+  private boolean isForwarded(Purchase request) {
+    return request.madeAt() != site.self && site.topology.roster().has(request.madeAt());
+  }
+
+  /** A purchase that an heir's own caller makes names the lost steward, which is no new site. */
+  private boolean isFromNewSite(Purchase request) {
+    return request.madeAt() >= site.topology.roster().size();
+  }
+
+  private Sale saleOf(Purchase request, long sold) {
+    RequestId id = request.id();
+    return new Sale(
+        request.account(),
+        request.name(),
+        id.key(),
+        id.minted() ? Sale.Kind.MINTED_ID : Sale.Kind.OWN_ID,
+        request.units(),
+        site.self,
+        sold,
+        losses.credited(request.account()));
+  }
+
+  private void hold(Unheard purchase, long ticket, Answer answer) {
+    quota.take(purchase.sale.account());
+    purchase.answers.put(ticket, answer);
+  }
+
+  private Answer credit(Purchase request, boolean disksFull) {
+    Answer objection = suspensions.objectionTo(request);
+    if (objection != null) {
+      return objection;
+    }
+    if (disksFull) {
+      return Answer.No.DISKS_FULL;
+    }
+    Key account = request.account();
+    long units = request.units();
+    boolean minted = request.id().minted();
+    long soFar = minted ? holdings.mintedTotal(account) : books.read(account).purchased();
+    if (soFar > Units.MAX - units) {
+      return Answer.No.ACCOUNT_FULL;
+    }
+
+    Sale sale = saleOf(request, holdings.addSold(account, units));
+    Unheard purchase = new Unheard(sale, false, wantedCopies());
+    unheard.put(sale.id(), purchase);
+    if (minted) {
+      ids.remember(request.id(), units, site.self);
+      boolean told =
+          holdings.onBought(new Bought(account, sale.id(), sale.name(), units, sale.sold()));
+      if (asks.isWanted(account)) {
+        holdings.offerBought(account, units);
+      }
+      if (told && site.topology.stewardOf(account) != site.self) {
+        awaitSteward(purchase, site.topology.stewardOf(account));
+      }
+    } else {
+      holdings.addToPool(account, units, request.madeAt());
+    }
+    sales.onOwnSale(sale);
+    endRefusals(purchase, units);
+    return new Answer.Yes(units, site.self, false);
+  }
+
+  /** Other sites may be repeating refusals that these units make untrue. */
+  private void endRefusals(Unheard purchase, long units) {
+    leases.review(purchase.sale.account());
+    purchase.revocation = leases.lastRevocation();
+    announce(purchase, units);
+  }
+
+  private void announce(Unheard purchase, long units) {
+    purchase.announcedMillis = site.nowMillis;
+    subscriptions.announce(purchase.sale.account(), units);
+    site.observer.toppedUp(purchase.sale.id());
+  }
+
+  private void awaitSteward(Unheard purchase, int told) {
+    purchase.steward = told;
+    unheardUnits.merge(purchase.sale.account(), purchase.sale.units(), Math::addExact);
+  }
+
+  private void stopAwaitingSteward(Unheard purchase) {
+    purchase.steward = Topology.NOBODY;
+    unheardUnits.merge(purchase.sale.account(), -purchase.sale.units(), Math::addExact);
+    unheardUnits.remove(purchase.sale.account(), 0L);
+  }
+
+  /**
+   * There is no need to wait once the steward that was told is cut off or fenced, if the account's
+   * present steward knows that it must catch up with this site.
+   */
+  private boolean awaitsSteward(Unheard purchase) {
+    if (purchase.steward == Topology.NOBODY) {
+      return false;
+    }
+    int present = site.topology.stewardOf(purchase.sale.account());
+    return (present == purchase.steward && site.view.of(present) != Reach.CUT)
+        || (present != site.self && site.mayBeUnknownTo(present));
+  }
+
+  private boolean awaitsLeases(Unheard purchase) {
+    return leases.isRevoking(purchase.sale.account(), purchase.revocation);
+  }
+
+  private boolean isAlone() {
+    return site.uncutSites() == 1 << site.self;
+  }
+
+  /**
+   * Acknowledges the purchase if it may be, and otherwise sees that a site in reach is asked.
+   *
+   * @param askAnother for a retry, since a witness may be up and yet take nothing, with full disks
+   */
+  private void advance(Unheard purchase, boolean askAnother) {
+    holdings.open(
+        purchase.sale.account()); // An heir hears of it now, however long restating takes.
+    if (purchase.forwarders != 0
+        && areEnough(purchase, purchase.copiedAt | Integer.lowestOneBit(purchase.forwarders))) {
+      releaseForwarders(purchase);
+    }
+    if (awaitsSteward(purchase)) {
+      askWitnesses(purchase, 1 << purchase.steward, /* askAnother= */ false);
+    } else if (!areEnough(purchase, purchase.copiedAt)) {
+      askWitnesses(purchase, 0, askAnother);
+    } else if (!awaitsLeases(purchase)) {
+      acknowledge(purchase);
+    }
+  }
+
+  /** Whether a yes may rest on copies at these other sites. */
+  private boolean areEnough(Unheard purchase, int copies) {
+    return copies == 0
+        ? isAlone() && !purchase.askedByNewSite
+        : Integer.bitCount(copies) >= purchase.wantedCopies || (witnesses.prompt() & ~copies) == 0;
+  }
+
+  /** The witnesses so far must reply to it too, or its yes would take a fourth hop. */
+  private void addForwarder(Unheard purchase, int forwarder) {
+    purchase.forwarders |= forwarder;
+    for (int rest = purchase.witnesses & ~forwarder; rest != 0; rest &= rest - 1) {
+      int witness = Integer.numberOfTrailingZeros(rest);
+      site.streams.send(witness, Lane.URGENT, copies.attest(purchase.sale, forwarder));
+      site.streams.rush(witness, 0);
+    }
+  }
+
+  private void releaseForwarders(Unheard purchase) {
+    for (; purchase.forwarders != 0; purchase.forwarders &= purchase.forwarders - 1) {
+      int forwarder = Integer.numberOfTrailingZeros(purchase.forwarders);
+      site.send(forwarder, new Message.Heard(purchase.sale.id()));
+      site.streams.rush(forwarder, 0);
+    }
+  }
+
+  /**
+   * @param told the sites that will reply without being asked
+   */
+  private void askWitnesses(Unheard purchase, int told, boolean askAnother) {
+    Lane lane = purchase.urgent || urgentCount < MAX_URGENT ? Lane.URGENT : Lane.BULK;
+    if (askAnother && lane == Lane.URGENT && !purchase.urgent) {
+      purchase.witnesses = 0; // They are asked again, ahead of the bulk lane.
+    }
+    int prompt = witnesses.prompt();
+    int sure = purchase.copiedAt | told;
+    witnesses.await(purchase.witnesses & ~sure & prompt);
+    for (boolean more = askAnother; ; more = false) {
+      int expected = sure | (purchase.witnesses & prompt);
+      // The first copy is waited for, however long it takes.
+      int unasked = ~sure & ~purchase.witnesses;
+      int candidates =
+          unasked
+              & (expected == 0 && (unasked & prompt) == 0
+                  ? site.upSites() & ~(1 << site.self)
+                  : prompt);
+      boolean wantsSpare = lane == Lane.URGENT && (expected & ~sure & witnesses.lagging()) != 0;
+      int wanted = purchase.wantedCopies + (wantsSpare ? 1 : 0);
+      if (candidates == 0 || (!more && Integer.bitCount(expected) >= wanted)) {
+        return;
+      }
+      askWitness(purchase, site.nearestUp(candidates), lane);
+    }
+  }
+
+  private void askWitness(Unheard purchase, int witness, Lane lane) {
+    purchase.witnesses |= 1 << witness;
+    if (lane == Lane.URGENT && !purchase.urgent) {
+      purchase.urgent = true;
+      urgentCount++;
+    }
+    site.streams.send(witness, lane, copies.attest(purchase.sale, purchase.forwarders));
+    witnesses.await(1 << witness);
+    if (lane == Lane.URGENT) {
+      witnesses.time(witness, purchase.sale.id());
+    }
+    site.streams.rush(witness, 0);
+    copies.onAttested(purchase.sale, witness);
+  }
+
+  public boolean isParked(long ticket, Purchase request) {
+    Unheard waiting = unheard.get(request.id().key());
+    return waiting != null && waiting.answers.containsKey(ticket);
+  }
+
+  /** What was bought here, and may not have reached the steward yet. */
+  public long unheardUnits(Key account) {
+    return unheardUnits.isEmpty() ? 0 : unheardUnits.getOrDefault(account, 0L);
+  }
+
+  public void onHeard(int from, Key id) {
+    witnesses.onReply(from, id);
+    Unheard purchase = unheard.get(id);
+    if (purchase != null) {
+      if (from == purchase.steward) {
+        stopAwaitingSteward(purchase);
+        announceAgainIfSlow(purchase, from);
+      }
+      purchase.copiedAt |= 1 << from;
+      advance(purchase, /* askAnother= */ false);
+    }
+  }
+
+  /**
+   * If the news was slow to reach the steward, it may have refused a third site for want of these
+   * units after that site had heard of them.
+   */
+  private void announceAgainIfSlow(Unheard purchase, int told) {
+    long usualMillis = site.topology.rttMillis(site.self, told) + SLACK_MILLIS;
+    boolean hasThirdSite = (site.uncutSites() & ~(1 << site.self | 1 << told)) != 0;
+    if (hasThirdSite && site.nowMillis - purchase.announcedMillis > usualMillis) {
+      announce(purchase, purchase.sale.units());
+    }
+  }
+
+  private void acknowledge(Unheard purchase) {
+    unheard.remove(purchase.sale.id());
+    releaseForwarders(purchase);
+    urgentCount -= purchase.urgent ? 1 : 0;
+    if (purchase.steward != Topology.NOBODY) {
+      stopAwaitingSteward(purchase);
+    }
+    boolean isSoleCopy = purchase.copiedAt == 0;
+    if (purchase.sale.kind() != Sale.Kind.CREDIT && (purchase.replay || isSoleCopy)) {
+      ids.setSoleCopy(purchase.sale.id(), isSoleCopy);
+    }
+    purchase.answers.forEach(
+        (ticket, answer) -> {
+          quota.release(purchase.sale.account());
+          site.answer(ticket, answer);
+        });
+  }
+
+  /**
+   * The view or the roster has changed, a site has shown that it knows of this one, or a lease has
+   * ended.
+   */
+  public void reviewSoon() {
+    reviewIsDue = true;
+  }
+
+  /** It comes after a change of the roster is complete, so that each steward is the present one. */
+  public void flush() {
+    if (witnesses.noteOverdue() || reviewIsDue) {
+      reviewIsDue = false;
+      List.copyOf(unheard.values()).forEach(each -> advance(each, /* askAnother= */ false));
+    }
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return !unheard.isEmpty() && witnesses.mayBecomeOverdue();
+  }
+
+  @Override
+  public PurchasesState save() {
+    return PurchasesState.newBuilder()
+        .setWitnesses(witnesses.save())
+        .addAllUnheard(unheard.values().stream().map(Unheard::toProto).toList())
+        .build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    PurchasesState state = PurchasesState.parseFrom(saved);
+    witnesses.load(state.getWitnesses());
+    state.getUnheardList().forEach(this::restore);
+  }
+
+  private void restore(UnheardPurchase saved) {
+    Unheard purchase = Unheard.of(saved);
+    unheard.put(purchase.sale.id(), purchase);
+    urgentCount += purchase.urgent ? 1 : 0;
+    if (saved.getSteward() != Topology.NOBODY) {
+      awaitSteward(purchase, saved.getSteward());
+    }
+    for (HeldAnswer held : saved.getAnswersList()) {
+      hold(purchase, held.getTicket(), Answer.decode(new Decoder(held.getAnswer().toByteArray())));
+    }
+  }
+}

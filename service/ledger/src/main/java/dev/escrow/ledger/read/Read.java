@@ -1,0 +1,193 @@
+package dev.escrow.ledger.read;
+
+import com.google.protobuf.ByteString;
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Message.Polled;
+import dev.escrow.ledger.model.Message.Polled.Cost;
+import dev.escrow.ledger.model.Message.Polled.Exchange;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Totals;
+import dev.escrow.ledger.proto.ReadsState;
+import dev.escrow.ledger.steward.Book;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One balance or lookup at its steward, and the figures that follow from the replies to its poll.
+ */
+final class Read {
+  /**
+   * @param number its place in the order of polls, replies and {@link RecentVoids}
+   */
+  record Reply(long number, Polled polled) {}
+
+  /** Identifies the poll. A read that starts again keeps its ticket, and gets a new number. */
+  final long number;
+
+  final long ticket;
+  final Request request;
+  final Map<Integer, Reply> replies = new TreeMap<>();
+  int awaitedSites;
+
+  /** Whether every member has replied or is still awaited. */
+  boolean reachesAll;
+
+  long lastReplyMillis;
+
+  /** The position of the ask by which a lookup searches the duplicate index, if it does. */
+  long ask = Position.START;
+
+  /** The largest charge that this search has found. */
+  Cost indexed = Cost.NONE;
+
+  Read(long number, long ticket, Request request, int awaitedSites, boolean reachesAll) {
+    this.number = number;
+    this.ticket = ticket;
+    this.request = request;
+    this.awaitedSites = awaitedSites;
+    this.reachesAll = reachesAll;
+  }
+
+  /** Whether the charge came before its site's poll. An imported one or a fenced site's did. */
+  boolean counts(ChargeRecord charge) {
+    Reply reply = replies.get(charge.payer());
+    return reply == null
+        || charge.kind() == ChargeRecord.Kind.IMPORTED
+        || charge.position() <= reply.polled.totals().position();
+  }
+
+  Cost largestCharge() {
+    return replies.values().stream()
+        .map(each -> each.polled.charged())
+        .reduce(indexed, Cost::orLarger);
+  }
+
+  boolean mayYetBeCharged() {
+    return replies.values().stream().anyMatch(each -> each.polled.undecided());
+  }
+
+  /** The book's remainder, without what each site has spent or taken back since its poll. */
+  long remainder(Book book) {
+    long left = book.remainder();
+    for (var reply : replies.entrySet()) {
+      Totals then = reply.getValue().polled.totals();
+      Totals now = book.totals(reply.getKey());
+      left += (now.spent() - then.spent()) - (now.returned() - then.returned());
+    }
+    return left;
+  }
+
+  /**
+   * Says where these units are. A gift on its way is listed under its giver, and whatever else no
+   * site had at its poll is listed under the steward.
+   */
+  List<Long> allot(Book book, long units) {
+    long left = Math.max(0, units);
+    List<Long> held = new ArrayList<>(Collections.nCopies(book.sites(), 0L));
+    for (var reply : replies.entrySet()) {
+      int holder = reply.getKey();
+      held.set(holder, Math.min(left, heldAt(holder, reply.getValue().polled, book)));
+      left -= held.get(holder);
+    }
+    for (var reply : replies.entrySet()) {
+      int giver = reply.getKey();
+      long given =
+          Math.clamp(left - book.pool(), 0, onItsWay(giver, reply.getValue().polled, book));
+      held.set(giver, held.get(giver) + given);
+      left -= given;
+    }
+    held.set(book.steward(), held.get(book.steward()) + left);
+    return held;
+  }
+
+  /** The rights of the sites that have replied, for a balance that lacks the others. */
+  List<Long> heldAsReported(Book book) {
+    List<Long> held = new ArrayList<>(Collections.nCopies(book.sites(), Answer.Balance.UNKNOWN));
+    replies.forEach(
+        (holder, reply) -> {
+          long pool = holder == book.steward() ? book.pool() : 0;
+          held.set(holder, heldAt(holder, reply.polled, book) + pool);
+        });
+    return held;
+  }
+
+  /** A loan that was sent after the poll may still be on its way, so it is not the holder's yet. */
+  private static long heldAt(int holder, Polled polled, Book book) {
+    Totals then = polled.totals();
+    Totals now = book.totals(holder);
+    return Math.min(
+        book.out(holder) + now.spent() - then.spent(), polled.held() + now.sold() - then.sold());
+  }
+
+  /**
+   * What the site had given by its poll and its receivers had not got by theirs, with the
+   * duplicates that it has taken back since.
+   */
+  private long onItsWay(int giver, Polled polled, Book book) {
+    long units = book.totals(giver).returned() - polled.totals().returned();
+    for (Exchange given : polled.gifts()) {
+      Reply receiver = replies.get(given.site());
+      if (receiver != null) {
+        long got =
+            receiver.polled.gifts().stream()
+                .filter(e -> e.site() == giver)
+                .mapToLong(Exchange::got)
+                .sum();
+        units += Math.max(0, given.gave() - got);
+      }
+    }
+    return units;
+  }
+
+  ReadsState.Read save() {
+    Encoder out = new Encoder();
+    request.encode(out);
+    var state =
+        ReadsState.Read.newBuilder()
+            .setNumber(number)
+            .setTicket(ticket)
+            .setRequest(ByteString.copyFrom(out.lend()))
+            .setAwaitedSites(awaitedSites)
+            .setReachesAll(reachesAll)
+            .setLastReplyMillis(lastReplyMillis)
+            .setAsk(ask)
+            .setIndexedUnits(indexed.units())
+            .setIndexedPayer(indexed.site());
+    replies.forEach(
+        (site, reply) -> {
+          reply.polled.encode(out);
+          state.addReplies(
+              ReadsState.Reply.newBuilder()
+                  .setSite(site)
+                  .setNumber(reply.number)
+                  .setPolled(ByteString.copyFrom(out.lend())));
+        });
+    return state.build();
+  }
+
+  static Read load(ReadsState.Read state) {
+    Request request = Request.decode(new Decoder(state.getRequest().toByteArray()));
+    var read =
+        new Read(
+            state.getNumber(),
+            state.getTicket(),
+            request,
+            state.getAwaitedSites(),
+            state.getReachesAll());
+    read.lastReplyMillis = state.getLastReplyMillis();
+    read.ask = state.getAsk();
+    read.indexed = new Cost(state.getIndexedUnits(), state.getIndexedPayer(), /* voided= */ false);
+    for (ReadsState.Reply each : state.getRepliesList()) {
+      Polled polled = Polled.decode(new Decoder(each.getPolled().toByteArray()));
+      read.replies.put(each.getSite(), new Reply(each.getNumber(), polled));
+    }
+    return read;
+  }
+}

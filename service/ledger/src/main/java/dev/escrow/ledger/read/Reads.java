@@ -1,0 +1,371 @@
+package dev.escrow.ledger.read;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.dedup.IndexReport.AskMatch;
+import dev.escrow.ledger.dedup.IndexReport.Match;
+import dev.escrow.ledger.holder.Holdings;
+import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.membership.Handover;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Charge;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.Poll;
+import dev.escrow.ledger.model.Message.Polled;
+import dev.escrow.ledger.model.Message.Polled.Cost;
+import dev.escrow.ledger.model.Message.Voided;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.Totals;
+import dev.escrow.ledger.proto.ReadsState;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.steward.Book;
+import dev.escrow.ledger.steward.Books;
+import dev.escrow.ledger.steward.Claims;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Balances and lookups. A steward hears of spending late, so it first polls every site: its answer
+ * then reflects every yes that was given before the read began. A read is in no hurry, so it sits
+ * out a silence, and does without a site only once that is cut off.
+ *
+ * <p>A balance then waits until the duplicates among those yeses have been found and voided.
+ *
+ * <p>An own ID costs the largest amount that any site has charged it. So a lookup needs every
+ * member's reply. It needs the duplicate index only for the charges of fenced sites.
+ */
+public final class Reads implements Component {
+  private static final int MAX_OPEN = 100_000;
+
+  /**
+   * An index that takes longer after the last reply is behind a backlog. A balance then says how
+   * many units are unchecked, and a lookup is undecided.
+   */
+  private static final long INDEX_WAIT_MILLIS = 1_000;
+
+  private record AskPlace(int slot, long position) {}
+
+  private final LedgerContext site;
+  private final Holdings holdings;
+  private final Books books;
+  private final Claims claims;
+  private final RequestIds ids;
+  private final Handover handover;
+  private final Quota quota = Quota.forReads();
+
+  /** By number. */
+  private final Map<Long, Read> open = new LinkedHashMap<>();
+
+  /** Those of them that have all their replies, and wait for the index. */
+  private final Map<Long, Read> replied = new TreeMap<>();
+
+  private final Map<AskPlace, Read> byAsk = new HashMap<>();
+  private final Map<Key, RecentVoids> recentVoids = new LinkedHashMap<>();
+  private long lastNumber;
+
+  // A fenced site may have charged IDs that replay until this generation, and that callers may
+  // count on until this time.
+  private long lostIdsEndGeneration;
+  private long lostIdsEndMillis;
+
+  public Reads(
+      LedgerContext site,
+      Holdings holdings,
+      Books books,
+      Claims claims,
+      RequestIds ids,
+      Handover handover) {
+    this.site = site;
+    this.holdings = holdings;
+    this.books = books;
+    this.claims = claims;
+    this.ids = ids;
+    this.handover = handover;
+  }
+
+  /** The rights at this site: its holding, and the pool if it is the steward. */
+  public long heldHere(Key account) {
+    return holdings.held(account) + books.read(account).pool();
+  }
+
+  /** A balance for when the steward is out of reach: only what this site can vouch for. */
+  public Answer partialBalance(Key account) {
+    List<Long> held =
+        new ArrayList<>(Collections.nCopies(site.topology.size(), Answer.Balance.UNKNOWN));
+    held.set(site.self, heldHere(account));
+    return new Answer.Balance(0, held, false);
+  }
+
+  public void poll(long ticket, Request request) {
+    if (open.size() >= MAX_OPEN || !quota.hasRoomFor(request.account())) {
+      site.answer(ticket, No.OVERLOADED);
+    } else {
+      begin(ticket, request);
+    }
+  }
+
+  private void begin(long ticket, Request request) {
+    var read = new Read(++lastNumber, ticket, request, site.uncutSites(), !site.partitioned());
+    Key id = request instanceof Request.Lookup lookup ? lookup.id().key() : null;
+    add(read);
+    site.sendToAll(read.awaitedSites, new Poll(request.account(), read.number, id));
+  }
+
+  private void add(Read read) {
+    open.put(read.number, read);
+    quota.take(read.request.account());
+    if (read.request instanceof Request.Balance) {
+      recentVoids.computeIfAbsent(read.request.account(), _ -> new RecentVoids()).begin(read);
+    }
+    if (read.ask != Position.START) {
+      byAsk.put(new AskPlace(slotOf(read), read.ask), read);
+    }
+  }
+
+  private void remove(Read read) {
+    open.remove(read.number);
+    replied.remove(read.number);
+    quota.release(read.request.account());
+    if (read.request instanceof Request.Balance && recentVoidsOf(read).end(read)) {
+      recentVoids.remove(read.request.account());
+    }
+    if (read.ask != Position.START) {
+      byAsk.remove(new AskPlace(slotOf(read), read.ask));
+      claims.closeAsk(slotOf(read), read.ask);
+    }
+  }
+
+  private int slotOf(Read read) {
+    return site.topology.slotOf(read.request.account());
+  }
+
+  private RecentVoids recentVoidsOf(Read read) {
+    return requireNonNull(recentVoids.get(read.request.account()));
+  }
+
+  /** Every open read starts again, so that it asks the present members. */
+  @Override
+  public void onReconfigured(Topology before) {
+    if ((before.roster().members() & site.topology.roster().fenced()) != 0) {
+      // That site may have been a generation ahead of this one.
+      lostIdsEndGeneration = site.generations.current() + 1 + ChargeRecord.WINDOW + 1;
+      lostIdsEndMillis = site.nowMillis + 1000 * (site.wallClock.retentionSeconds() + 1);
+    }
+    for (Read read : List.copyOf(open.values())) {
+      remove(read);
+      begin(read.ticket, read.request);
+    }
+  }
+
+  public void onPoll(int from, Poll poll, boolean undecided) {
+    Key account = poll.account();
+    if (poll.id() == null) {
+      holdings.reportAwaited(account);
+    }
+    site.send(
+        from,
+        new Polled(
+            poll.number(),
+            holdings.totals(account),
+            holdings.held(account),
+            undecided,
+            poll.id() == null ? Cost.NONE : costHere(poll.id()),
+            holdings.gifts.of(account, site.topology.size())));
+  }
+
+  private Cost costHere(Key id) {
+    Charge charge = ids.find(RequestId.own(id));
+    return charge == null
+        ? Cost.NONE
+        : new Cost(charge.units(), charge.site(), ids.isVoided(id, charge));
+  }
+
+  public void onPolled(int from, Polled polled) {
+    Read read = open.get(polled.number());
+    if (read != null) {
+      read.replies.put(from, new Read.Reply(++lastNumber, polled));
+      read.lastReplyMillis = site.nowMillis;
+      stopAwaiting(read, 1 << from);
+    }
+  }
+
+  public void viewChanged() {
+    for (Read read : List.copyOf(open.values())) {
+      if ((read.awaitedSites & site.view.cut()) != 0) {
+        read.reachesAll = false;
+        stopAwaiting(read, site.view.cut());
+      }
+    }
+  }
+
+  private void stopAwaiting(Read read, int sites) {
+    read.awaitedSites &= ~sites;
+    if (read.awaitedSites == 0) {
+      replied.put(read.number, read);
+    }
+  }
+
+  public void onMatch(Match match) {
+    RecentVoids recent = recentVoids.get(match.later().account());
+    if (recent != null) {
+      recent.onMatch(++lastNumber, match);
+    }
+  }
+
+  public void onVoided(int payer, Voided reply) {
+    RecentVoids recent = recentVoids.get(reply.account());
+    if (recent != null && reply.units() > 0) {
+      recent.onVoided(++lastNumber, payer, reply);
+    }
+  }
+
+  public void onAskMatch(int slot, AskMatch match) {
+    Read read = byAsk.get(new AskPlace(slot, match.ask()));
+    ChargeRecord charge = match.charge();
+    if (read != null) {
+      // A member's charge may have followed its poll. If not, its reply knows whether it has stood.
+      boolean mayBeVoided = site.topology.roster().has(charge.payer());
+      read.indexed = read.indexed.orLarger(new Cost(charge.units(), charge.payer(), mayBeVoided));
+    }
+  }
+
+  /** Answers the reads that have nothing left to wait for. It comes at the end of an entry. */
+  public void flush() {
+    if (replied.isEmpty()) {
+      return;
+    }
+    for (Read read : List.copyOf(replied.values())) {
+      boolean mayWait = site.nowMillis - read.lastReplyMillis < INDEX_WAIT_MILLIS;
+      Answer answer =
+          read.request instanceof Request.Lookup lookup
+              ? lookUp(read, lookup.id().key(), mayWait)
+              : balance(read, mayWait);
+      if (answer != null) {
+        remove(read);
+        site.answer(read.ticket, answer);
+      }
+    }
+  }
+
+  private @Nullable Answer lookUp(Read read, Key id, boolean mayWait) {
+    if (!read.reachesAll) {
+      return No.UNDECIDED;
+    }
+    if (site.generations.current() < lostIdsEndGeneration && !searchIndex(read, id)) {
+      return mayWait ? null : No.UNDECIDED;
+    }
+    Cost largest = read.largestCharge();
+    if (largest.units() > 0) {
+      return new Answer.Yes(largest.units(), largest.site(), true);
+    }
+    boolean mayBeLost = site.nowMillis < lostIdsEndMillis;
+    // A site that has yet to join is not polled, and may hold an attempt that it charges later.
+    boolean missesASite = site.listings.expectsANewSite();
+    return mayBeLost || missesASite || read.mayYetBeCharged() ? No.UNDECIDED : No.NOT_CHARGED;
+  }
+
+  /** Asks the index once it has every fenced site's charges, and tells whether it has answered. */
+  private boolean searchIndex(Read read, Key id) {
+    int slot = slotOf(read);
+    if (!site.comparisons.isRecovered(slot)) {
+      return false;
+    }
+    if (read.ask == Position.START) {
+      read.ask = claims.openAsk(slot, id);
+      byAsk.put(new AskPlace(slot, read.ask), read);
+    }
+    return site.comparisons.of(slot, id).asks() >= read.ask;
+  }
+
+  private @Nullable Answer balance(Read read, boolean mayWait) {
+    Book book = books.read(read.request.account());
+    if (read.reachesAll && !handover.isReceived() && mayWait) {
+      return null; // A member may yet pass on a lost site's sale.
+    }
+    if (!read.reachesAll || !handover.isReceived()) {
+      return new Answer.Balance(book.purchased(), read.heldAsReported(book), false);
+    }
+    long unchecked = uncomparedUnits(read, book);
+    if (unchecked == 0 || !mayWait) {
+      unchecked += unvoidedUnits(read);
+    }
+    if (unchecked > 0 && mayWait) {
+      return null;
+    }
+    long remaining = read.remainder(book) + recentVoidsOf(read).returnedFor(read);
+    return new Answer.Balance(
+        book.purchased(), read.allot(book, remaining), unchecked == 0, unchecked);
+  }
+
+  /** The spending in the read's replies that the index has yet to compare. */
+  private long uncomparedUnits(Read read, Book book) {
+    int slot = slotOf(read);
+    long units = 0;
+    for (var reply : read.replies.entrySet()) {
+      int payer = reply.getKey();
+      Totals totals = reply.getValue().polled().totals();
+      if (totals.position() != Position.START && !site.comparisons.isRecovered(slot)) {
+        units += totals.spent() - totals.returned();
+      } else if (!site.comparisons.isChecked(slot, payer, totals.position())) {
+        units += Math.max(0, totals.spent() - book.checkedSpent(payer));
+      }
+    }
+    return units;
+  }
+
+  private long unvoidedUnits(Read read) {
+    return recentVoidsOf(read).countedBy(read).stream()
+        .map(Match::later)
+        .distinct()
+        .mapToLong(books.voids::dueOn)
+        .sum();
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return !replied.isEmpty();
+  }
+
+  @Override
+  public ReadsState save() {
+    var state =
+        ReadsState.newBuilder()
+            .setLastNumber(lastNumber)
+            .setLostIdsEndGeneration(lostIdsEndGeneration)
+            .setLostIdsEndMillis(lostIdsEndMillis);
+    open.values().forEach(read -> state.addReads(read.save()));
+    recentVoids.forEach((account, recent) -> state.addRecentVoids(recent.save(account)));
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = ReadsState.parseFrom(saved);
+    lastNumber = state.getLastNumber();
+    lostIdsEndGeneration = state.getLostIdsEndGeneration();
+    lostIdsEndMillis = state.getLostIdsEndMillis();
+    for (ReadsState.RecentVoids each : state.getRecentVoidsList()) {
+      recentVoids.computeIfAbsent(Key.of(each.getAccount()), _ -> new RecentVoids()).load(each);
+    }
+    for (ReadsState.Read each : state.getReadsList()) {
+      Read read = Read.load(each);
+      add(read);
+      stopAwaiting(read, 0);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package dev.escrow.ledger.state;
+
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.model.Key;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * The format of some consecutive rows of a {@link Table}, in one array of bytes.
+ *
+ * <p>A row is its key and then its columns, up to the last that has been set. Each column takes as
+ * many bytes as the largest value that it has had in this chunk, so a few large accounts do not
+ * widen millions of small ones, and a column of zeros takes none. The array begins with the layout:
+ * where in it the first row starts, how long a row is, and where in a row each column starts and
+ * ends. An object for that would be one more wait for memory.
+ */
+public final class Chunk {
+  public static final int ROWS = 1 << 10;
+
+  private static final int KEY_BYTES = 2 * Long.BYTES;
+
+  // Positions in the layout, which is made of chars.
+  private static final int FIRST_ROW = 0;
+  private static final int ROW_BYTES = 1;
+  private static final int EDGES = 2;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Chunk() {}
+
+  /** One with no columns, and no room for a row. */
+  static byte[] empty() {
+    byte[] chunk = new byte[layoutBytes(0)];
+    setLayout(chunk, FIRST_ROW, chunk.length);
+    setLayout(chunk, ROW_BYTES, KEY_BYTES);
+    setLayout(chunk, EDGES, KEY_BYTES);
+    return chunk;
+  }
+
+  /** Where the row starts, which is where the one before it ends. */
+  static int start(byte[] chunk, int row) {
+    return layout(chunk, FIRST_ROW) + row * rowBytes(chunk);
+  }
+
+  static int rowBytes(byte[] chunk) {
+    return layout(chunk, ROW_BYTES);
+  }
+
+  static Key key(byte[] chunk, int row) {
+    int at = start(chunk, row);
+    return new Key((long) LONGS.get(chunk, at), (long) LONGS.get(chunk, at + Long.BYTES));
+  }
+
+  /** Loads the row, and returns some of it. */
+  static int touch(byte[] chunk, int row) {
+    int first = start(chunk, row);
+    int last = first + rowBytes(chunk) - 1;
+    return chunk[first] + chunk[(first + last) >>> 1] + chunk[last];
+  }
+
+  /** The chunk, or a longer copy, with one more row of zeros. */
+  static byte[] append(byte[] chunk, int row, Key key) {
+    byte[] roomy =
+        start(chunk, row) < chunk.length
+            ? chunk
+            : Arrays.copyOf(chunk, start(chunk, Math.min(ROWS, 4 * row + 1)));
+    LONGS.set(roomy, start(roomy, row), key.high());
+    LONGS.set(roomy, start(roomy, row) + Long.BYTES, key.low());
+    return roomy;
+  }
+
+  /** This is the ledger's most frequent step, so it reads each figure of the layout only once. */
+  static long get(byte[] chunk, int row, int column) {
+    int firstRow = layout(chunk, FIRST_ROW);
+    if (layoutBytes(column) >= firstRow) {
+      return 0;
+    }
+    int end = layout(chunk, EDGES + column + 1);
+    int bytes = end - layout(chunk, EDGES + column);
+    int at = firstRow + row * layout(chunk, ROW_BYTES) + end - Long.BYTES;
+    return bytes == 0 ? 0 : (long) LONGS.get(chunk, at) >> (Long.SIZE - Byte.SIZE * bytes);
+  }
+
+  static boolean fits(byte[] chunk, int column, long value) {
+    return isAbsent(chunk, column)
+        ? value == 0
+        : value << spareBits(chunk, column) >> spareBits(chunk, column) == value;
+  }
+
+  static void set(byte[] chunk, int row, int column, long value) {
+    if (isAbsent(chunk, column)) {
+      return; // Only zero fits.
+    }
+    int at = wordOf(chunk, row, column);
+    int spare = spareBits(chunk, column);
+    LONGS.set(chunk, at, value << spare | ((long) LONGS.get(chunk, at) & ((1L << spare) - 1)));
+  }
+
+  /** A get and a set, for one reading of the layout. */
+  static boolean addIfItFits(byte[] chunk, int row, int column, long change) {
+    if (isAbsent(chunk, column)) {
+      return false;
+    }
+    int at = wordOf(chunk, row, column);
+    int spare = spareBits(chunk, column);
+    long word = (long) LONGS.get(chunk, at);
+    long value = Math.addExact(word >> spare, change);
+    if (value << spare >> spare != value) {
+      return false;
+    }
+    LONGS.set(chunk, at, word + (change << spare));
+    return true;
+  }
+
+  /** A copy in which the value {@link #fits}. */
+  static byte[] fitted(byte[] chunk, int column, long value) {
+    byte[] wide = column < columns(chunk) ? chunk : withColumns(chunk, column + 1);
+    return widened(wide, column, value);
+  }
+
+  private static byte[] withColumns(byte[] chunk, int columns) {
+    int rowBytes = rowBytes(chunk);
+    byte[] wide = new byte[layoutBytes(columns) + rows(chunk) * rowBytes];
+    System.arraycopy(chunk, 0, wide, 0, start(chunk, 0));
+    setLayout(wide, FIRST_ROW, layoutBytes(columns));
+    for (int edge = EDGES + columns(chunk); edge < EDGES + columns; edge++) {
+      setLayout(wide, edge + 1, rowBytes);
+    }
+    System.arraycopy(chunk, start(chunk, 0), wide, start(wide, 0), rows(chunk) * rowBytes);
+    return wide;
+  }
+
+  private static byte[] widened(byte[] chunk, int column, long value) {
+    int spare = Long.numberOfLeadingZeros(value < 0 ? ~value : value) - 1;
+    int more = spareBits(chunk, column) / Byte.SIZE - spare / Byte.SIZE;
+    int rows = rows(chunk);
+    int firstRow = start(chunk, 0);
+    byte[] wide = new byte[chunk.length + rows * more];
+    System.arraycopy(chunk, 0, wide, 0, firstRow);
+    setLayout(wide, ROW_BYTES, rowBytes(chunk) + more);
+    for (int edge = EDGES + column + 1; edge < firstRow / Character.BYTES; edge++) {
+      setLayout(wide, edge, layout(chunk, edge) + more);
+    }
+    int end = layout(chunk, EDGES + column + 1);
+    for (int row = 0; row < rows; row++) {
+      int from = start(chunk, row);
+      int to = start(wide, row);
+      System.arraycopy(chunk, from, wide, to, end);
+      System.arraycopy(chunk, from + end, wide, to + end + more, rowBytes(chunk) - end);
+      set(wide, row, column, get(chunk, row, column));
+    }
+    return wide;
+  }
+
+  /** How many rows it has room for. */
+  static int rows(byte[] chunk) {
+    return (chunk.length - start(chunk, 0)) / rowBytes(chunk);
+  }
+
+  /** Throws a {@link MalformedException} unless the bytes are a layout and some whole rows. */
+  static void validate(byte[] chunk) {
+    boolean sound =
+        chunk.length > layoutBytes(0)
+            && start(chunk, 0) < chunk.length
+            && start(chunk, 0) == layoutBytes(Math.max(0, columns(chunk)))
+            && layout(chunk, EDGES) == KEY_BYTES
+            && layout(chunk, EDGES + columns(chunk)) == rowBytes(chunk);
+    for (int column = 0; sound && column < columns(chunk); column++) {
+      sound = spareBits(chunk, column) >= 0 && spareBits(chunk, column) <= Long.SIZE;
+    }
+    if (!sound || rows(chunk) > ROWS || start(chunk, rows(chunk)) != chunk.length) {
+      throw new MalformedException("rows of an impossible shape");
+    }
+  }
+
+  /** Whether the column takes no bytes, since it has held only zeros. */
+  private static boolean isAbsent(byte[] chunk, int column) {
+    return column >= columns(chunk) || spareBits(chunk, column) == Long.SIZE;
+  }
+
+  /** The eight bytes that end with the value. The key keeps them inside the row. */
+  private static int wordOf(byte[] chunk, int row, int column) {
+    return start(chunk, row) + layout(chunk, EDGES + column + 1) - Long.BYTES;
+  }
+
+  /** How many bits of that word belong to the columns before. */
+  private static int spareBits(byte[] chunk, int column) {
+    int bytes = layout(chunk, EDGES + column + 1) - layout(chunk, EDGES + column);
+    return Long.SIZE - Byte.SIZE * bytes;
+  }
+
+  static int columns(byte[] chunk) {
+    return (layout(chunk, FIRST_ROW) >> 1) - EDGES - 1;
+  }
+
+  private static int layoutBytes(int columns) {
+    return Character.BYTES * (EDGES + columns + 1);
+  }
+
+  /** By hand, since a node with one core has no optimiser to make a handle cheap. */
+  private static int layout(byte[] chunk, int position) {
+    int at = Character.BYTES * position;
+    return (chunk[at] & 0xff) | (chunk[at + 1] & 0xff) << Byte.SIZE;
+  }
+
+  private static void setLayout(byte[] chunk, int position, int value) {
+    chunk[Character.BYTES * position] = (byte) value;
+    chunk[Character.BYTES * position + 1] = (byte) (value >> Byte.SIZE);
+  }
+}

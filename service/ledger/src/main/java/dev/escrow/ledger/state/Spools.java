@@ -1,0 +1,37 @@
+package dev.escrow.ledger.state;
+
+import static dev.escrow.base.Invariants.check;
+
+/**
+ * The names of a ledger's spools. Each name has a fixed range of numbers on the {@link
+ * LedgerStorage}, so that a later release can add one without moving another.
+ */
+public enum Spools {
+  /** One for each peer and lane. */
+  OUTBOXES(0),
+  NAMES(1),
+  /** One for each seller. */
+  SALE_COPIES(8),
+  PURCHASE_LIST(9),
+  /** One for each peer. */
+  DEFERRALS(2),
+  /** One for each slot. */
+  CHARGES(3);
+
+  private static final int PER_NAME = 1000;
+
+  private final int range;
+
+  Spools(int range) {
+    this.range = range;
+  }
+
+  public LedgerStorage.Spool on(LedgerStorage storage) {
+    return on(storage, 0);
+  }
+
+  public LedgerStorage.Spool on(LedgerStorage storage, int index) {
+    check(index >= 0 && index < PER_NAME, "a spool lies in its name's range");
+    return storage.spool(range * PER_NAME + index);
+  }
+}

@@ -1,0 +1,252 @@
+package dev.escrow.ledger.state;
+
+import static dev.escrow.base.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.model.Key;
+import java.util.Arrays;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of a few numbers each, by key, for millions of accounts. Rows start as zeros and never go.
+ *
+ * <p>They lie packed in {@link Chunk}s in the order of their coming, and an {@link Index} finds
+ * them. So there are no free rows, and the garbage collector has nothing to trace. The table can be
+ * saved as of one moment while it goes on changing: until a chunk has been written out, the first
+ * change to each of its rows sets the old values aside.
+ */
+public final class Table {
+  private static final int BLOCK_BYTES = 128 << 10;
+  private static final int MAX_EXPECTED = 64;
+
+  /** The numbers under one key, by column. There are as many columns as are used. */
+  public interface Row {
+    long get(int column);
+
+    void set(int column, long value);
+
+    default void add(int column, long change) {
+      set(column, Math.addExact(get(column), change));
+    }
+  }
+
+  /** A row of zeros, which stay zeros. */
+  public enum Blank implements Row {
+    ZEROS;
+
+    @Override
+    public long get(int column) {
+      return 0;
+    }
+
+    @Override
+    public void set(int column, long value) {}
+  }
+
+  private record Kept(Table table, int chunk, int row) implements Row {
+    @Override
+    public long get(int column) {
+      return Chunk.get(table.chunks[chunk], row, column);
+    }
+
+    @Override
+    public void set(int column, long value) {
+      byte[] bytes = table.chunks[chunk];
+      if (!Chunk.fits(bytes, column, value)) {
+        table.chunks[chunk] = Chunk.fitted(bytes, column, value);
+      }
+      Chunk.set(table.toChange(chunk, row), row, column, value);
+    }
+
+    @Override
+    public void add(int column, long change) {
+      if (!Chunk.addIfItFits(table.toChange(chunk, row), row, column, change)) {
+        Row.super.add(column, change);
+      }
+    }
+  }
+
+  private final Index index = new Index();
+  private final IntFunction<Key> keyOfRow = this::key;
+  private byte[][] chunks = new byte[1][];
+  private int size;
+
+  private @Nullable Moment[] unsaved = {};
+  private int nextChunkToSave;
+
+  /** One message often needs its row several times, and a job array asks for one account. */
+  private @Nullable Key lastKey;
+
+  private Row lastRow = Blank.ZEROS;
+
+  private final int[] expected = new int[MAX_EXPECTED];
+  private int expectedCount;
+
+  /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  public int size() {
+    return size;
+  }
+
+  public @Nullable Row find(Key key) {
+    if (key.equals(lastKey)) {
+      return lastRow;
+    }
+    fetchExpected();
+    int number = index.find(key, keyOfRow);
+    if (number == Index.ABSENT) {
+      return null;
+    }
+    lastKey = key;
+    lastRow = row(number);
+    return lastRow;
+  }
+
+  /** A key that has no row gets one of zeros, which stay zeros. */
+  public Row findOrBlank(Key key) {
+    Row row = find(key);
+    return row == null ? Blank.ZEROS : row;
+  }
+
+  public Row findOrAdd(Key key) {
+    Row row = find(key);
+    if (row != null) {
+      return row;
+    }
+    if (size % Chunk.ROWS == 0) {
+      addChunk(Chunk.empty());
+    }
+    chunks[size / Chunk.ROWS] = Chunk.append(chunks[size / Chunk.ROWS], size % Chunk.ROWS, key);
+    index.add(key, size);
+    return row(size++);
+  }
+
+  /** A key with this {@link Index#prefixOf prefix} that passes the test. */
+  public @Nullable Key withPrefix(int prefix, BiPredicate<Key, Row> test) {
+    fetchExpected();
+    int number = index.withPrefix(prefix, candidate -> test.test(key(candidate), row(candidate)));
+    return number == Index.ABSENT ? null : key(number);
+  }
+
+  /** Rows are numbered from 0 in the order of their coming, which is the same at every replica. */
+  public Key key(int number) {
+    return Chunk.key(chunks[number / Chunk.ROWS], number % Chunk.ROWS);
+  }
+
+  /** The number of the key's row, which is added if there is none. */
+  public int numberOf(Key key) {
+    Kept kept = (Kept) findOrAdd(key);
+    return kept.chunk * Chunk.ROWS + kept.row;
+  }
+
+  /** Zeros are left out, since the number of columns is a matter of layout. */
+  void addRowTo(RunningDigest digest, int number) {
+    digest.add(key(number));
+    byte[] chunk = chunks[number / Chunk.ROWS];
+    for (int column = 0; column < Chunk.columns(chunk); column++) {
+      long value = Chunk.get(chunk, number % Chunk.ROWS, column);
+      if (value != 0) {
+        digest.add(column).add(value);
+      }
+    }
+  }
+
+  private Row row(int number) {
+    return new Kept(this, number / Chunk.ROWS, number % Chunk.ROWS);
+  }
+
+  private void addChunk(byte[] chunk) {
+    if (size / Chunk.ROWS == chunks.length) {
+      chunks = Arrays.copyOf(chunks, 2 * chunks.length);
+    }
+    chunks[size / Chunk.ROWS] = chunk;
+  }
+
+  /** The array in which the row may now be changed. */
+  private byte[] toChange(int chunk, int row) {
+    Moment moment = chunk < unsaved.length ? unsaved[chunk] : null;
+    if (moment != null) {
+      moment.beforeChange(chunks[chunk], row);
+    }
+    return chunks[chunk];
+  }
+
+  /** A hint like {@link Lookahead}, for any key with this {@link Index#prefixOf prefix}. */
+  public void expect(int prefix) {
+    if (expectedCount == MAX_EXPECTED) {
+      fetchExpected();
+    }
+    if (expectedCount == 0 || expected[expectedCount - 1] != prefix) {
+      expected[expectedCount++] = prefix;
+    }
+  }
+
+  /** No loop branches on a load that may miss the caches, so the misses of each overlap. */
+  private void fetchExpected() {
+    if (expectedCount == 0) {
+      return;
+    }
+    for (int i = 0; i < expectedCount; i++) {
+      touched += index.touch(expected[i]);
+    }
+    int found = 0;
+    for (int i = 0; i < expectedCount; i++) {
+      expected[found] = index.withPrefix(expected[i], _ -> true);
+      found += expected[found] == Index.ABSENT ? 0 : 1;
+    }
+    for (int i = 0; i < found; i++) {
+      touched += Chunk.touch(chunks[expected[i] / Chunk.ROWS], expected[i] % Chunk.ROWS);
+    }
+    expectedCount = 0;
+  }
+
+  public long rowBytes() {
+    return Arrays.stream(chunks, 0, Math.ceilDiv(size, Chunk.ROWS)).mapToLong(c -> c.length).sum();
+  }
+
+  /** Fixes the moment that {@link #saveMore} describes. */
+  void beginSaving() {
+    check(!isSaving(), "one image is taken at a time");
+    nextChunkToSave = 0;
+    unsaved = new Moment[Math.ceilDiv(size, Chunk.ROWS)];
+    Arrays.setAll(
+        unsaved,
+        chunk -> new Moment(chunks[chunk], Math.min(Chunk.ROWS, size - chunk * Chunk.ROWS)));
+  }
+
+  boolean isSaving() {
+    return nextChunkToSave < unsaved.length;
+  }
+
+  /** Writes about a block's worth of chunks. */
+  void saveMore(Encoder out) {
+    for (; isSaving() && out.size() < BLOCK_BYTES; unsaved[nextChunkToSave++] = null) {
+      out.blob(requireNonNull(unsaved[nextChunkToSave]).chunkAsItWas());
+    }
+  }
+
+  void load(Decoder in) {
+    while (in.hasMore()) {
+      byte[] chunk = in.blob();
+      Chunk.validate(chunk);
+      if (size % Chunk.ROWS != 0) {
+        throw new MalformedException("rows follow the last");
+      }
+      addChunk(chunk);
+      int rows = Chunk.rows(chunk);
+      for (int row = 0; row < rows; row++) {
+        touched += index.touch(Index.prefixOf(Chunk.key(chunk, row)));
+      }
+      for (int row = 0; row < rows; row++) {
+        index.add(Chunk.key(chunk, row), size++);
+      }
+    }
+  }
+}

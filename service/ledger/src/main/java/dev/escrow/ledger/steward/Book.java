@@ -1,0 +1,378 @@
+package dev.escrow.ledger.steward;
+
+import static dev.escrow.base.Invariants.check;
+
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Message.Report;
+import dev.escrow.ledger.model.Totals;
+import dev.escrow.ledger.state.Table;
+import dev.escrow.ledger.state.UnsettledColumns;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A steward's record of one account, as {@link Placement} may see and change it.
+ *
+ * <p>The pool is rights that the steward holds. The rest follows from each site's {@link Totals},
+ * which come late: the true balance is at most the ceiling, and a site holds at most what is out.
+ *
+ * <p>Every site has a book for every account, and most of those hold nothing but sales. So the
+ * sites' other figures lie in a second, wide row, which a book gets only when it needs one.
+ */
+public final class Book {
+  public static final int POOL = 0;
+  public static final int BUYER = 1;
+  static final int SETTLES_MILLIS = 2;
+  public static final int INTRODUCED_AT = 3;
+  private static final int RECALLING = 4;
+
+  // These belong to Names, TotalsSweep and Losses.
+  public static final int NAMED = 5;
+  public static final int UNTOLD = 6;
+  public static final int CREDITED = 7;
+
+  /** 1 if the book has a wide row. It spares the others a search for one. */
+  private static final int IS_WIDE = 8;
+
+  /** From here on, one column for each site. */
+  private static final int SOLD = 9;
+
+  // The columns of the wide row, which are repeated for each site.
+  private static final int OUT = 0;
+
+  /** What the pool has lent the site, less what it has taken back. It may wrap round. */
+  private static final int LENT = 1;
+
+  private static final int SPENT = 2;
+  private static final int RETURNED = 3;
+  private static final int POSITION = 4;
+
+  /** See {@link Report#fromFenced}. */
+  private static final int FROM_FENCED = 5;
+
+  private static final int UNSETTLED = 6;
+
+  private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
+
+  // The columns of the rare figures, which are repeated likewise.
+  private static final int GRANTED = 0;
+  private static final int RARE_COLUMNS_PER_SITE = 1;
+
+  public final Key account;
+  public final Table.Row row;
+  private final LedgerContext site;
+  private final Books books;
+  private Table.@Nullable Row wideRow;
+  private long reserved;
+
+  Book(LedgerContext site, Books books, Key account, Table.Row row) {
+    this.site = site;
+    this.books = books;
+    this.account = account;
+    this.row = row;
+  }
+
+  public int sites() {
+    return site.topology.size();
+  }
+
+  /** The site that keeps this book, and whose requests the pool can serve at once. */
+  public int steward() {
+    return site.self;
+  }
+
+  /** The ledger's own clock. */
+  public long nowMillis() {
+    return site.nowMillis;
+  }
+
+  /** Where the latest purchase was made. */
+  public int buyer() {
+    return (int) row.get(BUYER);
+  }
+
+  /** Until this time, the latest purchase may well be claimed whole by whoever made it. */
+  public long settlesMillis() {
+    return row.get(SETTLES_MILLIS);
+  }
+
+  /** A copy of placement's notes, or null if it has written none lately. */
+  public long @Nullable [] notes() {
+    return books.notes.read(account);
+  }
+
+  public void writeNotes(long[] words) {
+    books.notes.write(account, words);
+  }
+
+  /** Counts the account towards a site's {@link #sightings}, as each purchase is counted. */
+  public void sighted(int holder) {
+    books.notes.sighted(holder);
+  }
+
+  /** How many of all the steward's accounts have lately been seen at the site. */
+  public long sightings(int holder) {
+    return books.notes.sightings(holder);
+  }
+
+  /** Whether a site in reach has yet to answer a recall. */
+  public boolean recalling() {
+    return (row.get(RECALLING) & site.upSites()) != 0;
+  }
+
+  /** Whether a link has a queue, so that any move that can wait should. */
+  public boolean congested() {
+    return site.congestion.queued();
+  }
+
+  public boolean reachable(int holder) {
+    return (site.upSites() >> holder & 1) != 0;
+  }
+
+  /** The rights that may be lent: those in the pool that no waiting request needs. */
+  public long pool() {
+    return Math.max(0, row.get(POOL) - reserved);
+  }
+
+  /** What the site holds or is about to, as far as the steward knows. */
+  public long out(int holder) {
+    return site.topology.roster().isFenced(holder) ? 0 : get(OUT, holder);
+  }
+
+  /** Lends up to this many units from the pool. */
+  public void lend(int holder, long units) {
+    long lent = Math.min(units, pool());
+    if (lent > 0 && site.topology.roster().has(holder)) {
+      takeBack(holder, -lent);
+      site.transfer(holder, new Message.Lend(account, lent), lent);
+    }
+  }
+
+  /** Asks the site to return up to this many units to the pool. */
+  public void recall(int holder, long units) {
+    if (units > 0) {
+      row.set(RECALLING, row.get(RECALLING) | 1L << holder);
+      site.send(holder, new Message.Recall(account, units));
+    }
+  }
+
+  void recalled(int holder, long units) {
+    row.set(RECALLING, row.get(RECALLING) & ~(1L << holder));
+    takeBack(holder, units);
+  }
+
+  void reserve(long units) {
+    reserved = units;
+  }
+
+  /** Whether the rights in reach are more than the waiting requests need. */
+  boolean hasRightsToPlace() {
+    return within(site.upSites()) > reserved;
+  }
+
+  /** All of the account's rights, in the pool and at every site. */
+  public long rights() {
+    return within(~0);
+  }
+
+  /** The most that the pool and these sites could raise between them. */
+  long within(int holders) {
+    long units = row.get(POOL);
+    for (int rest = holders & members(); rest != 0; rest &= rest - 1) {
+      units += get(OUT, Integer.numberOfTrailingZeros(rest));
+    }
+    return units;
+  }
+
+  /** Moves rights from a site's column to the pool, or the other way if they are negative. */
+  public void takeBack(int holder, long units) {
+    setOut(holder, out(holder) - units);
+    set(LENT, holder, get(LENT, holder) - units);
+    row.add(POOL, units);
+  }
+
+  /**
+   * Gives up rights from the pool for a grant. They are not out until their receiver reports that
+   * it has kept them, since a pledge may take back whatever is out and has not arrived.
+   */
+  void grant(int asker, long units) {
+    check(row.get(POOL) >= units, "the steward pays only what it has");
+    row.add(POOL, -units);
+    if (asker != site.self) {
+      setRare(GRANTED, asker, getRare(GRANTED, asker) + units);
+    }
+  }
+
+  void setTransfers(int holder, Report report) {
+    setOut(holder, report.totals().unspent() + report.received() + get(LENT, holder));
+    set(FROM_FENCED, holder, report.fromFenced());
+  }
+
+  private void setOut(int holder, long units) {
+    check(units >= 0, "a site parts with no more than it had");
+    set(OUT, holder, units);
+  }
+
+  /** The latest that are known here. */
+  public Totals totals(int holder) {
+    return new Totals(
+            sold(holder),
+            get(SPENT, holder),
+            get(RETURNED, holder),
+            get(POSITION, holder),
+            books.unsettled.read(account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder))
+        .settledThrough(site.generations.settled(site.topology.slotOf(account)));
+  }
+
+  /**
+   * Merges in a site's totals, and tells whether any rose. A steward must have a member's spending
+   * only from that member's urgent lane, or a grant could count both as a claim and as spent.
+   */
+  public boolean learn(int holder, Totals news) {
+    Totals before = totals(holder);
+    Totals after = before.max(news);
+    if (after.equals(before)) {
+      return false;
+    }
+    if (after.spent() > before.spent() && site.topology.stewardOf(account) == site.self) {
+      books.checked.onSpent(account, holder, before, after);
+    }
+    replace(holder, after);
+    return true;
+  }
+
+  public void replace(int holder, Totals totals) {
+    row.set(SOLD + holder, totals.sold());
+    set(SPENT, holder, totals.spent());
+    set(RETURNED, holder, totals.returned());
+    set(POSITION, holder, totals.position());
+    if (!totals.unsettled().isEmpty()) {
+      row.set(IS_WIDE, 1);
+    }
+    books.unsettled.write(
+        account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder, totals.unsettled());
+  }
+
+  /** Merges in a site's sales alone. */
+  public void learnSold(int seller, long sold) {
+    if (sold > sold(seller)) {
+      row.set(SOLD + seller, sold);
+    }
+  }
+
+  /** The position of the site's last own-ID charge that is known here. */
+  public long position(int holder) {
+    return get(POSITION, holder);
+  }
+
+  /** What the members hold or are sending each other, by their latest totals. */
+  public long remainder() {
+    return poolsNetFromFenced()
+        + sum(
+            members(), at -> sold(at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
+  }
+
+  /** The remainder and all that duplicates could add to it. Claims are yet to be taken off. */
+  public long ceiling() {
+    return remainder() + unchecked(members());
+  }
+
+  /** The most that duplicates could bring back of the spending that these members have reported. */
+  long unchecked(int holders) {
+    return sum(holders & members(), at -> get(SPENT, at) - checkedSpent(at))
+        + books.voids.dueTo(holders & members(), account);
+  }
+
+  public long checkedSpent(int holder) {
+    return books.checked.of(account, holder, get(SPENT, holder), get(POSITION, holder));
+  }
+
+  /** Whether any member has reported the charge of an own ID. */
+  boolean countsOwnIds() {
+    return sum(members(), at -> Long.signum(get(POSITION, at))) > 0;
+  }
+
+  /** All that the sites are known to have sold. */
+  public long purchased() {
+    long units = forgottenSales();
+    for (int seller = sites() - 1; seller >= 0; seller--) {
+      units += sold(seller);
+    }
+    return units;
+  }
+
+  /** What fenced sites have passed on beyond their known sales. Its news was lost with them. */
+  long forgottenSales() {
+    int fenced = site.topology.roster().fenced();
+    int slot = site.topology.slotOf(account);
+    if (fenced == 0 || !site.reconfiguration.isComplete(slot)) {
+      return 0;
+    }
+    long mayBeDuplicates = sum(fenced, at -> totals(at).unsettledUnits());
+    return Math.max(0, -lost() - mayBeDuplicates);
+  }
+
+  /**
+   * What the fenced sites took with them, once every member has restated. It is negative if they
+   * passed on more than they are known to have had.
+   */
+  public long lost() {
+    return sum(site.topology.roster().fenced(), at -> totals(at).unspent()) - netFromFenced();
+  }
+
+  private long netFromFenced() {
+    return poolsNetFromFenced() + sum(members(), at -> get(FROM_FENCED, at));
+  }
+
+  private long poolsNetFromFenced() {
+    return -sum(site.topology.roster().fenced(), at -> get(LENT, at) + getRare(GRANTED, at));
+  }
+
+  private int members() {
+    return site.topology.roster().members();
+  }
+
+  private static long sum(int sites, IntToLongFunction figure) {
+    long sum = 0;
+    for (int rest = sites; rest != 0; rest &= rest - 1) {
+      sum += figure.applyAsLong(Integer.numberOfTrailingZeros(rest));
+    }
+    return sum;
+  }
+
+  private long sold(int seller) {
+    return row.get(SOLD + seller);
+  }
+
+  private Table.Row wideRow() {
+    if (wideRow == null) {
+      if (row.get(IS_WIDE) == 0) {
+        return Table.Blank.ZEROS;
+      }
+      wideRow = books.wideRows.findOrAdd(account);
+    }
+    return wideRow;
+  }
+
+  private long get(int column, int holder) {
+    return wideRow().get(column + COLUMNS_PER_SITE * holder);
+  }
+
+  /** Writing even a zero would give the book a wide row. */
+  private void set(int column, int holder, long value) {
+    if (value != get(column, holder)) {
+      row.set(IS_WIDE, 1);
+      wideRow().set(column + COLUMNS_PER_SITE * holder, value);
+    }
+  }
+
+  private long getRare(int column, int holder) {
+    return books.rareFigures.findOrBlank(account).get(column + RARE_COLUMNS_PER_SITE * holder);
+  }
+
+  private void setRare(int column, int holder, long value) {
+    books.rareFigures.findOrAdd(account).set(column + RARE_COLUMNS_PER_SITE * holder, value);
+  }
+}

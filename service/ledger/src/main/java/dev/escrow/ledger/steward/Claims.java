@@ -1,0 +1,436 @@
+package dev.escrow.ledger.steward;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.dedup.OpenAsk;
+import dev.escrow.ledger.holder.Barriers;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Message.Ask;
+import dev.escrow.ledger.model.Message.Grant;
+import dev.escrow.ledger.model.Message.Passed;
+import dev.escrow.ledger.model.Message.Refuse;
+import dev.escrow.ledger.model.Message.Replay;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.proto.AskBatchProto;
+import dev.escrow.ledger.proto.ClaimsProto;
+import dev.escrow.ledger.proto.LineProto;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.steward.Claim.Asker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts that this steward has been asked to pay for, from their asks until they are closed.
+ * It only keeps them: {@link Gathering} chooses which to grant, and {@link Refusals} which to
+ * refuse.
+ */
+public final class Claims implements Component {
+  /** The room for waiting claims, which bounds the work of reviewing every line at a tick. */
+  private static final int SHARED_WAITING = 100_000;
+
+  /**
+   * Confirmed grants pile up while the index is behind. Forgetting one only raises the ceiling
+   * until its charge has been checked.
+   */
+  private static final int MAX_CONFIRMED = 16_384;
+
+  /** A working index compares an ask within an entry or two. */
+  private static final long COMPARING_MILLIS = 50;
+
+  /**
+   * The room for unconfirmed claims, and again for confirmed ones, on nearly full disks. A claim
+   * takes more of a checkpoint than its ask takes of a lane, and a site that cannot save a
+   * checkpoint cannot trim its log. See journal/bug-full-index.md.
+   */
+  public static final int MAX_ON_CRITICAL_DISKS = 128;
+
+  /** Any order will do that a replica has too after loading a snapshot. */
+  private static final Comparator<AskBatch> BATCH_ORDER =
+      Comparator.<AskBatch>comparingLong(batch -> batch.account.high())
+          .thenComparingLong(batch -> batch.account.low())
+          .thenComparingInt(AskBatch::site)
+          .thenComparingLong(batch -> batch.barrier.number());
+
+  /** One slot's open asks about own IDs, by position. Those of lookups have no claim. */
+  private static final class OwnAsks {
+    final NavigableMap<Long, OpenAsk> forIndex = new TreeMap<>();
+    final Map<Long, Claim> claims = new HashMap<>();
+    long last = Position.START;
+  }
+
+  final Map<Key, ClaimQueue> lines = new LinkedHashMap<>();
+  public final Grants grants = new Grants();
+
+  private final LedgerContext site;
+  private final Books books;
+  private final Barriers barriers;
+  private final Map<Asker, Claim> byAsker = new HashMap<>();
+  private final Map<Barriers.Id, Set<AskBatch>> byBarrier = new HashMap<>();
+  private final List<OwnAsks> bySlot;
+  private final Quota waiting = new Quota(SHARED_WAITING);
+  private long arrivals;
+
+  /** No ceiling counts that was noted by this arrival, since it may have missed some purchases. */
+  private long lastDoubt;
+
+  public Claims(LedgerContext site, Books books, Barriers barriers) {
+    this.site = site;
+    this.books = books;
+    this.barriers = barriers;
+    bySlot = Stream.generate(OwnAsks::new).limit(site.topology.slots()).toList();
+  }
+
+  /** The own IDs that the index must compare with the slot's charges. The view is live. */
+  public NavigableMap<Long, OpenAsk> openAsks(int slot) {
+    return bySlot.get(slot).forIndex;
+  }
+
+  public long lastAsk(int slot) {
+    return bySlot.get(slot).last;
+  }
+
+  /** Has the index look for charges of the ID, and returns the position of that ask. */
+  public long openAsk(int slot, Key id) {
+    OwnAsks asks = bySlot.get(slot);
+    asks.last = Position.next(asks.last, site.generations.current());
+    asks.forIndex.put(asks.last, new OpenAsk(asks.last, id));
+    return asks.last;
+  }
+
+  public void closeAsk(int slot, long position) {
+    bySlot.get(slot).forIndex.remove(position);
+    bySlot.get(slot).claims.remove(position);
+  }
+
+  /** Whether the index may be about to find a charge of the claim's ID. */
+  boolean isBeingCompared(Claim claim) {
+    long cameMillis = claim.dueMillis + site.topology.rttMillis(claim.site(), site.self);
+    return !claim.minted()
+        && site.nowMillis - cameMillis < COMPARING_MILLIS
+        && claim.position
+            > site.comparisons.of(site.topology.slotOf(claim.account), claim.id).asks();
+  }
+
+  void noteCeiling(ClaimQueue line, int asker, long ceiling) {
+    long oldest = line.batches.firstEntry().getValue().firstArrival;
+    line.pastCeilings.note(asker, ceiling, arrivals, oldest);
+  }
+
+  /** The lowest that has been noted since the batch came, and that no reply has put in doubt. */
+  long lowestCeiling(ClaimQueue line, AskBatch batch) {
+    return line.pastCeilings.lowestSince(Math.max(batch.firstArrival, lastDoubt), batch.site());
+  }
+
+  /**
+   * Past ceilings may have counted this grant. They are dropped if it may go unspent, or if another
+   * ask for its ID could now be refused without meeting its charge.
+   */
+  void dropCeilingsThatCounted(Claim grant) {
+    ClaimQueue line = lines.get(grant.account);
+    if (line != null) {
+      line.pastCeilings.clear();
+    }
+  }
+
+  @Nullable Claim of(int asker, long ticket) {
+    return byAsker.get(new Asker(asker, ticket));
+  }
+
+  @Nullable Claim at(int slot, long position) {
+    return bySlot.get(slot).claims.get(position);
+  }
+
+  void onAsk(Book book, int from, Ask ask) {
+    Key account = ask.account();
+    if (site.topology.stewardOf(account) != site.self || !hasRoomFor(account)) {
+      site.send(from, Refuse.undecided(ask.ticket()));
+      return;
+    }
+    long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
+    ClaimQueue line = lines.computeIfAbsent(account, _ -> new ClaimQueue());
+    var barrier = new Barriers.Id(from, ask.barrier());
+    AskBatch batch = line.batches.get(barrier);
+    if (batch == null) {
+      batch = open(line, new AskBatch(account, barrier, dueMillis, arrivals));
+      // The asker's own totals have come ahead of its ask.
+      int passed = 1 << from | barriers.passedAmong(ask.barrierSites(), barrier);
+      for (int rest = passed; rest != 0; rest &= rest - 1) {
+        int member = Integer.numberOfTrailingZeros(rest);
+        batch.pass(member, book);
+      }
+      line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
+    }
+    long position =
+        ask.minted() ? Position.START : openAsk(site.topology.slotOf(account), ask.id());
+    var asker = new Asker(from, ask.ticket());
+    var claim = new Claim(account, ask.id(), asker, ask.units(), position, arrivals++, dueMillis);
+    claim.covered = claim.units <= book.rights();
+    enqueue(line, batch, claim);
+    line.newAskers |= claim.covered ? 1 << from : 0;
+    line.newClaims++;
+  }
+
+  private boolean hasRoomFor(Key account) {
+    int unconfirmed = byAsker.size() - grants.confirmed.size();
+    return waiting.hasRoomFor(account) && unconfirmed < roomOnDisks();
+  }
+
+  private int roomOnDisks() {
+    return site.disks == Entry.Disks.CRITICAL ? MAX_ON_CRITICAL_DISKS : Integer.MAX_VALUE;
+  }
+
+  /** An asker at this site sends no barrier, since the steward's is as quick. */
+  private AskBatch open(ClaimQueue line, AskBatch batch) {
+    line.batches.put(batch.barrier, batch);
+    if (batch.site() != site.self) {
+      await(batch.barrier, batch);
+    }
+    return batch;
+  }
+
+  /** Sends this steward's own barrier to the members that have yet to pass. */
+  void sendBarrier(AskBatch batch) {
+    int awaited = site.topology.roster().members() & ~batch.passed();
+    batch.stewardsBarrier = barriers.request(batch.account, awaited);
+    await(stewardsBarrierOf(batch), batch);
+  }
+
+  private Barriers.Id stewardsBarrierOf(AskBatch batch) {
+    return new Barriers.Id(site.self, batch.stewardsBarrier);
+  }
+
+  private void await(Barriers.Id barrier, AskBatch batch) {
+    byBarrier.computeIfAbsent(barrier, _ -> new TreeSet<>(BATCH_ORDER)).add(batch);
+  }
+
+  private void stopAwaiting(Barriers.Id barrier, AskBatch batch) {
+    byBarrier.computeIfPresent(
+        barrier, (_, all) -> all.remove(batch) && all.isEmpty() ? null : all);
+  }
+
+  /** Names the accounts that have claims for which this was the last member to pass. */
+  void onPassed(int member, Passed reply, Consumer<Key> completed) {
+    barriers.onPassed(member, reply);
+    if (reply.wasCut()) {
+      lastDoubt = arrivals++;
+    }
+    var barrier = new Barriers.Id(reply.origin(), reply.number());
+    for (AskBatch batch : byBarrier.getOrDefault(barrier, Set.of())) {
+      int awaited = site.topology.roster().members() & ~batch.passed();
+      if ((awaited >> member & 1) != 0) {
+        batch.pass(member, books.read(batch.account));
+      }
+      if (awaited == 1 << member) {
+        requireNonNull(lines.get(batch.account)).mayHavePassedBatch = true;
+        completed.accept(batch.account);
+      }
+    }
+  }
+
+  private void enqueue(ClaimQueue line, AskBatch batch, Claim claim) {
+    waiting.take(claim.account);
+    line.add(claim, batch);
+    index(claim);
+  }
+
+  private void dequeue(Claim claim) {
+    AskBatch batch = requireNonNull(claim.batch);
+    waiting.release(claim.account);
+    requireNonNull(lines.get(claim.account)).remove(claim);
+    if (batch.isEmpty()) {
+      stopAwaiting(batch.barrier, batch);
+      stopAwaiting(stewardsBarrierOf(batch), batch);
+    }
+  }
+
+  private void index(Claim claim) {
+    byAsker.put(claim.asker, claim);
+    if (!claim.minted() && !claim.matched) {
+      bySlot.get(site.topology.slotOf(claim.account)).claims.put(claim.position, claim);
+    }
+  }
+
+  private void stopComparing(Claim claim) {
+    if (!claim.minted()) {
+      closeAsk(site.topology.slotOf(claim.account), claim.position);
+    }
+  }
+
+  /** Transfers the claim's units from the pool to its asker. */
+  void grant(Book book, Claim claim) {
+    book.grant(claim.site(), claim.units);
+    dequeue(claim);
+    grants.add(claim);
+    site.countTransfer(claim.site(), claim.account, claim.units);
+    tell(claim, new Grant(claim.account, claim.asker.ticket(), claim.units));
+  }
+
+  /** Closes a waiting claim with any verdict but a grant. */
+  void decide(Claim claim, Message verdict) {
+    tell(claim, verdict);
+    close(claim);
+  }
+
+  private void tell(Claim claim, Message verdict) {
+    site.send(claim.site(), verdict);
+    site.rushIfFar(claim.site(), site.nowMillis - claim.dueMillis);
+  }
+
+  void confirm(Claim grant) {
+    grant.confirmed = true;
+    if (grant.minted() || grant.matched) {
+      close(grant);
+      return;
+    }
+    grants.confirmed.add(grant);
+    if (grants.confirmed.size() > Math.min(MAX_CONFIRMED, roomOnDisks())) {
+      drop(grants.confirmed.first());
+    }
+  }
+
+  /** The index has found a charge of the claim's ID. */
+  void match(Claim claim, ChargeRecord charge) {
+    if (claim.waiting()) {
+      decide(claim, new Replay(claim.asker.ticket(), charge));
+      return;
+    }
+    if (site.generations.current() - charge.generation() > ChargeRecord.WINDOW) {
+      dropCeilingsThatCounted(claim);
+    }
+    if (claim.confirmed) {
+      close(claim);
+    } else {
+      claim.matched = true;
+      stopComparing(claim);
+    }
+  }
+
+  /** Closes a claim whose outcome is not known. */
+  void drop(Claim claim) {
+    if (!claim.waiting()) {
+      dropCeilingsThatCounted(claim);
+    }
+    close(claim);
+  }
+
+  private void close(Claim claim) {
+    if (claim.waiting()) {
+      dequeue(claim);
+    } else {
+      grants.remove(claim);
+    }
+    byAsker.remove(claim.asker);
+    stopComparing(claim);
+  }
+
+  /**
+   * Drops the claims of fenced sites, and those for slots that have moved. The others need a new
+   * barrier, since a site may have joined.
+   */
+  @Override
+  public void onReconfigured(Topology before) {
+    List<Claim> all = new ArrayList<>(grants.all());
+    for (ClaimQueue line : lines.values()) {
+      line.mayHavePassedBatch = true;
+      line.pastCeilings.clear();
+      for (AskBatch batch : line.batches.values()) {
+        stopAwaiting(stewardsBarrierOf(batch), batch);
+        batch.stewardsBarrier = 0;
+        all.addAll(batch.minted);
+        all.addAll(batch.own);
+      }
+    }
+    for (Claim claim : all) {
+      if (site.topology.roster().has(claim.site())
+          && site.topology.stewardOf(claim.account) == site.self) {
+        continue;
+      }
+      if (claim.waiting()) {
+        tell(claim, Refuse.undecided(claim.asker.ticket()));
+      }
+      close(claim);
+    }
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return !lines.isEmpty();
+  }
+
+  @Override
+  public ClaimsProto save() {
+    int sites = site.topology.size();
+    var saved = ClaimsProto.newBuilder().setArrivals(arrivals).setLastDoubt(lastDoubt);
+    for (OwnAsks asks : bySlot) {
+      var slot = saved.addSlotsBuilder().setLastAsk(asks.last);
+      for (OpenAsk ask : asks.forIndex.values()) {
+        slot.addOpenAsksBuilder().setPosition(ask.position()).setId(ask.id().toProto());
+      }
+    }
+    grants.all().forEach(grant -> saved.addGrants(grant.toProto()));
+    lines.forEach(
+        (account, line) -> {
+          LineProto.Builder each = saved.addLinesBuilder().setAccount(account.toProto());
+          Arrays.stream(line.recalled, 0, sites).forEach(each::addRecalled);
+          each.addAllPastCeilings(line.pastCeilings.toProto());
+          line.batches.values().forEach(batch -> each.addBatches(batch.toProto(sites)));
+        });
+    return saved.build();
+  }
+
+  @Override
+  public void load(ByteString bytes) throws InvalidProtocolBufferException {
+    ClaimsProto saved = ClaimsProto.parseFrom(bytes);
+    arrivals = saved.getArrivals();
+    lastDoubt = saved.getLastDoubt();
+    for (int slot = 0; slot < saved.getSlotsCount(); slot++) {
+      OwnAsks asks = bySlot.get(slot);
+      asks.last = saved.getSlots(slot).getLastAsk();
+      for (ClaimsProto.Ask ask : saved.getSlots(slot).getOpenAsksList()) {
+        asks.forIndex.put(ask.getPosition(), new OpenAsk(ask.getPosition(), Key.of(ask.getId())));
+      }
+    }
+    for (Claim grant : saved.getGrantsList().stream().map(Claim::of).toList()) {
+      grants.add(grant);
+      index(grant);
+    }
+    saved.getLinesList().forEach(this::load);
+  }
+
+  private void load(LineProto saved) {
+    Key account = Key.of(saved.getAccount());
+    ClaimQueue line = new ClaimQueue();
+    lines.put(account, line);
+    line.pastCeilings.load(saved.getPastCeilingsList());
+    for (int holder = 0; holder < saved.getRecalledCount(); holder++) {
+      line.recalled[holder] = saved.getRecalled(holder);
+    }
+    for (AskBatchProto each : saved.getBatchesList()) {
+      AskBatch batch = open(line, AskBatch.of(account, each));
+      if (batch.stewardsBarrier != 0) {
+        await(stewardsBarrierOf(batch), batch);
+      }
+      each.getClaimsList().forEach(claim -> enqueue(line, batch, Claim.of(claim)));
+    }
+  }
+}

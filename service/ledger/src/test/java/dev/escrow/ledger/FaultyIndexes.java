@@ -1,0 +1,203 @@
+package dev.escrow.ledger;
+
+import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Roster;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+
+/**
+ * Two replicas of one slot's index at every site of an {@link OracleGame}. They lag, crash and lose
+ * their disks, and their reports are lost, repeated and reordered.
+ */
+final class FaultyIndexes {
+  static final int REPLICAS = 2;
+
+  private static final int ALL = 1_000;
+
+  private final class Replica {
+    final int site;
+    final IndexNode node;
+
+    /** The records that the members must honour for as long as this disk lasts. */
+    final Set<ChargeRecord> owed = new HashSet<>();
+
+    /** Those of them that it has only from another replica. */
+    final Set<ChargeRecord> secondHand = new HashSet<>();
+
+    /** A new site's replicas start only once it knows the members' configuration. */
+    boolean hasStarted;
+
+    Replica(int site, int number) {
+      this.site = site;
+      node = new IndexNode(slot, number, REPLICAS, sites.ledger(site).indexInput());
+    }
+
+    boolean takeFrom(int other, int records) {
+      long before = node.index.cursor(other);
+      boolean moved = node.fetch(other, streamsOf(other), records);
+      if (moved) {
+        long after = node.index.cursor(other);
+        node.storage.records().stream()
+            .filter(it -> it.payer() == other && it.position() > before && it.position() <= after)
+            .forEach(this::oweFirstHand);
+      }
+      for (Replica source : at(other)) {
+        if (node.recoverFrom(source.node, records)) {
+          moved = true;
+          Roster roster = sites.ledger(site).topology().roster();
+          node.storage.records().stream()
+              .filter(it -> roster.isFenced(it.payer()) && source.owed.contains(it) && owed.add(it))
+              .forEach(secondHand::add);
+        }
+      }
+      return moved;
+    }
+
+    void oweFirstHand(ChargeRecord charge) {
+      owed.add(charge);
+      secondHand.remove(charge);
+    }
+
+    /** What others had only from this disk may be missed by a recovery that is under way. */
+    void loseDisk() {
+      List<ChargeRecord> lost = node.storage.records();
+      for (Replica other : replicas) {
+        lost.stream().filter(other.secondHand::contains).forEach(other.owed::remove);
+      }
+      lost.forEach(owed::remove);
+      node.storage.lose();
+      hasLostADisk = true;
+    }
+  }
+
+  private final Sites sites;
+  private final int slot;
+  private final SplittableRandom random;
+  private final List<Replica> replicas = new ArrayList<>();
+  private final List<List<IndexReport>> unlogged = new ArrayList<>();
+
+  boolean hasLostADisk;
+
+  FaultyIndexes(Sites sites, int slot, SplittableRandom random) {
+    this.sites = sites;
+    this.slot = slot;
+    this.random = random;
+    sites.slotsIndexedByTest = 1 << slot;
+    addNewSites();
+  }
+
+  void addNewSites() {
+    for (int site = unlogged.size(); site < sites.count(); site++) {
+      unlogged.add(new ArrayList<>());
+      for (int number = 0; number < REPLICAS; number++) {
+        replicas.add(new Replica(site, number));
+      }
+    }
+  }
+
+  private List<Replica> at(int site) {
+    return replicas.subList(site * REPLICAS, (site + 1) * REPLICAS);
+  }
+
+  private ChargeSource streamsOf(int site) {
+    return sites.ledger(site).indexInput().ownStreams();
+  }
+
+  /** The records that the sites other than these have on intact disks. */
+  Set<ChargeRecord> copiesWithout(int lost) {
+    Set<ChargeRecord> copies = new HashSet<>();
+    if (lost != 0) {
+      replicas.stream()
+          .filter(it -> (lost >> it.site & 1) == 0)
+          .forEach(it -> copies.addAll(it.owed));
+    }
+    return copies;
+  }
+
+  List<ChargeRecord> storedAt(int site, int number) {
+    return at(site).get(number).node.storage.records();
+  }
+
+  /** One of the site's replicas does a part of its work. */
+  void step(int site, IntPredicate reaches) {
+    Replica replica = at(site).get(random.nextInt(REPLICAS));
+    boolean thorough = random.nextBoolean();
+    replica.hasStarted = true;
+    replica.node.step(sites.ledger(site).indexInput());
+    for (int other = 0; other < sites.count(); other++) {
+      if (reaches.test(other) && (thorough || random.nextBoolean())) {
+        replica.takeFrom(other, thorough ? ALL : 1 + random.nextInt(3));
+      }
+    }
+    List<IndexReport> reports = unlogged.get(site);
+    IndexReport latest = replica.node.index.report();
+    if (latest != null) {
+      reports.add(latest);
+    }
+    while (!reports.isEmpty() && random.nextInt(4) != 0) {
+      int which = random.nextInt(reports.size());
+      int fate = random.nextInt(12);
+      IndexReport report = fate == 0 ? reports.get(which) : reports.remove(which);
+      if (fate != 1) {
+        sites.log(site, List.of(report));
+      }
+    }
+  }
+
+  /** Every replica stores all that it can, but only one reports. Tells whether anything moved. */
+  boolean run(int[] members, int reporter) {
+    boolean moved = false;
+    for (int site : members) {
+      at(site).forEach(replica -> replica.node.catchUp(sites.ledger(site).indexInput()));
+    }
+    for (int site : members) {
+      for (Replica replica : at(site)) {
+        for (int other : members) {
+          moved |= replica.takeFrom(other, ALL);
+        }
+      }
+      IndexReport report = at(site).get(reporter).node.index.report();
+      if (report != null) {
+        sites.log(site, List.of(report));
+        moved = true;
+      }
+    }
+    return moved;
+  }
+
+  /** The site stores a record for a reader that seems to be cut off. */
+  void standIn(int site, ChargeRecord charge) {
+    long position = charge.position();
+    var batch = new StreamBatch(charge.payer(), slot, position - 1, position, List.of(charge));
+    for (Replica replica : at(site)) {
+      if (site != charge.payer() && replica.hasStarted && replica.node.index.accept(batch)) {
+        replica.oweFirstHand(charge);
+      }
+    }
+  }
+
+  /** Returns whether any disk was lost. */
+  boolean crashSome(int site) {
+    if (random.nextInt(3) == 0) {
+      unlogged.get(site).clear(); // As at a change of leader.
+    }
+    boolean anyDiskIsLost = false;
+    for (Replica replica : at(site)) {
+      int fate = random.nextInt(3);
+      if (fate == 0) {
+        replica.loseDisk();
+        anyDiskIsLost = true;
+      } else if (fate == 1) {
+        replica.node.crash();
+      }
+    }
+    return anyDiskIsLost;
+  }
+}

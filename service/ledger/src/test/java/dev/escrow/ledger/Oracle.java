@@ -1,0 +1,411 @@
+package dev.escrow.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.ledger.TrueBooks.Fact;
+import dev.escrow.ledger.channel.Frame;
+import dev.escrow.ledger.channel.MessageCodec;
+import dev.escrow.ledger.channel.Outbox;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Answer.Yes;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Roster;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.steward.Book;
+import dev.escrow.ledger.steward.InsufficiencyProof;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches every entry of every ledger in an {@link OracleGame}, enters what really happened in the
+ * {@link TrueBooks}, and holds each answer and the steward's ceiling against those.
+ *
+ * <p>It trusts no ledger's totals. It infers arriving rights from the change in what a site holds,
+ * so an entry may have only one sender's frames.
+ */
+final class Oracle {
+  private static final long PERIOD_MILLIS = 1000 * Topology.DEFAULT_RETENTION_SECONDS;
+
+  private static final boolean TRACES = Boolean.getBoolean("trace");
+
+  /** A site with no grants of its own, for which the ceiling leaves out every bound grant. */
+  private static final int BYSTANDER = Topology.MAX_SITES - 1;
+
+  private final class Call {
+    final int site;
+    final Request request;
+    final int steward;
+    final long acknowledgedBefore = acknowledged;
+    final int chargesBefore = books.facts.size();
+    int granter = Topology.NOBODY;
+    boolean isSold;
+    @Nullable Answer answer;
+
+    Call(int site, Request request) {
+      this.site = site;
+      this.request = request;
+      steward = sites.ledger(site).topology().stewardOf(account);
+    }
+
+    Key id() {
+      return requireNonNull(request.id()).key();
+    }
+  }
+
+  /** A figure that is right only if enough of these grants are spent in the end. */
+  private record Debt(String problem, long units, List<Call> grants, boolean outlivesSteward) {}
+
+  final TrueBooks books = new TrueBooks();
+
+  /** The sites that any site has fenced, a bit each. */
+  int fenced;
+
+  /** Set whenever a refusal rests on a grant that is on its way. */
+  boolean aGrantWasCopied;
+
+  private final Sites sites;
+  private final Key account;
+  private final IntFunction<Set<ChargeRecord>> copiesWithout;
+  private final Map<String, Integer> counts;
+  private final List<Map<Long, Call>> open = new ArrayList<>();
+  private final List<Debt> debts = new ArrayList<>();
+  private final Map<Key, Long> soldMillis = new HashMap<>();
+
+  /** By site, the charges that precede its present state by some chain of frames. */
+  private final List<BitSet> pasts = new ArrayList<>();
+
+  private long acknowledged;
+
+  /**
+   * @param copiesWithout the records on intact index disks, leaving out those at the given sites
+   */
+  Oracle(
+      Sites sites,
+      Key account,
+      IntFunction<Set<ChargeRecord>> copiesWithout,
+      Map<String, Integer> counts) {
+    this.sites = sites;
+    this.account = account;
+    this.copiesWithout = copiesWithout;
+    this.counts = counts;
+    for (int site = 0; site < TrueBooks.SITES; site++) {
+      open.add(new LinkedHashMap<>());
+      pasts.add(new BitSet());
+      sites.observers.put(site, new Watcher(site));
+    }
+  }
+
+  static void check(boolean holds, String problem) {
+    if (!holds) {
+      throw new AssertionError(problem);
+    }
+  }
+
+  void count(String event) {
+    counts.merge(event, 1, Integer::sum);
+  }
+
+  boolean isFenced(int site) {
+    return (fenced >> site & 1) != 0;
+  }
+
+  long balanceWithout(int lost) {
+    return books.balance(lost, copiesWithout.apply(lost));
+  }
+
+  private final class Watcher implements Observer {
+    private final int site;
+    private final long[] skimmed = new long[TrueBooks.SITES];
+    private final List<Call> answered = new ArrayList<>();
+    private final List<Key> announced = new ArrayList<>();
+    private @Nullable Entry entry;
+    private long position;
+
+    /** What the site would hold if this entry had brought it no rights. */
+    private long expected;
+
+    Watcher(int site) {
+      this.site = site;
+    }
+
+    private Ledger ledger() {
+      return sites.ledger(site);
+    }
+
+    @Override
+    public void applying(long number, Entry next) {
+      entry = next;
+      long ticket = ledger().nextTicket();
+      for (Request request : next.requests()) {
+        open.get(site).put(ticket++, new Call(site, request));
+      }
+    }
+
+    @Override
+    public void answered(long ticket, Answer answer) {
+      Call call = requireNonNull(open.get(site).remove(ticket));
+      call.answer = answer;
+      answered.add(call);
+    }
+
+    @Override
+    public void toppedUp(Key purchaseId) {
+      announced.add(purchaseId);
+    }
+
+    @Override
+    public void transferred(int to, Key ofAccount, long units) {
+      expected -= units;
+      books.received[site][to] -= units;
+    }
+
+    @Override
+    public void returned(ChargeRecord charge, long units) {
+      expected += units;
+      books.factOf(charge).returned += units;
+      count("duplicates returned");
+    }
+
+    @Override
+    public void applied() {
+      if (TRACES) {
+        print(requireNonNull(entry));
+      }
+      for (Frame frame : requireNonNull(entry).frames()) {
+        pasts.get(site).or(pasts.get(frame.from()));
+      }
+      enterCharges();
+      answered.forEach(this::enterSpending);
+      announced.forEach(this::enterSale);
+      announced.clear();
+      enterGain(requireNonNull(entry), ledger().held(account) - expected);
+      expected = ledger().held(account);
+      noteGrants();
+
+      books.checkNotOverspent(sites.heldEverywhere(account));
+      answered.forEach(Oracle.this::judge);
+      answered.clear();
+      checkCeiling(site);
+    }
+
+    private void print(Entry applied) {
+      List<Object> events = new ArrayList<>(applied.requests());
+      for (Frame frame : applied.frames().stream().limit(1).toList()) {
+        events.add("from " + frame.from() + " at " + frame.first());
+        frame.records().forEach(record -> MessageCodec.skim(record, events::add));
+      }
+      events.addAll(applied.indexReports());
+      answered.forEach(call -> events.add(call.answer + " to " + call.request));
+      if (!events.isEmpty()) {
+        System.out.printf(
+            "site %d holds %d under %s after %s%n",
+            site, ledger().held(account), ledger().topology().roster(), events);
+      }
+    }
+
+    private void enterCharges() {
+      int slot = sites.topology.slotOf(account);
+      while (position < ledger().indexInput().ownStreams().end(slot)) {
+        StreamBatch batch = ledger().indexInput().ownStreams().read(slot, position, 100);
+        for (ChargeRecord charge : batch.records()) {
+          expected -= charge.units();
+          count(books.isReuse(charge) ? "IDs used again" : "charges");
+          check(
+              pasts.get(site).stream()
+                  .allMatch(
+                      past -> ChargeRecord.ORDER.compare(books.facts.get(past).charge, charge) < 0),
+              "a charge is ordered before one that preceded it");
+          pasts.get(site).set(books.facts.size());
+          books.add(new Fact(charge, sites.wallMillis, isFenced(site)));
+        }
+        position = batch.through();
+      }
+    }
+
+    /** A grant comes from its steward, even if another site has brought its copy. */
+    private void enterSpending(Call call) {
+      if (call.request instanceof Request.Redeem redeem && isFreshYes(call)) {
+        if (redeem.id().minted()) {
+          expected -= redeem.units();
+          books.minted[site] += redeem.units();
+        }
+        if (call.granter != Topology.NOBODY) {
+          expected += redeem.units();
+          books.received[site][call.granter] += redeem.units();
+        }
+      }
+    }
+
+    /** A sale may be announced again, but brings rights only once. */
+    private void enterSale(Key id) {
+      List<Call> calls =
+          Stream.concat(answered.stream(), open.get(site).values().stream())
+              .filter(call -> call.request instanceof Request.Purchase && call.id().equals(id))
+              .toList();
+      if (calls.isEmpty() || calls.stream().anyMatch(call -> call.isSold)) {
+        return;
+      }
+      long units = ((Request.Purchase) calls.getFirst().request).units();
+      if (ledger().held(account) - expected >= units) {
+        Long last = soldMillis.put(id, sites.wallMillis);
+        check(
+            last == null || sites.wallMillis - last >= PERIOD_MILLIS,
+            "overspent: a purchase was credited twice");
+        calls.forEach(call -> call.isSold = true);
+        books.sold[site] += units;
+        expected += units;
+      }
+    }
+
+    private void enterGain(Entry applied, long units) {
+      if (units != 0) {
+        check(units > 0, "books: rights have vanished");
+        check(!applied.frames().isEmpty(), "overspent: rights have come from nowhere");
+        books.received[site][applied.frames().getFirst().from()] += units;
+      }
+    }
+
+    private void noteGrants() {
+      for (int to = 0; to < sites.count(); to++) {
+        Outbox outbox = ledger().streams().outbox(to, Lane.URGENT);
+        long first = Math.max(skimmed[to], outbox.start());
+        Map<Long, Call> calls = open.get(to);
+        if (first < outbox.end()) {
+          for (byte[] record : outbox.frame(first, Integer.MAX_VALUE).records()) {
+            MessageCodec.skim(record, message -> noteGrant(message, calls));
+          }
+        }
+        skimmed[to] = outbox.end();
+      }
+    }
+
+    private void noteGrant(Message message, Map<Long, Call> calls) {
+      if (message instanceof Message.Grant grant && calls.containsKey(grant.ticket())) {
+        requireNonNull(calls.get(grant.ticket())).granter = site;
+      } else if (message instanceof Message.GrantCopy) {
+        count("copies of grants");
+        aGrantWasCopied = true;
+      }
+    }
+  }
+
+  private static boolean isFreshYes(Call call) {
+    return call.answer instanceof Yes yes && !yes.replayed();
+  }
+
+  private void judge(Call call) {
+    boolean isPromised = !isFenced(call.site) && !isFenced(call.steward);
+    switch (call.request) {
+      case Request.Purchase purchase when isFreshYes(call) -> acknowledged += purchase.units();
+      case Request.Redeem redeem when call.answer instanceof Yes yes ->
+          check(
+              redeem.id().minted() || books.hasCharge(call.id(), yes.site(), redeem.units()),
+              "overspent: a yes has no charge");
+      case Request.Redeem redeem when isPromised && call.answer == No.INSUFFICIENT ->
+          checkRefusal(call, redeem.units());
+      case Request.Lookup _ when isPromised && call.answer == No.NOT_CHARGED ->
+          check(!wasCharged(call), "wrong lookup: the ID was charged");
+      default -> {}
+    }
+  }
+
+  /** A purchase that had no yes when the call began may count as later than the refusal. */
+  private void checkRefusal(Call call, long units) {
+    count(fenced == 0 ? "refusals before any fence" : "refusals after a fence");
+    check(!wasCharged(call), "wrong refusal: the ID was charged");
+    long balance = balanceWithout(fenced) - (books.soldInAll() - call.acknowledgedBefore);
+    if (balance >= units) {
+      List<Call> rivals = grants().stream().filter(rival -> !rival.id().equals(call.id())).toList();
+      owe(new Debt("wrong refusal: the balance was enough", balance - units + 1, rivals, true));
+    }
+  }
+
+  private boolean wasCharged(Call call) {
+    Set<ChargeRecord> copies = copiesWithout.apply(fenced);
+    return books.facts.subList(0, call.chargesBefore).stream()
+        .anyMatch(
+            fact ->
+                fact.charge.id().equals(call.id())
+                    && sites.wallMillis - fact.millis < PERIOD_MILLIS
+                    && !fact.afterFence
+                    && fact.isKnown(fenced, copies));
+  }
+
+  /** The ceiling misses nothing but the sales that a barrier would bring. */
+  private void checkCeiling(int site) {
+    Ledger ledger = sites.ledger(site);
+    Topology topology = ledger.topology();
+    if (topology.stewardOf(account) != site
+        || isFenced(site)
+        || !ledger.site.reconfiguration.isComplete(topology.slotOf(account))) {
+      return;
+    }
+    Book book = ledger.books.read(account);
+    Roster roster = topology.roster();
+    long balance = balanceWithout(roster.fenced());
+    long remainder = books.netFrom(roster.fenced());
+    for (int member = 0; member < roster.size(); member++) {
+      if (roster.has(member)) {
+        balance -= books.sold[member] - book.totals(member).sold();
+        remainder += book.totals(member).unspent();
+      }
+    }
+    check(book.remainder() == remainder, "books: a transfer from a fenced site is miscounted");
+    long ceiling =
+        new InsufficiencyProof(ledger.site, book, ledger.claims.grants).ceilingFor(BYSTANDER);
+    if (ceiling < balance) {
+      owe(new Debt("wrong refusal: the ceiling is too low", balance - ceiling, grants(), false));
+    }
+  }
+
+  private void owe(Debt debt) {
+    debts.add(debt);
+    if (debt.grants.isEmpty()) {
+      throw new AssertionError(debt.problem);
+    }
+    if (TRACES) {
+      System.out.printf("site's figure rests on %d units of open grants%n", debt.units);
+    }
+  }
+
+  private List<Call> grants() {
+    return open.stream()
+        .flatMap(calls -> calls.values().stream())
+        .filter(call -> call.granter != Topology.NOBODY)
+        .toList();
+  }
+
+  /** Every call at a member has its answer, and every grant that a refusal counted was spent. */
+  void checkAtRest() {
+    for (int site = 0; site < sites.count(); site++) {
+      check(isFenced(site) || open.get(site).isEmpty(), "stall: a call has no answer");
+    }
+    for (Debt debt : debts) {
+      Map<Key, Long> spent = new HashMap<>();
+      for (Call grant : debt.grants) {
+        if (isFreshYes(grant)
+            || isFenced(grant.site)
+            || (!debt.outlivesSteward && isFenced(grant.granter))) {
+          spent.merge(grant.id(), ((Request.Redeem) grant.request).units(), Math::max);
+        }
+      }
+      check(spent.values().stream().reduce(0L, Long::sum) >= debt.units, debt.problem);
+    }
+  }
+}

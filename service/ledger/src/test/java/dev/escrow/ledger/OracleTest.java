@@ -1,0 +1,56 @@
+package dev.escrow.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Plays {@link OracleGame}s. The properties {@code seeds} and {@code firstSeed} choose which, and
+ * {@code trace} prints every entry. With {@code failFast} the games run in order, until one fails.
+ */
+@Tag("long")
+class OracleTest {
+  private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
+  private static final int SEEDS = Integer.getInteger("seeds", 2_000);
+  private static final boolean FAIL_FAST = Boolean.getBoolean("failFast");
+
+  @Test
+  void noGameOfCutsFencesJoinsAndLostIndexesGivesAWrongAnswer() {
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    Map<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
+    IntStream seeds = IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
+    (FAIL_FAST ? seeds.takeWhile(_ -> failures.isEmpty()) : seeds.parallel())
+        .forEach(
+            seed -> {
+              try {
+                new OracleGame(seed, counts).play();
+              } catch (RuntimeException | AssertionError e) {
+                failures.put(seed, e);
+              }
+            });
+
+    System.out.println(counts);
+    if (!failures.isEmpty()) {
+      var seedsByProblem =
+          failures.keySet().stream()
+              .collect(Collectors.groupingBy(seed -> "\n" + failures.get(seed)));
+      throw new AssertionError(
+          "failed seeds: " + seedsByProblem, failures.values().iterator().next());
+    }
+    assertThat(counts)
+        .as("what the games must have covered")
+        .containsKeys(
+            "duplicates returned",
+            "IDs used again",
+            "copies of grants",
+            "refusals after a fence",
+            "index disks lost",
+            "joins",
+            "games with three fences");
+  }
+}

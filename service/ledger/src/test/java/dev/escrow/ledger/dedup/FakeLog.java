@@ -1,0 +1,187 @@
+package dev.escrow.ledger.dedup;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.ledger.dedup.IndexReport.Match;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Topology;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The streams of four sites for one slot, and as much of one site's ledger as an index sees. */
+final class FakeLog implements IndexInput, ChargeSource {
+  static final int SITES = 4;
+
+  final List<ChargeRecord> charges = new ArrayList<>();
+  final NavigableMap<Long, OpenAsk> asks = new TreeMap<>();
+  final Set<Match> matches = new LinkedHashSet<>();
+  final Map<Long, ChargeRecord> answers = new TreeMap<>();
+  Topology topology =
+      new Topology(List.of("a", "b", "c", "d"), List.of(0), new int[SITES][SITES], 60);
+  Watermarks marks = Watermarks.NONE;
+  long generation;
+  long settled = -1;
+  long asksRead;
+
+  private final int self;
+  private final long[] lastByPayer = new long[SITES];
+  private List<Match> lastMatches = List.of();
+  private long lastAsk;
+
+  FakeLog(int self) {
+    this.self = self;
+  }
+
+  static Key key(long number) {
+    var random = new SplittableRandom(number);
+    return new Key(random.nextLong(), random.nextLong());
+  }
+
+  ChargeRecord charge(int payer, long id) {
+    long position = Position.next(lastByPayer[payer], generation);
+    lastByPayer[payer] = position;
+    charges.add(
+        new ChargeRecord(
+            ChargeRecord.Kind.REDEMPTION, key(id), key(-1), 1, payer, position, charges.size()));
+    return charges.getLast();
+  }
+
+  long ask(long id) {
+    lastAsk = Position.next(lastAsk, generation);
+    asks.put(lastAsk, new OpenAsk(lastAsk, key(id)));
+    return lastAsk;
+  }
+
+  void fence(int site) {
+    topology = topology.with(topology.roster().fencing(site));
+  }
+
+  int[] members() {
+    return IntStream.range(0, SITES).filter(topology.roster()::has).toArray();
+  }
+
+  long endOf(int payer) {
+    return Math.max(lastByPayer[payer], Position.of(generation, 0));
+  }
+
+  StreamBatch batch(int payer, long after, int most) {
+    List<ChargeRecord> records =
+        charges.stream()
+            .filter(charge -> charge.payer() == payer && charge.position() > after)
+            .limit(most)
+            .toList();
+    long last = records.isEmpty() ? after : records.getLast().position();
+    long through = records.size() == most ? last : endOf(payer);
+    return new StreamBatch(payer, 0, after, through, records);
+  }
+
+  /** Offers the index all that it lacks of the payer's stream. */
+  boolean feed(DuplicateIndex index, int payer) {
+    return index.accept(batch(payer, index.cursor(payer), Integer.MAX_VALUE));
+  }
+
+  void log(@Nullable IndexReport sent) {
+    if (sent == null) {
+      return;
+    }
+    IndexReport report = IndexReport.decode(new Decoder(sent.encode(new Encoder()).take()));
+    for (Match match : report.matches()) {
+      if (match.isNeeded(marks, settled)) {
+        matches.add(match);
+      }
+    }
+    lastMatches = report.matches();
+    for (IndexReport.AskMatch match : report.askMatches()) {
+      if (asks.remove(match.ask()) != null) {
+        answers.put(match.ask(), match.charge());
+      }
+    }
+    if ((report.ranges() & report.watermarks().rangesAdvanced(_ -> marks, topology.configuration()))
+        != 0) {
+      marks = report.watermarks();
+    }
+  }
+
+  @Override
+  public int self() {
+    return self;
+  }
+
+  @Override
+  public Topology topology() {
+    return topology;
+  }
+
+  @Override
+  public ChargeSource ownStreams() {
+    return this;
+  }
+
+  @Override
+  public Watermarks logged(int slot, int range) {
+    return marks;
+  }
+
+  @Override
+  public List<Match> lastLoggedMatches() {
+    return lastMatches;
+  }
+
+  @Override
+  public @Nullable RecountInput awaitedRecount(int slot) {
+    return null;
+  }
+
+  @Override
+  public long settled(int slot) {
+    return settled;
+  }
+
+  @Override
+  public long lastAsk(int slot) {
+    return lastAsk;
+  }
+
+  @Override
+  public List<OpenAsk> openAsks(int slot, long after) {
+    List<OpenAsk> open = List.copyOf(asks.tailMap(after, false).values());
+    asksRead += open.size();
+    return open;
+  }
+
+  @Override
+  public int openAskCount(int slot) {
+    return asks.size();
+  }
+
+  @Override
+  public boolean isOpenAsk(int slot, long position) {
+    asksRead++;
+    return asks.containsKey(position);
+  }
+
+  @Override
+  public long end(int slot) {
+    return endOf(self);
+  }
+
+  @Override
+  public long awaited(int slot) {
+    return Position.START;
+  }
+
+  @Override
+  public StreamBatch read(int slot, long after, int maxRecords) {
+    return batch(self, after, maxRecords);
+  }
+}

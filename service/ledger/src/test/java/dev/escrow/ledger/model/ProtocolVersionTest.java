@@ -1,0 +1,93 @@
+package dev.escrow.ledger.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.ledger.Sites;
+import dev.escrow.ledger.placement.Layered;
+import dev.escrow.ledger.state.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Pins what the ledger's messages mean, which no check of their bytes can see. Ledgers play the
+ * same pseudorandom histories in every build, and all that they answer, send and save has a
+ * checksum.
+ */
+class ProtocolVersionTest {
+  private static final String PINNED = "rules 10: c93a1a02";
+
+  private static final int HISTORIES = 100;
+  private static final int STEPS = 1_500;
+
+  private final CRC32C checksum = new CRC32C();
+
+  @Test
+  void whatTheLedgerDecidesChangesOnlyWithTheVersionOfItsRules() {
+    for (int seed = 0; seed < HISTORIES; seed++) {
+      play(new SplittableRandom(seed));
+    }
+
+    assertThat("rules %d: %x".formatted(ProtocolVersion.VERSION, checksum.getValue()))
+        .as("Unless only the tests have changed, raise Rules.VERSION before you pin the new value")
+        .isEqualTo(PINNED);
+  }
+
+  private void play(SplittableRandom random) {
+    var sites = new Sites(4, List.of(0, 1), random.nextBoolean() ? 250 : 50, new Layered());
+    List<Sites.Pending> answers = new ArrayList<>();
+    int lost = 0;
+    for (int step = 0; step < STEPS; step++) {
+      int site = random.nextInt(sites.count());
+      int other = random.nextInt(sites.count());
+      Lane lane = random.nextInt(4) == 0 ? Lane.BULK : Lane.URGENT;
+      if (step == STEPS / 2 && site != other) {
+        lost = 1 << other;
+        sites.cutOff(lost);
+        answers.add(sites.send(site, new Request.Fence(other, true)));
+      } else if (step == STEPS / 4 && site == other) {
+        sites.join();
+      }
+      switch (random.nextInt(50)) {
+        case 0 -> sites.cutOff(lost | 1 << site);
+        case 1, 2 -> sites.cutOff(lost);
+        case 3, 4 -> sites.elapse(1L << random.nextInt(random.nextInt(8) == 0 ? 28 : 10));
+        case 5, 6, 7, 8, 9, 10, 11, 12 -> {
+          Request request = request(random, site);
+          answers.add(sites.send(request.decidedBy(sites.ledger(site).topology(), site), request));
+        }
+        case 13, 14, 15, 16, 17, 18, 19, 20 -> sites.confirm(site, other, lane);
+        default -> sites.deliver(site, other, lane);
+      }
+    }
+    answers.forEach(pending -> checksum.update(String.valueOf(pending.answer).getBytes(UTF_8)));
+    for (int site = 0; site < sites.count(); site++) {
+      // An image includes the checksums of all that its ledger has sent and received.
+      Snapshot image = sites.ledger(site).image();
+      for (byte[] block; (block = image.next()) != null; ) {
+        checksum.update(block);
+      }
+    }
+  }
+
+  private static Request request(SplittableRandom random, int site) {
+    String name = "account " + random.nextInt(4);
+    Key account = Sites.key(name);
+    int number = random.nextInt(40);
+    int kind = random.nextInt(10);
+    String text = name + (kind < 2 ? " order " : " job ") + number;
+    RequestId id =
+        random.nextInt(3) == 0
+            ? new RequestId(Sites.key(text + " at " + site), site, Sites.EPOCH_MILLIS)
+            : Sites.own(text);
+    return switch (kind) {
+      case 0, 1 -> new Request.Purchase(account, name, id, 5 + number, site);
+      case 2 -> new Request.Lookup(account, id);
+      case 3 -> new Request.Balance(account);
+      default -> new Request.Redeem(account, id, 1 + random.nextInt(2) + number % 15);
+    };
+  }
+}

@@ -1,0 +1,75 @@
+package dev.escrow.node;
+
+import dev.escrow.api.Reply;
+import dev.escrow.ledger.model.Loss;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator may ask of a node about a lost site or node, on its loop. Any of it can be
+ * repeated.
+ */
+public interface AdminApi {
+  /**
+   * One page of the accounts that the node's site stewards.
+   *
+   * @param heir who would take over from the site in question, if that is a steward
+   * @param lostBooks the first stewards whose accounts this site took over without their books
+   * @param suspended those whose accounts take no new own-ID purchase until they are reopened here
+   * @param fenced the sites whose fences this site has heard of
+   * @param counting whether it has yet to work out what was lost with them
+   */
+  record Survey(
+      Loss.Page page,
+      @Nullable String heir,
+      List<String> lostBooks,
+      List<String> suspended,
+      List<String> fenced,
+      boolean counting) {}
+
+  /** Gives up on a site for ever. It must be cut off from this one, and most sites must not be. */
+  void fence(String site, boolean asMinority, Consumer<Reply> done);
+
+  /** Gives back units that were written off, until so many have been in all. */
+  void credit(String account, long totalUnits, Consumer<Reply> done);
+
+  /**
+   * Replies yes if a purchase was credited under this own ID, {@code expired} if the ID is blocked,
+   * and otherwise {@code not_found}.
+   *
+   * @param block whether to block the ID unless it was credited; the account must be suspended
+   */
+  void reconcile(String account, String id, boolean block, Consumer<Reply> done);
+
+  /** Ends the suspension of a first steward's accounts, which this site must have taken over. */
+  void reopen(String firstSteward, Consumer<Reply> done);
+
+  /**
+   * Lets this node start its site without another of the site's nodes. It needs no leader.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> declareLost(int node);
+
+  /**
+   * Lets this node start its site without another site's word, if its cluster file gives the site
+   * these very members. It needs no leader.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> confirmMembers(Set<Integer> members);
+
+  /**
+   * Tells whether this node's replica has caught up with all that its site had done by this call.
+   * The two surveys below read that replica.
+   */
+  void catchUp(Consumer<Boolean> done);
+
+  Survey writtenOff(long from);
+
+  /** About what a fence of that site would write off, or null if it is no member. */
+  @Nullable Survey lastHeldAt(String site, long from);
+}

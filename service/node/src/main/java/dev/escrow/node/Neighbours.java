@@ -1,0 +1,81 @@
+package dev.escrow.node;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.Roster;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.leader.Leader;
+import dev.escrow.raft.model.OtherSites;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Tells the log of the other sites, by the ledger's roster and the cluster file. */
+final class Neighbours implements OtherSites {
+  private final Node node;
+  private final int ownSite;
+  private final Predicate<NodeId> refused;
+  private final int[] turns = new int[Topology.MAX_SITES];
+
+  Neighbours(Node node, int ownSite, Predicate<NodeId> refused) {
+    this.node = node;
+    this.ownSite = ownSite;
+    this.refused = refused;
+  }
+
+  @Override
+  public List<Integer> sites() {
+    Roster roster = node.ledger().topology().roster();
+    return IntStream.range(0, roster.size())
+        .filter(site -> site != ownSite && !roster.isFenced(site))
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public List<Integer> fenced() {
+    Roster roster = node.ledger().topology().roster();
+    return IntStream.range(0, roster.size())
+        .filter(site -> site != ownSite && roster.isFenced(site))
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public boolean haveHeardOfFences() {
+    return node.ledger().fencesAreKnown();
+  }
+
+  @Override
+  public boolean reachedMostWithin(long nanos) {
+    Leader leader = node.leader();
+    return leader != null
+        && node.ledger().isQuorum(leader.links().sitesReachedWithin(nanos) | 1 << ownSite);
+  }
+
+  /** The gateways, to which connections are open, and one other in turn in case those are down. */
+  @Override
+  public List<NodeId> someNodesOf(int site) {
+    Cluster file = node.cluster();
+    if (site >= file.members().size()) {
+      return List.of();
+    }
+    List<Integer> members = file.members().get(site);
+    turns[site] = (turns[site] + 1) % members.size();
+    return Stream.concat(file.gateways(site).stream(), Stream.of(members.get(turns[site])))
+        .distinct()
+        .map(number -> new NodeId(site, number))
+        .toList();
+  }
+
+  @Override
+  public boolean refuses(NodeId sender) {
+    return refused.test(sender);
+  }
+
+  @Override
+  public boolean hasStopped() {
+    return node.ledger().stopped();
+  }
+}

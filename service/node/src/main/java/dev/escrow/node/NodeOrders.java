@@ -1,0 +1,121 @@
+package dev.escrow.node;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.config.Millis;
+import dev.escrow.node.request.Caller;
+import dev.escrow.node.request.Submission;
+import dev.escrow.node.request.Translator;
+import dev.escrow.node.status.NodeStatus;
+import dev.escrow.raft.model.ReplicatedLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Puts an operator's orders through the log, and answers questions from this node's replica. */
+record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator, Barriers barriers)
+    implements AdminApi {
+  private static final long PATIENCE_NANOS = Millis.toNanos(2_000);
+
+  @Override
+  public void fence(String site, boolean asMinority, Consumer<Reply> done) {
+    submit(aboutSite(site, position -> new Request.Fence(position, asMinority)), done);
+  }
+
+  @Override
+  public void reconcile(String account, String id, boolean block, Consumer<Reply> done) {
+    submit(translator.reconcile(account, id, block), done);
+  }
+
+  @Override
+  public void reopen(String firstSteward, Consumer<Reply> done) {
+    submit(aboutSite(firstSteward, Request.Reopen::new), done);
+  }
+
+  private Submission aboutSite(String site, IntFunction<Request> order) {
+    int position = translator.site(site);
+    return position < 0
+        ? new Submission.Invalid("the cluster file has no such site")
+        : new Submission.Valid(order.apply(position));
+  }
+
+  @Override
+  public void credit(String account, long totalUnits, Consumer<Reply> done) {
+    String problem = Call.purchase(account, "credit", totalUnits).problem();
+    submit(
+        problem != null
+            ? new Submission.Invalid(problem)
+            : new Submission.Valid(new Request.Credit(translator.account(account), totalUnits)),
+        done);
+  }
+
+  @Override
+  public Optional<String> declareLost(int number) {
+    return log.declareLost(number);
+  }
+
+  @Override
+  public Optional<String> confirmMembers(Set<Integer> members) {
+    return log.confirmMembers(members);
+  }
+
+  private void submit(Submission submission, Consumer<Reply> done) {
+    Caller operator =
+        new Caller() {
+          @Override
+          public void reply(long tag, Reply reply) {
+            done.accept(reply);
+          }
+
+          @Override
+          public void flush() {}
+        };
+    node.submit(submission, loop.nanos() + PATIENCE_NANOS, operator, 0);
+  }
+
+  @Override
+  public void catchUp(Consumer<Boolean> done) {
+    submit(new Submission.Valid(barriers.open(PATIENCE_NANOS, done)), _ -> {});
+  }
+
+  @Override
+  public Survey writtenOff(long from) {
+    return survey(node.ledger().writtenOff(from), null);
+  }
+
+  private Survey survey(Loss.Page page, @Nullable String heir) {
+    NodeStatus status = node.status();
+    return new Survey(page, heir, lostBooks(), suspended(), status.fenced(), status.counting());
+  }
+
+  private List<String> suspended() {
+    return node.ledger().suspended().stream().map(translator::name).toList();
+  }
+
+  private List<String> lostBooks() {
+    return node.ledger().topology().stewards().stream()
+        .filter(first -> (node.ledger().lostBooks() >> first & 1) != 0)
+        .map(translator::name)
+        .toList();
+  }
+
+  @Override
+  public @Nullable Survey lastHeldAt(String site, long from) {
+    Topology topology = node.ledger().topology();
+    int holder = translator.site(site);
+    if (holder < 0 || topology.roster().isFenced(holder)) {
+      return null;
+    }
+    int heir = topology.isSteward(holder) ? topology.heirOf(holder) : Topology.NOBODY;
+    return survey(
+        node.ledger().lastHeldAt(holder, from),
+        heir == Topology.NOBODY ? null : translator.name(heir));
+  }
+}

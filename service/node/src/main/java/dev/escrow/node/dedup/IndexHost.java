@@ -1,0 +1,112 @@
+package dev.escrow.node.dedup;
+
+import dev.escrow.host.Host;
+import dev.escrow.host.NodeId;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.raft.model.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A node's part of its site's duplicate index: an {@link IndexReplica} for each slot. */
+public final class IndexHost {
+  private final Host host;
+  private final ReplicatedLog log;
+  private final Supplier<Ledger> ledger;
+  private final List<IndexReplica> replicas = new ArrayList<>();
+  private final RecentEnds recentEnds = new RecentEnds();
+  private @Nullable IndexRouter router;
+
+  // The leader that has last written to this node, and how many hops each has had from the other.
+  private int leader = ReplicatedLog.NOBODY;
+  private long term = -1;
+  private long sent;
+  private long received;
+
+  /**
+   * @param storage opens a slot's records
+   * @param onMalformed told of each batch that cannot be read
+   */
+  public IndexHost(
+      Host host,
+      ReplicatedLog log,
+      Supplier<Ledger> ledger,
+      IntFunction<IndexStorage> storage,
+      Runnable onMalformed) {
+    this.host = host;
+    this.log = log;
+    this.ledger = ledger;
+    for (int slot = 0; slot < ledger.get().topology().slots(); slot++) {
+      replicas.add(
+          new IndexReplica(host, slot, ledger, storage.apply(slot), this::send, onMalformed));
+    }
+  }
+
+  /**
+   * Begins this node's term as leader.
+   *
+   * @param onReport run when a report has come that needs an entry
+   */
+  public IndexRouter lead(Pipes pipes, Runnable onReport) {
+    recentEnds.note(ledger.get().indexInput(), host.loop().nanos());
+    router =
+        new IndexRouter(host, log, ledger.get(), pipes, recentEnds, this::receiveLocally, onReport);
+    return router;
+  }
+
+  public void stopLeading() {
+    router = null;
+  }
+
+  /** Follows each entry and each of the node's ticks. */
+  public void advance() {
+    // A ledger that is still catching up would make the index redo work that the log has.
+    if (log.ready()) {
+      recentEnds.note(ledger.get().indexInput(), host.loop().nanos());
+      replicas.forEach(IndexReplica::advance);
+    }
+  }
+
+  public void receive(NodeId from, byte[] message) {
+    receive(from.number(), Hop.decode(message, replicas.size()));
+  }
+
+  private void receive(int from, Hop hop) {
+    if (hop.term() != log.term() || !log.ready()) {
+      return;
+    }
+    if (!hop.toLeader()) {
+      receiveFromLeader(from, hop);
+    } else if (router != null) {
+      router.receiveFromNode(from, hop);
+    }
+  }
+
+  private void receiveLocally(Hop hop) {
+    receive(host.self().number(), hop);
+  }
+
+  private void receiveFromLeader(int from, Hop hop) {
+    boolean missedSome = hop.term() != term || hop.number() != received;
+    if (hop.term() != term) {
+      term = hop.term();
+      leader = from;
+      sent = 0;
+    }
+    received = hop.number() + 1;
+    if (missedSome) {
+      replicas.forEach(IndexReplica::beginEpoch);
+    }
+    replicas.get(hop.letter().slot()).receive(hop.site(), hop.letter());
+  }
+
+  private void send(Letter letter, int site) {
+    if (leader != ReplicatedLog.NOBODY) {
+      new Hop(/* toLeader= */ true, term, sent++, site, letter)
+          .send(host, leader, this::receiveLocally);
+    }
+  }
+}

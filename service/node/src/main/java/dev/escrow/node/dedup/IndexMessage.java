@@ -1,0 +1,99 @@
+package dev.escrow.node.dedup;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.dedup.RecoveryPage;
+import dev.escrow.ledger.dedup.RecoveryRequest;
+import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.model.Configuration;
+
+/** What replicas and leaders say to each other about one slot. */
+sealed interface IndexMessage {
+  /** From the leader, at each poll: the node is one of the slot's replicas. */
+  record Poll() implements IndexMessage {}
+
+  /** From a leader that has no replica which can report. The node may have been one before. */
+  record Survey() implements IndexMessage {}
+
+  /**
+   * The answer to a {@link Poll} or a {@link Survey}.
+   *
+   * @param cursors how far the replica has each stream
+   * @param hasRoom whether it takes records
+   */
+  record Status(Positions cursors, boolean hasRoom) implements IndexMessage {}
+
+  /** For the leader's next entry. */
+  record Report(IndexReport report) implements IndexMessage {}
+
+  /**
+   * From a replica to a payer's leader. It starts a feed, or acknowledges its batches.
+   *
+   * @param epoch changes whenever the replica may have missed a batch. The feed then goes back to
+   *     the cursor
+   */
+  record Fetch(int epoch, long cursor) implements IndexMessage {}
+
+  /** From a payer's new leader, which knows no cursors. */
+  record FetchAgain() implements IndexMessage {}
+
+  /** From a payer's leader. */
+  record Charges(StreamBatch batch) implements IndexMessage {}
+
+  /** From a recovering replica to a member's leader, which answers under that configuration. */
+  record ListSources(Configuration configuration, long round) implements IndexMessage {}
+
+  /** The nodes from which to recover, a bit each. */
+  record Sources(ListSources question, long nodes) implements IndexMessage {}
+
+  /** From a recovering replica to one of those nodes. */
+  record ReadPage(RecoveryRequest request) implements IndexMessage {}
+
+  /** That node's answer. */
+  record Page(RecoveryPage page) implements IndexMessage {}
+
+  /** Whether the bytes hold {@link Charges}, which a replica queues before it decodes them. */
+  static boolean holdsCharges(byte[] encoded) {
+    return encoded.length > 0 && encoded[0] == 0;
+  }
+
+  default byte[] encode() {
+    var out = new Encoder();
+    switch (this) {
+      case Charges m -> BatchCodec.encode(m.batch, out.tag(0));
+      case Poll _ -> out.tag(1);
+      case Status m -> m.cursors.encode(out.tag(2)).flag(m.hasRoom);
+      case Report m -> m.report.encode(out.tag(3));
+      case Fetch m -> out.tag(4).checksum(m.epoch).count(m.cursor);
+      case FetchAgain _ -> out.tag(5);
+      case ListSources m -> m.configuration.encode(out.tag(6)).count(m.round);
+      case Sources m ->
+          m.question.configuration.encode(out.tag(7)).count(m.question.round).bits(m.nodes);
+      case ReadPage m -> m.request.encode(out.tag(8));
+      case Page m -> m.page.encode(out.tag(9));
+      case Survey _ -> out.tag(10);
+    }
+    return out.take();
+  }
+
+  static IndexMessage decode(byte[] encoded) {
+    var in = new Decoder(encoded);
+    return switch (in.tag()) {
+      case 0 -> new Charges(BatchCodec.decode(in));
+      case 1 -> new Poll();
+      case 2 -> new Status(Positions.decode(in), in.flag());
+      case 3 -> new Report(IndexReport.decode(in));
+      case 4 -> new Fetch(in.checksum(), in.count());
+      case 5 -> new FetchAgain();
+      case 6 -> new ListSources(Configuration.decode(in), in.count());
+      case 7 -> new Sources(new ListSources(Configuration.decode(in), in.count()), in.bits());
+      case 8 -> new ReadPage(RecoveryRequest.decode(in));
+      case 9 -> new Page(RecoveryPage.decode(in));
+      case 10 -> new Survey();
+      default -> throw new MalformedException("an unknown kind of index message");
+    };
+  }
+}

@@ -1,0 +1,282 @@
+package dev.escrow.node.dedup;
+
+import dev.escrow.base.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.dedup.DuplicateIndex;
+import dev.escrow.ledger.dedup.IndexInput;
+import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.dedup.Watermarks;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.dedup.IndexMessage.Charges;
+import dev.escrow.node.dedup.IndexMessage.Fetch;
+import dev.escrow.node.dedup.IndexMessage.FetchAgain;
+import dev.escrow.node.dedup.IndexMessage.Page;
+import dev.escrow.node.dedup.IndexMessage.Poll;
+import dev.escrow.node.dedup.IndexMessage.ReadPage;
+import dev.escrow.node.dedup.IndexMessage.Report;
+import dev.escrow.node.dedup.IndexMessage.Sources;
+import dev.escrow.node.dedup.IndexMessage.Status;
+import dev.escrow.node.dedup.IndexMessage.Survey;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects one slot's {@link DuplicateIndex} on this node to the payers and the leader.
+ *
+ * <p>It fetches, recovers and reports only while the leader polls it. Otherwise it keeps its
+ * records until they expire, since they may be the last copies of a lost site's.
+ */
+final class IndexReplica {
+  /**
+   * It outlasts any election, since a replica that has stopped comparing needs a scan to resume.
+   */
+  private static final long POLL_LASTS_NANOS = ReplicaChoice.AWAY_NANOS;
+
+  /** A feed stops before this, so only a stand-in's batches can exceed it. */
+  private static final int MAX_QUEUED_BYTES = Feed.MAX_UNACKNOWLEDGED_BYTES + (1 << 20);
+
+  /** A backlog is acknowledged at every so many bytes, so that its feed never waits for a poll. */
+  private static final int ACKNOWLEDGE_BYTES = 256 << 10;
+
+  /** One payer's batches that wait for room in the index. */
+  private static final class Inflow {
+    final int payer;
+    final ArrayDeque<byte[]> batches = new ArrayDeque<>();
+    int bytes;
+    int unacknowledgedBytes;
+    @Nullable Fetch lastFetch;
+
+    Inflow(int payer) {
+      this.payer = payer;
+    }
+  }
+
+  private final Loop loop;
+  private final int self;
+  private final int node;
+  private final int slot;
+  private final Supplier<Ledger> ledger;
+  private final ObjIntConsumer<Letter> toSite;
+  private final Runnable onMalformed;
+  private final DuplicateIndex index;
+  private final RecoveryExchange recovery;
+  private final List<Inflow> inflows =
+      IntStream.range(0, Topology.MAX_SITES).mapToObj(Inflow::new).toList();
+
+  /** The inflows that have batches. They take turns, so that one backlog delays no other payer. */
+  private final ArrayDeque<Inflow> turns = new ArrayDeque<>();
+
+  private int epoch;
+  private long polledNanos;
+  private boolean awake;
+  private @Nullable IndexReport lastReport;
+
+  IndexReplica(
+      Host host,
+      int slot,
+      Supplier<Ledger> ledger,
+      IndexStorage storage,
+      ObjIntConsumer<Letter> toSite,
+      Runnable onMalformed) {
+    this.slot = slot;
+    this.ledger = ledger;
+    this.toSite = toSite;
+    this.onMalformed = onMalformed;
+    loop = host.loop();
+    self = host.self().site();
+    node = host.self().number();
+    polledNanos = loop.nanos() - POLL_LASTS_NANOS;
+    index = new DuplicateIndex(slot, storage, ledger.get().indexInput(), this::wake);
+    recovery = new RecoveryExchange(loop, slot, node, index, toSite);
+  }
+
+  /** Has every payer go back to this replica's cursor, since a batch may have been lost. */
+  void beginEpoch() {
+    epoch = loop.random().nextInt();
+  }
+
+  private boolean isPolled() {
+    return loop.nanos() - polledNanos < POLL_LASTS_NANOS;
+  }
+
+  void receive(int site, Letter letter) {
+    if (IndexMessage.holdsCharges(letter.message())) {
+      queue(inflows.get(site), letter.message());
+      return;
+    }
+    followLedger();
+    switch (IndexMessage.decode(letter.message())) {
+      case Poll _ when site == self -> onPoll();
+      case Survey _ when site == self -> sendStatus();
+      case FetchAgain _ -> {
+        inflows.get(site).lastFetch = null;
+        fetch(inflows.get(site));
+      }
+      case Sources sources -> recovery.onSources(site, sources, ledger.get());
+      case ReadPage(var request) -> recovery.serve(site, letter.author(), request);
+      case Page(var page) -> recovery.onPage(site, letter.author(), page);
+      default -> throw new MalformedException("an index message that is not for a replica");
+    }
+    wake();
+  }
+
+  private void queue(Inflow inflow, byte[] batch) {
+    if (inflow.bytes + batch.length > MAX_QUEUED_BYTES) {
+      beginEpoch();
+      return;
+    }
+    if (inflow.batches.isEmpty()) {
+      turns.add(inflow);
+    }
+    inflow.batches.add(batch);
+    inflow.bytes += batch.length;
+    wake();
+  }
+
+  private void onPoll() {
+    polledNanos = loop.nanos();
+    followLedger();
+    if (!index.hasRoom()) {
+      takeEmptyBatches();
+    }
+    sendStatus();
+    inflows.forEach(this::fetch);
+    recovery.onPoll(ledger.get());
+    IndexReport report = index.report();
+    if (report != null) {
+      send(report);
+    }
+  }
+
+  private void sendStatus() {
+    var status = new Status(Positions.byPayer(index::cursor), index.hasRoom());
+    toSite.accept(Letter.toLeader(slot, node, status), self);
+  }
+
+  /** A node holds all of a slot's ranges, so they all have the same watermarks. */
+  private Watermarks logged(IndexInput input) {
+    return input.logged(slot, 0);
+  }
+
+  private void fetch(Inflow inflow) {
+    Topology topology = ledger.get().topology();
+    int payer = inflow.payer;
+    if (!topology.roster().has(payer) || !Bits.has(topology.readersOf(slot, payer), self)) {
+      return;
+    }
+    var fetch = new Fetch(epoch, index.cursor(payer));
+    // A new epoch would only bring the same batches to a queue that is still full.
+    if (!fetch.equals(inflow.lastFetch) && inflow.bytes <= Feed.MAX_UNACKNOWLEDGED_BYTES) {
+      inflow.lastFetch = fetch;
+      inflow.unacknowledgedBytes = 0;
+      toSite.accept(Letter.toLeader(slot, node, fetch), payer);
+    }
+  }
+
+  private void wake() {
+    if (!awake) {
+      awake = true;
+      loop.execute(this::step);
+    }
+  }
+
+  /** Takes one batch at a time, so that the loop's other work never waits for a backlog. */
+  private void step() {
+    awake = false;
+    followLedger(); // It may use up the room, with this site's own records.
+    if (!turns.isEmpty() && index.hasRoom()) {
+      Inflow inflow = turns.remove();
+      byte[] batch = inflow.batches.remove();
+      inflow.bytes -= batch.length;
+      if (!inflow.batches.isEmpty()) {
+        turns.add(inflow);
+      }
+      accept(inflow.payer, batch);
+      inflow.unacknowledgedBytes += batch.length;
+      if (inflow.unacknowledgedBytes >= ACKNOWLEDGE_BYTES && isPolled()) {
+        fetch(inflow);
+      }
+    }
+    advance();
+  }
+
+  /** These need no room, and move the cursors to later generations, so that old records expire. */
+  private void takeEmptyBatches() {
+    for (Inflow inflow : turns) {
+      while (!inflow.batches.isEmpty() && accept(inflow.payer, inflow.batches.getFirst())) {
+        inflow.bytes -= inflow.batches.remove().length;
+      }
+    }
+    turns.removeIf(inflow -> inflow.batches.isEmpty());
+  }
+
+  /** Returns false if the index has no room for the batch, or its payer is not a member here. */
+  private boolean accept(int payer, byte[] encoded) {
+    StreamBatch batch;
+    try {
+      batch = ((Charges) IndexMessage.decode(encoded)).batch();
+      if (batch.payer() != payer || batch.slot() != slot) {
+        throw new MalformedException("a batch of another stream");
+      }
+    } catch (MalformedException _) {
+      onMalformed.run();
+      return true;
+    }
+    return index.accept(batch);
+  }
+
+  private void followLedger() {
+    if (isPolled()) {
+      index.advance(ledger.get().indexInput());
+    } else {
+      index.standBy(ledger.get().indexInput());
+    }
+  }
+
+  /** Catches up with the ledger, and reports at once whatever a caller may be waiting for. */
+  void advance() {
+    IndexInput input = ledger.get().indexInput();
+    followLedger();
+    if (!turns.isEmpty() && index.hasRoom()) {
+      wake();
+    }
+    IndexReport report = isPolled() ? index.report() : null;
+    if (report != null && !report.equals(lastReport) && !canWaitForPoll(report, input)) {
+      send(report);
+    }
+  }
+
+  /**
+   * Whether the report tells only of this site's own charges, and nobody waits for those. Otherwise
+   * each entry with a charge would cause a second entry.
+   */
+  private boolean canWaitForPoll(IndexReport report, IndexInput input) {
+    Watermarks logged = logged(input);
+    Watermarks next = report.watermarks();
+    for (int payer : Bits.of(input.topology().roster().members() & ~(1 << self))) {
+      if (next.of(payer) > logged.of(payer)) {
+        return false;
+      }
+    }
+    return report.matches().isEmpty()
+        && report.recount() == null
+        && input.openAskCount(slot) == 0
+        && input.ownStreams().awaited(slot) <= logged.of(self)
+        && Position.generation(next.of(self)) == Position.generation(logged.of(self));
+  }
+
+  private void send(IndexReport report) {
+    lastReport = report;
+    toSite.accept(Letter.toLeader(slot, node, new Report(report)), self);
+  }
+}

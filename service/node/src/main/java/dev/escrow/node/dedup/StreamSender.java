@@ -1,0 +1,139 @@
+package dev.escrow.node.dedup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.node.dedup.IndexMessage.Charges;
+import dev.escrow.node.dedup.IndexMessage.Fetch;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * Sends one slot's stream to one other site. Each replica there has a {@link Feed}, and a batch is
+ * addressed to all the feeds that it continues, so it crosses the WAN once.
+ *
+ * <p>Until a replica has fetched, batches go to whichever nodes are the site's replicas, and are
+ * not acknowledged. That serves a stand-in, and a reader just after a change of leader here.
+ */
+final class StreamSender {
+  /** Charges that nobody waits for are gathered for this long. */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(250);
+
+  /** No more than so many are gathered, since a larger burst would hold up a slow link's calls. */
+  private static final int GATHER_RECORDS = 128;
+
+  /** A feed that is so few records behind the first is brought level before the first goes on. */
+  private static final long NEAR_RECORDS = 1 << 16;
+
+  private final int site;
+  private final int slot;
+  private final int author;
+  private final ChargeSource source;
+  private final Pipes pipes;
+  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final BacklogPace pace;
+  private long sentUnasked;
+  private long dueNanos;
+
+  StreamSender(int site, int slot, int author, ChargeSource source, Pipes pipes, Loop loop) {
+    pace = new BacklogPace(loop);
+    this.site = site;
+    this.slot = slot;
+    this.author = author;
+    this.source = source;
+    this.pipes = pipes;
+    dueNanos = loop.nanos();
+  }
+
+  /** Charges up to this position are sent only if a replica fetches them. */
+  void skipUnaskedThrough(long position) {
+    sentUnasked = Math.max(sentUnasked, position);
+  }
+
+  void onFetch(int node, Fetch fetch, long nowNanos) {
+    Feed feed = feeds.get(node);
+    if (feed == null || feed.epoch != fetch.epoch() || fetch.cursor() < feed.acknowledged()) {
+      feeds.put(node, new Feed(fetch.epoch(), fetch.cursor()));
+      dueNanos = nowNanos;
+    } else {
+      feed.acknowledge(fetch.cursor());
+    }
+  }
+
+  /** How far some replica of the site has the stream, if any has said. */
+  OptionalLong acknowledged() {
+    return feeds.values().stream().mapToLong(Feed::acknowledged).max();
+  }
+
+  /**
+   * Sends one batch if one is due, and returns whether it did.
+   *
+   * @param toSteward whether the site compares the stream, so that callers may wait for it
+   */
+  boolean sendBatch(boolean toSteward, long nowNanos) {
+    long end = source.end(slot);
+    long after = feeds.isEmpty() ? sentUnasked : nextStart(end);
+    if (after >= end) {
+      return false;
+    }
+    // No charge of a new generation is checked until every stream has reached that generation.
+    long awaited = Math.max(source.awaited(slot), Position.of(Position.generation(end), 0));
+    boolean hurried = toSteward && after < awaited;
+    boolean gathering = dueNanos - nowNanos > 0 && end - after < GATHER_RECORDS;
+    if ((gathering && !hurried) || pace.holdsBack(after, end) || !pipes.hasRoom(site)) {
+      return false;
+    }
+    StreamBatch batch = source.read(slot, after, BatchCodec.MAX_RECORDS);
+    if (batch.through() <= after) {
+      return false; // The source is reading its disk in the background.
+    }
+    byte[] message = new Charges(batch).encode();
+    Letter letter =
+        feeds.isEmpty()
+            ? new Letter(slot, author, Letter.Audience.REPLICAS, 0, message)
+            : new Letter(slot, author, Letter.Audience.NODES, share(batch, message), message);
+    pipes.write(site, letter.encode(), hurried);
+    pace.sent(batch.records().size(), end, pipes.idleProcessorsAt(site));
+    skipUnaskedThrough(batch.through());
+    if (nextStart(end) >= end && batch.through() >= end) {
+      dueNanos = nowNanos + GATHER_NANOS;
+    }
+    return true;
+  }
+
+  /**
+   * The feed that is furthest on goes first, since it moves the watermarks. A replica that is being
+   * rebuilt gets the rest of the link.
+   */
+  private long nextStart(long end) {
+    long first = -1;
+    for (Feed feed : feeds.values()) {
+      if (feed.wantsMore() && feed.sent() < end) {
+        first = Math.max(first, feed.sent());
+      }
+    }
+    long start = end;
+    for (Feed feed : feeds.values()) {
+      if (feed.wantsMore() && feed.sent() >= first - NEAR_RECORDS) {
+        start = Math.min(start, feed.sent());
+      }
+    }
+    return start;
+  }
+
+  /** Adds the batch to each feed that can take it, and returns their nodes. */
+  private long share(StreamBatch batch, byte[] message) {
+    long nodes = 0;
+    for (var feed : feeds.entrySet()) {
+      if (feed.getValue().canTake(batch.after(), batch.through())) {
+        feed.getValue().add(batch.through(), message.length);
+        nodes |= 1L << feed.getKey();
+      }
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.escrow.node.dedup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.host.Loop;
+import dev.escrow.host.NodeId;
+import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.model.Configuration;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.dedup.IndexMessage.Fetch;
+import dev.escrow.node.dedup.IndexMessage.FetchAgain;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which sites get each of this site's streams: its readers, and for each reader that is cut
+ * off a <i>stand-in</i>, which is the next site in reach on the slot's preference list.
+ */
+final class StreamSenders {
+  /** A connected reader has every charge that is this old. */
+  private static final long READER_LAG_NANOS = MILLISECONDS.toNanos(750);
+
+  /** A cut is declared within 10 s even without UDP, so its reader has the charges this old. */
+  private static final long CUT_READER_LAG_NANOS = SECONDS.toNanos(15);
+
+  private final NodeId self;
+  private final Pipes pipes;
+  private final RecentEnds recentEnds;
+  private final StreamSender[][] bySlotAndSite;
+
+  /** For each slot, the sites that get its stream now. */
+  private final int[][] receivers;
+
+  /** For each slot, the readers that have been told of this leader. */
+  private final int[] greeted;
+
+  private @Nullable Configuration configuration;
+  private int cut;
+  private int turn;
+
+  StreamSenders(
+      NodeId self, int slots, ChargeSource source, Pipes pipes, RecentEnds recentEnds, Loop loop) {
+    this.self = self;
+    this.pipes = pipes;
+    this.recentEnds = recentEnds;
+    receivers = new int[slots][0];
+    greeted = new int[slots];
+    bySlotAndSite = new StreamSender[slots][Topology.MAX_SITES];
+    for (int slot = 0; slot < slots; slot++) {
+      for (int site = 0; site < Topology.MAX_SITES; site++) {
+        bySlotAndSite[slot][site] =
+            new StreamSender(site, slot, self.number(), source, pipes, loop);
+      }
+    }
+  }
+
+  void onFetch(int slot, NodeId replica, Fetch fetch, long nowNanos) {
+    bySlotAndSite[slot][replica.site()].onFetch(replica.number(), fetch, nowNanos);
+  }
+
+  /**
+   * Sends what is due, as far as the pipes have room. The slots take turns.
+   *
+   * @param cutOff the sites that are cut off, a bit each
+   */
+  void send(Configuration latest, int cutOff, long nowNanos) {
+    if (!latest.equals(configuration) || cutOff != cut) {
+      configuration = latest;
+      cut = cutOff;
+      for (int slot = 0; slot < receivers.length; slot++) {
+        int readers = latest.readersOf(slot, self.site());
+        greet(slot, readers, nowNanos);
+        receivers[slot] = Bits.of(readers | startStandIns(latest, slot, readers, nowNanos));
+      }
+    }
+    for (int idleSlots = 0; idleSlots < receivers.length; idleSlots++) {
+      turn = (turn + 1) % receivers.length;
+      for (int site : receivers[turn]) {
+        if (bySlotAndSite[turn][site].sendBatch(site == latest.stewardOf(turn), nowNanos)) {
+          idleSlots = -1;
+        }
+      }
+    }
+  }
+
+  /** Asks new readers for their cursors. Meanwhile they get the latest charges unasked. */
+  private void greet(int slot, int readers, long nowNanos) {
+    for (int site : Bits.of(readers & ~greeted[slot])) {
+      bySlotAndSite[slot][site].skipUnaskedThrough(
+          recentEnds.at(slot, nowNanos - READER_LAG_NANOS));
+      Letter letter = Letter.toReplicas(slot, self.number(), new FetchAgain());
+      pipes.write(site, letter.encode(), /* awaited= */ false);
+    }
+    greeted[slot] = readers;
+  }
+
+  /** Returns the stand-ins, which begin where the readers that are cut off have stopped. */
+  private int startStandIns(Configuration latest, int slot, int readers, long nowNanos) {
+    long guess = recentEnds.at(slot, nowNanos - CUT_READER_LAG_NANOS);
+    long copied =
+        IntStream.of(Bits.of(readers & cut))
+            .mapToLong(reader -> bySlotAndSite[slot][reader].acknowledged().orElse(guess))
+            .min()
+            .orElse(guess);
+    int standIns =
+        latest
+            .ranking(slot)
+            .filter(site -> site != self.site() && !Bits.has(readers | cut, site))
+            .limit(Integer.bitCount(readers & cut))
+            .map(site -> 1 << site)
+            .sum();
+    for (int site : Bits.of(standIns)) {
+      bySlotAndSite[slot][site].skipUnaskedThrough(copied);
+    }
+    return standIns;
+  }
+}

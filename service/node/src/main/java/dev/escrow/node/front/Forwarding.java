@@ -1,0 +1,494 @@
+package dev.escrow.node.front;
+
+import dev.escrow.api.Behind;
+import dev.escrow.api.NodeClock;
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.node.config.Millis;
+import dev.escrow.node.detector.Reachability;
+import dev.escrow.node.leader.Leader;
+import dev.escrow.node.request.Attempt;
+import dev.escrow.node.request.Attempts;
+import dev.escrow.node.request.Forwarded;
+import dev.escrow.node.request.Forwarded.Answered;
+import dev.escrow.node.request.Forwarded.Confirmed;
+import dev.escrow.node.request.Forwarded.Doubted;
+import dev.escrow.node.request.Forwarded.Held;
+import dev.escrow.node.request.Forwarded.News;
+import dev.escrow.node.request.Forwarded.Parked;
+import dev.escrow.node.request.OtherClock;
+import dev.escrow.node.request.Questions;
+import dev.escrow.node.request.SeenEntries;
+import dev.escrow.node.request.Throttle;
+import dev.escrow.node.status.Ticker;
+import dev.escrow.raft.model.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries attempts from a follower to its leader in batches, and their answers back.
+ *
+ * <p>A batch names the term that it is for. So it either enters the log before any later leader's
+ * entries or never does, and it is safe to send its attempts again when the leader changes.
+ *
+ * <p>Within a term, {@link Resending} makes up for lost batches and answers. A follower that waits
+ * in silence sends an empty batch, which is answered at once, so that both ends see what they miss.
+ *
+ * <p>The leader's answers set the pace. Calls keep to a {@link Throttle}, so it pays for none that
+ * it will not serve. And a busy follower sends one batch for each entry, timed to arrive just
+ * before that entry begins, so that a call waits for one of them and not for both.
+ */
+public final class Forwarding {
+  private static final int ATTEMPTS = 1;
+  private static final int ANSWERS = 2;
+  private static final int CONFIRMATIONS = 3;
+  private static final int MAX_BATCH = 8192;
+
+  /** A message costs the leader as much as dozens of calls, so more followers take turns. */
+  private static final int SENDERS_PER_ENTRY = 8;
+
+  /** A batch aims to be early for its entry by the gap divided by this, since trips vary. */
+  private static final int GAP_PER_MARGIN = 5;
+
+  private static final int SMOOTHED_BATCHES = 8;
+  private static final long MAX_EXTRA_GAP_NANOS = Millis.toNanos(40);
+
+  /**
+   * The silence before the first empty batch. It doubles up to the longest while none is missed.
+   */
+  private static final long FIRST_PROBE_NANOS = Millis.toNanos(60);
+
+  private static final long LONGEST_PROBE_NANOS = Millis.toNanos(500);
+
+  /** See {@link Leader#ledgerMillis} and {@link Leader#electedMillis}. */
+  private record LedgerTime(long millis, long electedMillis) {
+    static final LedgerTime UNKNOWN = new LedgerTime(0, 0);
+  }
+
+  private final Host host;
+  private final ReplicatedLog log;
+  private final Attempts attempts;
+  private final OtherClock ledgerClock;
+  private final SeenEntries seen;
+  private final Consumer<Attempt> toLeader;
+  private final Supplier<@Nullable Leader> currentLeader;
+  private final Encoder out = new Encoder();
+
+  // As a follower.
+  private Throttle unsent;
+  private final Map<Long, Attempt> sent = new HashMap<>();
+
+  /** Those that were with an earlier leader, whose last answers may trail the news of its end. */
+  private final Map<Long, Attempt> orphans = new HashMap<>();
+
+  /** It tells this node's messages in this term from those of its earlier runs. */
+  private long session;
+
+  private Resending toCurrentLeader;
+  private long probeNanos;
+  private long probeAfterNanos = FIRST_PROBE_NANOS;
+
+  private final List<News> confirmations = new ArrayList<>();
+  private boolean flushScheduled;
+  private long gapNanos;
+  private long slotNanos;
+  private long flushedNanos;
+  private long clockTerm = -1;
+  private long clockReadNanos;
+  private NodeClock leaderClock = new NodeClock(0, 0);
+
+  /** It is below the best if it was held up, but also if the leader has been suspended. */
+  private NodeClock lastReading = leaderClock;
+
+  /** The ledger's clock as of the best reading, and when that came. */
+  private LedgerTime ledgerTime = LedgerTime.UNKNOWN;
+
+  private long ledgerReadNanos;
+  private LeaderReadings readings = new LeaderReadings(-1);
+
+  // As the leader.
+  private final Map<Long, Follower> followers = new HashMap<>();
+  private final Questions questions;
+  private final BitSet sendersThisTick = new BitSet();
+  private int senders;
+
+  public Forwarding(
+      Host host,
+      ReplicatedLog log,
+      Attempts attempts,
+      OtherClock ledgerClock,
+      SeenEntries seen,
+      Consumer<Attempt> toLeader,
+      Supplier<@Nullable Leader> currentLeader) {
+    this.host = host;
+    this.log = log;
+    this.attempts = attempts;
+    this.ledgerClock = ledgerClock;
+    this.seen = seen;
+    this.toLeader = toLeader;
+    this.currentLeader = currentLeader;
+    questions = new Questions(attempts);
+    flushedNanos = host.loop().nanos();
+    unsent = new Throttle(attempts, flushedNanos);
+    toCurrentLeader = newSession();
+  }
+
+  private Resending newSession() {
+    session = attempts.nextNumber();
+    return new Resending(
+        message -> {
+          if (hasOtherLeader()) {
+            send(log.leader(), message);
+          }
+        },
+        host.loop().nanos());
+  }
+
+  private boolean hasOtherLeader() {
+    return log.leader() != ReplicatedLog.NOBODY && log.leader() != host.self().number();
+  }
+
+  public void forward(Attempt attempt) {
+    unsent.add(attempt);
+    flushSoon();
+  }
+
+  public void heardLeader(long term, long leaderNanos) {
+    if (term != readings.term) {
+      readings = new LeaderReadings(term);
+    }
+    readings.note(host.loop().nanos(), leaderNanos);
+  }
+
+  public Behind behind() {
+    return unsent.behind(host.loop().nanos());
+  }
+
+  public void forgetAll() {
+    orphans.putAll(sent);
+    sent.clear();
+    followers.clear();
+    toCurrentLeader = newSession();
+    unsent = new Throttle(attempts, host.loop().nanos());
+  }
+
+  public void tick() {
+    if (!sent.isEmpty()) {
+      sent.values().removeIf(attempt -> attempt.done);
+    }
+    if (!orphans.isEmpty()) {
+      orphans.values().removeIf(attempt -> attempt.done);
+    }
+    unsent.forgetAnswered();
+    questions.forgetAnswered();
+    flushSoon();
+    probeIfWaiting();
+    senders = sendersThisTick.cardinality();
+    sendersThisTick.clear();
+  }
+
+  private void probeIfWaiting() {
+    long now = host.loop().nanos();
+    if (!sent.isEmpty() && now - probeNanos >= probeAfterNanos && hasOtherLeader()) {
+      probeNanos = now;
+      probeAfterNanos = Math.min(2 * probeAfterNanos, LONGEST_PROBE_NANOS);
+      sendBatch(List.of(), now);
+    }
+  }
+
+  private void flushSoon() {
+    if (flushScheduled || unsent.isEmpty()) {
+      return;
+    }
+    flushScheduled = true;
+    long waitNanos = nextFlushNanos() - host.loop().nanos();
+    if (waitNanos > 0) {
+      host.loop().schedule(waitNanos, this::flush);
+    } else {
+      host.loop().execute(this::flush);
+    }
+  }
+
+  /** The next slot that is not right after the last batch, but a whole gap after it at most. */
+  private long nextFlushNanos() {
+    long leastNanos = gapNanos / 3;
+    long moreNanos = Math.floorMod(slotNanos - flushedNanos - leastNanos, Math.max(1, gapNanos));
+    return flushedNanos + Math.min(leastNanos + moreNanos, gapNanos);
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    if (unsent.isEmpty() || !hasOtherLeader()) {
+      return;
+    }
+    long now = host.loop().nanos();
+    if (clockTerm != log.term()
+        || readings.term != clockTerm
+        || now - clockReadNanos >= NodeClock.FRESH_NANOS) {
+      sendBatch(List.of(), now); // It asks for the leader's clock.
+      return;
+    }
+    flushedNanos = now;
+    List<Forwarded> copies = new ArrayList<>();
+    var latest = new OtherClock.Reading(ledgerReadNanos, ledgerTime.millis);
+    long leaderNanos = leaderClock.atLeast(ledgerReadNanos);
+    unsent.release(
+        now,
+        attempt -> {
+          long deadlineNanos = readings.deadlineOf(attempt, ledgerReadNanos, leaderNanos);
+          if (!readings.backdate(attempt, ledgerReadNanos, leaderNanos)) {
+            ledgerClock.backdate(attempt, latest, ledgerTime.electedMillis);
+          }
+          attempt.passOn();
+          sent.put(attempt.number, attempt);
+          copies.add(
+              attempt.copy(
+                  deadlineNanos,
+                  leaderAheadNanos(now),
+                  dateOf(attempt),
+                  seen.before(attempt.surelyAwaitedNanos()),
+                  attempt.goesElsewhere
+                      ? readings.before(attempt.surelyAwaitedNanos())
+                      : OptionalLong.empty()));
+        });
+    for (int first = 0; first < copies.size(); first += MAX_BATCH) {
+      probeNanos = now;
+      probeAfterNanos = FIRST_PROBE_NANOS;
+      sendBatch(copies.subList(first, Math.min(first + MAX_BATCH, copies.size())), now);
+    }
+  }
+
+  private long dateOf(Attempt attempt) {
+    long bestNanos = leaderClock.atLeast(attempt.awaitedNanos);
+    long lastNanos = lastReading.atLeast(attempt.awaitedNanos);
+    return lastNanos - bestNanos < 0 ? lastNanos : bestNanos;
+  }
+
+  private void sendBatch(List<Forwarded> batch, long nowNanos) {
+    toCurrentLeader.begin(out.tag(ATTEMPTS).count(log.term()).count(session), nowNanos);
+    out.word(host.loop().nanos()).all(batch, forwarded -> forwarded.encode(out));
+    long untilNanos = nowNanos;
+    for (Forwarded copy : batch) {
+      untilNanos =
+          Reachability.later(untilNanos, copy.deadlineNanos() - leaderAheadNanos(nowNanos));
+    }
+    toCurrentLeader.send(out.take(), untilNanos);
+  }
+
+  public void receive(NodeId from, byte[] message) {
+    Decoder in = new Decoder(message);
+    int kind = in.tag();
+    boolean current = in.count() == log.term();
+    switch (kind) {
+      case ATTEMPTS -> {
+        if (current) {
+          receiveAttempts(
+              from.number(),
+              in.count(),
+              Resending.Header.decode(in),
+              in.word(),
+              in.all(() -> Forwarded.decode(in)));
+        }
+      }
+      case ANSWERS -> {
+        boolean ofThisSession = in.count() == session;
+        Resending.Header header = Resending.Header.decode(in);
+        long leaderNanos = in.word();
+        var time = new LedgerTime(in.count(), in.count());
+        Behind behind = Throttle.decodeBehind(in);
+        long nextGapNanos = in.count();
+        long nextSlotNanos = in.word();
+        List<News> answers = in.all(() -> News.decode(in));
+        if (!current || !ofThisSession) {
+          receiveLastAnswers(answers);
+        } else if (toCurrentLeader.receive(header, host.loop().nanos())) {
+          probeAfterNanos = toCurrentLeader.hasGap() ? Ticker.TICK_NANOS : probeAfterNanos;
+          gapNanos = nextGapNanos;
+          slotNanos = nextSlotNanos;
+          readClock(leaderNanos, time, host.loop().nanos());
+          receiveAnswers(behind, answers);
+        }
+      }
+      case CONFIRMATIONS -> {
+        for (News news : in.all(() -> News.decode(in))) {
+          if (news instanceof Confirmed confirmed) {
+            questions.receive(confirmed);
+          }
+        }
+      }
+      default -> throw new MalformedException("unknown kind of message about calls");
+    }
+  }
+
+  private void receiveAttempts(
+      int from, long fromSession, Resending.Header header, long sentNanos, List<Forwarded> batch) {
+    if (!log.leads()) {
+      return;
+    }
+    long now = host.loop().nanos();
+    Follower follower =
+        followers.computeIfAbsent(
+            fromSession, _ -> new Follower(from, fromSession, now - sentNanos));
+    if (!follower.resending.receive(header, now)) {
+      return;
+    }
+    follower.transitNanos += (now - sentNanos - follower.transitNanos) / SMOOTHED_BATCHES;
+    sendersThisTick.set(from);
+    if (batch.isEmpty() || follower.resending.hasGap()) {
+      follower.flush();
+    }
+    for (Forwarded f : batch) {
+      follower.awaitedUntilNanos =
+          Reachability.later(follower.awaitedUntilNanos, f.deadlineNanos());
+      toLeader.accept(Attempt.of(f, f.request(), now, Attempt.Source.FOLLOWER, follower));
+    }
+  }
+
+  private void receiveAnswers(Behind behind, List<News> answers) {
+    long now = host.loop().nanos();
+    unsent.steer(behind, now);
+    attempts.noteQueue(behind);
+    for (News news : answers) {
+      Attempt attempt =
+          news instanceof Answered ? sent.remove(news.number()) : sent.get(news.number());
+      if (news instanceof Doubted(long _, long question)) {
+        attempts.confirmWaiting(attempt, waiting -> confirm(new Confirmed(question, waiting)));
+      } else if (attempt != null && news instanceof Answered(long _, Answer answer)) {
+        attempts.answer(attempt, answer);
+      } else if (attempt != null && news instanceof Parked(long _, long ticket)) {
+        attempt.ticket = ticket;
+      } else if (attempt != null && news instanceof Held) {
+        attempt.patient = true;
+      }
+    }
+    attempts.flush();
+    flushSoon();
+  }
+
+  /** A later leader than the one that asked does not know the question, and ignores the reply. */
+  private void confirm(Confirmed reply) {
+    if (confirmations.isEmpty()) {
+      host.loop().execute(this::sendConfirmations);
+    }
+    confirmations.add(reply);
+  }
+
+  private void sendConfirmations() {
+    if (hasOtherLeader()) {
+      out.tag(CONFIRMATIONS).count(log.term());
+      send(log.leader(), out.all(confirmations, news -> news.encode(out)).take());
+    }
+    confirmations.clear();
+  }
+
+  private void readClock(long leaderNanos, LedgerTime time, long nowNanos) {
+    heardLeader(log.term(), leaderNanos);
+    boolean first = clockTerm != log.term();
+    if (first) {
+      clockTerm = log.term();
+      leaderClock = new NodeClock(leaderNanos, nowNanos);
+    }
+    if (first || leaderClock.read(leaderNanos, nowNanos)) {
+      ledgerTime = time;
+      ledgerReadNanos = nowNanos;
+    }
+    lastReading = new NodeClock(leaderNanos, nowNanos);
+    clockReadNanos = nowNanos;
+  }
+
+  private long leaderAheadNanos(long nowNanos) {
+    return leaderClock.atLeast(nowNanos) - nowNanos;
+  }
+
+  /**
+   * A refusal mostly makes the next copy stale, and then it holds. Any other answer but a yes
+   * leaves that copy free to be charged.
+   */
+  private void receiveLastAnswers(List<News> answers) {
+    for (News news : answers) {
+      Attempt attempt = orphans.get(news.number());
+      if (attempt != null && news instanceof Answered(long _, Answer answer)) {
+        boolean refused = answer == Answer.No.INSUFFICIENT || answer == Answer.No.CUT_OFF;
+        if (answer instanceof Answer.Yes || (refused && !attempt.outlivesRefusals)) {
+          attempts.answer(attempt, answer);
+        }
+      }
+    }
+  }
+
+  private void send(int node, byte[] message) {
+    host.network().send(new NodeId(host.self().site(), node), Channel.CALLS, message);
+  }
+
+  private final class Follower implements Attempt.Origin {
+    private final long session;
+    private final Resending resending;
+    private final long term = log.term();
+    private final List<News> answers = new ArrayList<>();
+
+    /** This node's clock as a batch arrives, less the follower's as it left. */
+    private long transitNanos;
+
+    /** The latest deadline of its attempts. */
+    private long awaitedUntilNanos = host.loop().nanos();
+
+    Follower(int number, long session, long transitNanos) {
+      this.session = session;
+      resending = new Resending(message -> send(number, message), host.loop().nanos());
+      this.transitNanos = transitNanos;
+    }
+
+    @Override
+    public void answer(Attempt attempt, Answer answer) {
+      answers.add(new Answered(attempt.tag, answer));
+    }
+
+    @Override
+    public void confirmWaiting(Attempt attempt, Consumer<Boolean> reply) {
+      answers.add(questions.ask(attempt, reply));
+    }
+
+    @Override
+    public void parked(long tag, long ticket) {
+      answers.add(new Parked(tag, ticket));
+    }
+
+    @Override
+    public void held(long tag) {
+      answers.add(new Held(tag));
+    }
+
+    @Override
+    public void flush() {
+      long now = host.loop().nanos();
+      resending.begin(out.tag(ANSWERS).count(term).count(session), now).word(now);
+      Leader leader = currentLeader.get();
+      out.count(leader == null ? 0 : leader.ledgerMillis(now));
+      out.count(leader == null ? 0 : leader.electedMillis());
+      Behind behind = leader == null ? Behind.NONE : leader.behind();
+      long gapNanos = leader == null ? 0 : leader.entryGap().nanos();
+      long dueNanos = leader == null ? 0 : leader.entryGap().dueNanos();
+      // Calls that would only join a queue may as well come in fewer messages.
+      long extraNanos = Math.min(behind.freshNanos() / 2, MAX_EXTRA_GAP_NANOS);
+      Throttle.encode(behind, out)
+          .count(gapNanos * Math.max(1, senders / SENDERS_PER_ENTRY) + extraNanos);
+      out.word(dueNanos - transitNanos - gapNanos / GAP_PER_MARGIN);
+      resending.send(
+          out.all(answers, answered -> answered.encode(out)).take(),
+          answers.isEmpty() ? now : awaitedUntilNanos);
+      answers.clear();
+    }
+  }
+}

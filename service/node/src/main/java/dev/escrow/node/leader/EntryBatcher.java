@@ -1,0 +1,309 @@
+package dev.escrow.node.leader;
+
+import dev.escrow.api.Behind;
+import dev.escrow.api.Priority;
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.EntryIds;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.channel.Frame;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.node.config.Millis;
+import dev.escrow.node.request.Attempt;
+import dev.escrow.node.request.Attempts;
+import dev.escrow.node.wan.EntrySize;
+import dev.escrow.node.wan.Inbox;
+import dev.escrow.raft.model.DiskSpace;
+import dev.escrow.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses what goes into a leader's next entry, from the attempts that are queued here and the
+ * frames in the {@link Inbox}, and has the store look up their IDs.
+ *
+ * <p>Fresh calls and urgent frames go first. Overdue calls and other sites' IDs are the
+ * <i>backlog</i>, and share equally {@linkplain EntrySize#backlogBeside what is left}.
+ */
+public final class EntryBatcher {
+  /** A queue that is this old, and longer than any entry, will not be cleared in time. */
+  private static final long MAX_QUEUE_NANOS = Millis.toNanos(150);
+
+  /** A leader whose disk takes this long to look up an entry's IDs should hand over. */
+  private static final long SLOW_LOOKUP_NANOS = Millis.toNanos(500);
+
+  /** A lookup that takes this long is a large part of a caller's wait. */
+  private static final long LONG_LOOKUP_NANOS = Millis.toNanos(1);
+
+  /** IDs for so many entries keep a disk busy. More would only delay the lookups of callers. */
+  private static final int ENTRIES_AHEAD = 4;
+
+  private static final long TRICKLE_NANOS = 1_000_000_000;
+
+  /** The IDs of the bulk lane stay on the disks, so a leader lets only about 4 MiB trickle in. */
+  private static final int MAX_BULK_TRICKLES = 1_000;
+
+  /**
+   * A lane's window is this share of a margin. A frame takes room in the log and as much in the
+   * state, so the windows of both lanes together use up half of a level at most.
+   */
+  private static final int WINDOWS_PER_MARGIN = 8;
+
+  /** The contents of the next entry, with what the store holds for their IDs. */
+  record Draft(
+      List<Attempt> attempts, List<Frame> frames, List<IndexReport> reports, IdPrefetch prefetch) {}
+
+  private final Loop loop;
+  private final Ledger ledger;
+  private final Store store;
+  private final Attempts attempts;
+  private final Inbox inbox;
+  private final EntrySize size;
+  private final BulkLookups bulk;
+
+  private final ArrayDeque<Attempt> fresh = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
+
+  private DiskSpace space = DiskSpace.AMPLE;
+  private List<Frame> takenFrames = List.of();
+  private boolean lookingUp;
+  private long begunNanos;
+  private long lastLookupNanos;
+  private @Nullable Draft ready;
+  private long trickledNanos;
+  private int bulkTrickles;
+
+  private Behind behind = Behind.NONE;
+
+  /**
+   * @param onBulkReady called when IDs of the backlog have been looked up
+   */
+  EntryBatcher(
+      Loop loop,
+      Ledger ledger,
+      Store store,
+      Attempts attempts,
+      Inbox inbox,
+      EntrySize size,
+      Runnable onBulkReady) {
+    this.loop = loop;
+    this.ledger = ledger;
+    trickledNanos = loop.nanos();
+    this.store = store;
+    this.attempts = attempts;
+    this.inbox = inbox;
+    this.size = size;
+    bulk = new BulkLookups(loop, store, inbox, onBulkReady);
+  }
+
+  /** Queues the attempt, or turns it away. */
+  void add(Attempt attempt) {
+    ArrayDeque<Attempt> queue = attempt.priority == Priority.FRESH ? fresh : overdue;
+    if (lacksSpaceFor(attempt)) {
+      attempts.answer(attempt, Answer.No.DISKS_FULL);
+    } else if (queue.size() >= EntrySize.MOST_PER_SPELL
+        && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
+      attempts.answer(attempt, Answer.No.OVERLOADED);
+    } else {
+      queue.add(attempt);
+    }
+  }
+
+  int queued() {
+    return fresh.size() + overdue.size();
+  }
+
+  boolean freshCallsFillAnEntry() {
+    return fresh.size() >= size.requests();
+  }
+
+  boolean backlogFillsItsShare() {
+    return overdue.size() + bulk.readyIds() >= size.backlogBeside(0);
+  }
+
+  /** Whether the next draft should begin while the last entry is still being committed. */
+  boolean shouldOverlap() {
+    return lastLookupNanos >= LONG_LOOKUP_NANOS || backlogFillsItsShare();
+  }
+
+  /** See {@link BulkLookups#expectBacklog}. */
+  void expectBacklog() {
+    bulk.expectBacklog();
+  }
+
+  /** Starts the lookups for frames that have come, or that there is now room for. */
+  void lookAhead() {
+    bulk.fill(ENTRIES_AHEAD * size.backlogBeside(0));
+  }
+
+  void applied(Draft draft) {
+    inbox.applied(draft.frames);
+  }
+
+  /**
+   * The age of the oldest request that the last entry had no room for. Waiting for the next entry
+   * does not count, or slow disks would pass for too many callers.
+   */
+  Behind behind() {
+    return new Behind(
+        fresh.isEmpty() ? 0 : behind.freshNanos(), overdue.isEmpty() ? 0 : behind.overdueNanos());
+  }
+
+  /** Whether something should have an entry now. */
+  boolean pressing() {
+    return lookingUp || ready != null || queued() > 0 || bulk.readyIds() > 0 || inbox.pressing();
+  }
+
+  boolean isLookingUp() {
+    return lookingUp;
+  }
+
+  boolean lookupsAreSlow(long nowNanos) {
+    return (lookingUp && nowNanos - begunNanos >= SLOW_LOOKUP_NANOS) || bulk.isStuck(nowNanos);
+  }
+
+  Entry.Disks disks() {
+    return switch (space) {
+      case AMPLE -> Entry.Disks.AMPLE;
+      case LOW, VERY_LOW -> Entry.Disks.LOW;
+      case CRITICAL, EXHAUSTED -> Entry.Disks.CRITICAL;
+    };
+  }
+
+  private boolean disksAreFull() {
+    return space != DiskSpace.AMPLE;
+  }
+
+  /**
+   * Takes in less as the disks fill. Frames that are not taken stay in their senders' outboxes, so
+   * nothing is lost. A backlog could fill the disks before the next call, so it comes by windows.
+   *
+   * <p>The last of the space is kept for what {@linkplain #canFreeSpace frees space}, which needs
+   * both lanes. A paused lane therefore trickles: every second, or as fast as checkpoints trim the
+   * log.
+   */
+  void watchSpace(DiskSpace majoritySpace, long marginBytes, boolean logIsTrimmed) {
+    space = majoritySpace;
+    inbox.openWindows(Math.max(1, marginBytes / WINDOWS_PER_MARGIN));
+    boolean freesSpace = disksAreFull() && (canFreeSpace(ledger) || inbox.holdsANewConfiguration());
+    DiskSpace shutsBulk = logIsTrimmed ? DiskSpace.EXHAUSTED : DiskSpace.CRITICAL;
+    inbox.setPaused(Lane.BULK, !space.isBetterThan(freesSpace ? shutsBulk : DiskSpace.VERY_LOW));
+    inbox.setPaused(
+        Lane.URGENT, !space.isBetterThan(freesSpace ? DiskSpace.EXHAUSTED : DiskSpace.CRITICAL));
+    if (space == DiskSpace.EXHAUSTED
+        && freesSpace
+        && (logIsTrimmed || loop.nanos() - trickledNanos >= TRICKLE_NANOS)) {
+      trickledNanos = loop.nanos();
+      inbox.trickle(Lane.URGENT);
+      if (bulkTrickles < MAX_BULK_TRICKLES && inbox.trickle(Lane.BULK)) {
+        bulkTrickles++;
+      }
+    }
+    if (isNearlyFull()) {
+      for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
+        List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
+        queue.removeIf(this::lacksSpaceFor);
+        turnedAway.forEach(attempt -> attempts.answer(attempt, Answer.No.DISKS_FULL));
+      }
+    }
+  }
+
+  /**
+   * Whether other sites' messages can lead to free space. A fence drops outboxes, and generations
+   * expire only while every site is in reach.
+   */
+  public static boolean canFreeSpace(Ledger ledger) {
+    return ledger.isCounting() || ledger.view().cut() == 0;
+  }
+
+  private boolean isNearlyFull() {
+    return !space.isBetterThan(DiskSpace.CRITICAL);
+  }
+
+  /** A fence is taken, since it drops the lost site's outboxes, which may have filled the disks. */
+  private boolean lacksSpaceFor(Attempt attempt) {
+    return isNearlyFull() && !(attempt.request instanceof Request.Fence);
+  }
+
+  void forgetExpired() {
+    for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
+      while (!queue.isEmpty() && queue.getFirst().done) {
+        queue.removeFirst();
+      }
+    }
+  }
+
+  /** Begins a draft, unless one is being looked up, and runs the task once it is ready. */
+  void begin(boolean withCalls, List<IndexReport> reports, long nowNanos, Runnable onReady) {
+    if (lookingUp) {
+      return;
+    }
+    List<Attempt> batch = new ArrayList<>(Math.min(queued(), size.requests()));
+    int room = size.backlogBeside(0);
+    if (withCalls) {
+      room = size.backlogBeside(move(fresh, size.requests(), batch));
+      room -= move(overdue, room - Math.min(bulk.readyIds(), room / 2), batch);
+      behind = new Behind(oldestNanos(fresh, nowNanos), oldestNanos(overdue, nowNanos));
+    }
+    List<Frame> lookedUp = new ArrayList<>();
+    List<IdPrefetch> prefetches = new ArrayList<>();
+    bulk.take(room, lookedUp, prefetches);
+    lookAhead();
+
+    List<Frame> frames =
+        bulk.isEmpty() ? inbox.takeFrames(size.requests()) : inbox.takeUrgent(size.requests());
+    var ids =
+        new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList(), reports);
+    frames.addAll(0, lookedUp);
+    takenFrames = frames;
+    lookingUp = true;
+    begunNanos = nowNanos;
+    IdPrefetch.lookUp(
+        store,
+        ids,
+        prefetch -> {
+          prefetches.forEach(prefetch::add);
+          lookingUp = false;
+          ready = new Draft(batch, frames, reports, prefetch);
+          onReady.run();
+        });
+  }
+
+  /** Returns how many it moved. */
+  private static int move(ArrayDeque<Attempt> queue, int most, List<Attempt> batch) {
+    int before = batch.size();
+    while (!queue.isEmpty() && batch.size() - before < most) {
+      Attempt attempt = queue.remove();
+      if (!attempt.done) {
+        batch.add(attempt);
+      }
+    }
+    return batch.size() - before;
+  }
+
+  private static long oldestNanos(ArrayDeque<Attempt> queue, long nowNanos) {
+    return queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivedNanos;
+  }
+
+  /** Hands over the draft whose IDs have been looked up, if there is one. */
+  @Nullable Draft takeReady(long nowNanos) {
+    Draft draft = ready;
+    if (draft != null) {
+      ready = null;
+      lastLookupNanos = nowNanos - begunNanos;
+      takenFrames = List.of();
+    }
+    return draft;
+  }
+
+  /** Returns the frames of an unfinished draft to the inbox. */
+  void abandon() {
+    bulk.abandon();
+    inbox.putBack(takenFrames);
+  }
+}

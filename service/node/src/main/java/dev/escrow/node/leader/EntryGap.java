@@ -1,0 +1,68 @@
+package dev.escrow.node.leader;
+
+import dev.escrow.host.Loop;
+import dev.escrow.node.config.Millis;
+
+/**
+ * When a leader's next entry may begin. However little it holds, an entry costs every node a sync
+ * and some packets, so entries that followed each other at once would use up the machine.
+ *
+ * <p>The gap is therefore as long as the processors need to idle for {@link #REST_NANOS} in all. It
+ * widens with whatever keeps them busy, and so leaves room for bursts. A node with processors to
+ * spare keeps a short, fixed gap instead.
+ */
+public final class EntryGap {
+  private static final long REST_NANOS = Millis.toNanos(3);
+
+  /** A burst finds the gap as it was before, since idleness is known only a moment later. */
+  private static final long SHORTEST_NANOS = Millis.toNanos(2);
+
+  /** A request that needs other sites waits for several entries, so the gap has a limit. */
+  private static final long LONGEST_NANOS = Millis.toNanos(8);
+
+  private static final long LARGE_SITE_LONGEST_NANOS = Millis.toNanos(16);
+  private static final int LARGE_SITE_NODES = 8;
+  private static final long BRISK_NANOS_PER_NODE = 80_000;
+
+  /** Just under the gap between a client's batches, so that a lone client's calls wait for none. */
+  private static final long SHORTEST_BRISK_NANOS = 900_000;
+
+  private final Loop loop;
+  private final int nodes;
+  private long nanos;
+  private long dueNanos;
+
+  EntryGap(Loop loop, int nodes) {
+    this.loop = loop;
+    this.nodes = nodes;
+    dueNanos = loop.nanos();
+  }
+
+  public long nanos() {
+    return nanos;
+  }
+
+  public long dueNanos() {
+    return dueNanos;
+  }
+
+  /** A large site's commit is mostly travel through its relays, which calls need not sit out. */
+  int mostInFlight() {
+    return isLarge() ? 3 : 1;
+  }
+
+  private boolean isLarge() {
+    return nodes >= LARGE_SITE_NODES;
+  }
+
+  /** An entry that is a little late does not delay the next, since followers time calls by it. */
+  void entryBegan(long nowNanos) {
+    long longestNanos = isLarge() ? LARGE_SITE_LONGEST_NANOS : LONGEST_NANOS;
+    nanos =
+        loop.hasSpareProcessors()
+            ? Math.max(SHORTEST_BRISK_NANOS, BRISK_NANOS_PER_NODE * nodes)
+            : Math.clamp((long) (REST_NANOS / loop.idleProcessors()), SHORTEST_NANOS, longestNanos);
+    long lateNanos = nowNanos - dueNanos;
+    dueNanos = nanos + (lateNanos >= 0 && lateNanos < nanos / 2 ? dueNanos : nowNanos);
+  }
+}

@@ -1,0 +1,606 @@
+package dev.escrow.node.leader;
+
+import dev.escrow.api.Behind;
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.View;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.config.Millis;
+import dev.escrow.node.dedup.IndexHost;
+import dev.escrow.node.dedup.IndexRouter;
+import dev.escrow.node.detector.LinkStateTable;
+import dev.escrow.node.detector.Reachability;
+import dev.escrow.node.request.Attempt;
+import dev.escrow.node.request.Attempts;
+import dev.escrow.node.request.SeenEntries;
+import dev.escrow.node.wan.Challenges;
+import dev.escrow.node.wan.Couriers;
+import dev.escrow.node.wan.EntrySize;
+import dev.escrow.node.wan.Inbox;
+import dev.escrow.node.wan.LastingLoss;
+import dev.escrow.node.wan.SiteLink;
+import dev.escrow.node.wan.SiteLinks;
+import dev.escrow.node.wire.HandoverState;
+import dev.escrow.node.wire.Packet;
+import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a node does for one term as its site's leader: it gathers requests and frames into entries.
+ *
+ * <p>One entry is in flight at a time, and whatever arrives meanwhile shares the next. So batches
+ * grow with the load, and a light load waits for nothing. A full entry goes at once, so that the
+ * nodes work side by side instead of in turn. A large site overlaps its entries, and so does a
+ * leader with a {@linkplain EntryBatcher backlog}.
+ */
+public final class Leader {
+  /** How long receipts and IDs wait for an entry that is needed anyway. */
+  private static final long LEISURE_NANOS = Millis.toNanos(50);
+
+  private static final long STALL_NANOS = Millis.toNanos(40);
+
+  /** The second that the contract gives a broken link to recover, less its time to resume. */
+  private static final long RECOVERY_NANOS = Millis.toNanos(750);
+
+  /** This long after a break the longest link has been there and back, so calls leave at once. */
+  private static final long RESUMING_NANOS = Millis.toNanos(400);
+
+  /**
+   * A lookup that only waited for a stalled loop gets this long to end before it counts as slow.
+   */
+  private static final long AFTER_STALL_NANOS = Millis.toNanos(250);
+
+  /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
+  private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
+
+  /** So many long stalls, with no time between them to meet another site, are no accident. */
+  private static final int CHRONIC_STALLS = 3;
+
+  private static final long STALLS_APART_NANOS = Millis.toNanos(1_000);
+
+  private record Proposal(Entry entry, EntryBatcher.Draft draft, List<Attempt> attempts) {}
+
+  private final Host host;
+  private final Loop loop;
+  private final int self;
+  private final int sites;
+  private final long term;
+  private final long electedNanos;
+  private final long electedMillis;
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Store store;
+  private final Attempts attempts;
+  private final SeenEntries seen;
+  private final Inbox inbox;
+  private final EntryBatcher batcher;
+  private final SiteLinks links;
+  private final IndexHost indexes;
+  private final IndexRouter router;
+  private final Challenges challenges;
+  private final StaleAttempts stale;
+  private final TopUpDelays topUps;
+  private final PendingReplies pendingReplies;
+  private final LastingLoss loss;
+  private final ReplicaComparison replicas;
+  private final EntryGap entryGap;
+  private final EntrySize entrySize = new EntrySize();
+  private final Encoder out = new Encoder();
+
+  private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
+
+  /** After a long stall, only a commit shows that its majority is still there. */
+  private boolean mayBeDeserted;
+
+  /** Whether its majority had answered promptly at the last tick. */
+  private boolean inTouch;
+
+  /** See {@link Packet#departed}. It is read at each tick, since every packet needs it. */
+  private long departed;
+
+  private long holdUntilNanos;
+  private long proposedNanos;
+  private long ledgerClockNanos;
+  private long appliedClockNanos;
+  private long runningNanos;
+  private long resumedNanos;
+  private int longStallsInARow;
+  private boolean proposalScheduled;
+  private boolean deposed;
+  private View proposedView;
+
+  /** Whether the next entry follows an election or a long stall: see {@link Entry#wasAway}. */
+  private boolean wasAway = true;
+
+  /**
+   * @param afterAbsence whether the site has been without a leader for long
+   */
+  public Leader(
+      Host host,
+      Cluster cluster,
+      ReplicatedLog log,
+      Ledger ledger,
+      Store store,
+      Attempts attempts,
+      SeenEntries seen,
+      RecentCharges recent,
+      LinkStateTable linkStates,
+      Couriers couriers,
+      IndexHost indexes,
+      boolean afterAbsence) {
+    this.host = host;
+    this.log = log;
+    this.ledger = ledger;
+    this.store = store;
+    this.attempts = attempts;
+    this.seen = seen;
+    this.indexes = indexes;
+    loop = host.loop();
+    replicas = new ReplicaComparison(log, ledger, cluster.topology(), loop.nanos());
+    self = host.self().site();
+    sites = cluster.topology().size();
+    term = log.term();
+    entryGap = new EntryGap(loop, cluster.members().get(self).size());
+    inbox = new Inbox(self, sites, ledger);
+    batcher = new EntryBatcher(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
+    stale =
+        new StaleAttempts(
+            loop, ledger, attempts, this::ageMillis, this::enqueue, this::proposeSoon);
+
+    topUps = new TopUpDelays(ledger, self, sites, site -> links().notices(site));
+    pendingReplies =
+        new PendingReplies(
+            loop,
+            self,
+            ledger,
+            attempts,
+            recent,
+            stale,
+            topUps,
+            this::accept,
+            this::forward,
+            this::doubtNanos);
+    proposedView = ledger.view();
+    loss = new LastingLoss(loop.nanos());
+    links =
+        new SiteLinks(
+            host,
+            cluster,
+            term,
+            ledger.streams(),
+            ledger::stopped,
+            ledger::hasToldAllTopUpsTo,
+            () -> departed,
+            ledger::entries,
+            inbox,
+            linkStates,
+            couriers,
+            log::followersInTouch,
+            afterAbsence ? allSilent() : ledger.view(),
+            attempts,
+            this::enqueue,
+            new Indexes());
+    router = indexes.lead(links, this::proposeSoon);
+    challenges = new Challenges(host, ledger, links, router);
+    runningNanos = loop.nanos();
+    electedNanos = runningNanos;
+    electedMillis = ledger.nowMillis();
+    appliedClockNanos = runningNanos;
+    resumedNanos = runningNanos;
+    departed = log.departed();
+    ledgerClockNanos = runningNanos;
+    proposedNanos = runningNanos;
+    // If the whole site has gone back in time, let the others say so before it spends anything.
+    holdUntilNanos = runningNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
+  }
+
+  private View allSilent() {
+    return new View(
+        ~(1 << self),
+        proposedView.cut(),
+        proposedView.watched(),
+        proposedView.blocked(),
+        proposedView.addedMillis());
+  }
+
+  private final class Indexes implements SiteLink.Indexes {
+    @Override
+    public void receive(int site, byte[] message) {
+      router.receiveFromSite(site, message);
+    }
+
+    @Override
+    public List<Long> chargesHeld(int site) {
+      return router.chargesHeld(site);
+    }
+
+    @Override
+    public void onChargesHeld(int site, List<Long> positions) {
+      challenges.receiveChargesHeld(site, positions);
+    }
+  }
+
+  public IndexRouter router() {
+    return router;
+  }
+
+  public SiteLinks links() {
+    return links;
+  }
+
+  public ReplicaComparison replicas() {
+    return replicas;
+  }
+
+  public View view() {
+    return ledger.viewOf(links.reachability().view());
+  }
+
+  /** See {@link EntryBatcher#behind}. */
+  public Behind behind() {
+    return batcher.behind();
+  }
+
+  /** What the ledger's clock showed as this term began. It has lost no time since. */
+  public long electedMillis() {
+    return electedMillis;
+  }
+
+  /** What it would show after an entry that began now. */
+  public long ledgerMillis(long nowNanos) {
+    return ledger.nowMillis() + (nowNanos - appliedClockNanos) / Millis.toNanos(1);
+  }
+
+  /**
+   * By the ledger's clock, at most how long ago the attempt's caller may have given up. The attempt
+   * is as old as its date says, and no newer than the first entry that its sender had not seen.
+   */
+  private long ageMillis(Attempt attempt, long nowNanos) {
+    long nowMillis = ledgerMillis(nowNanos);
+    long unseenMillis = nowMillis;
+    if (attempt.seenEntries < ledger.entries()) {
+      unseenMillis = seen.millisAfter(attempt.seenEntries);
+    } else if (attempt.seenEntries != Attempt.DATED_HERE && !inFlight.isEmpty()) {
+      unseenMillis = ledger.nowMillis() + inFlight.getFirst().entry.elapsedMillis();
+    }
+    return Math.max(attempt.ageMillis(nowNanos), nowMillis - unseenMillis);
+  }
+
+  public EntryGap entryGap() {
+    return entryGap;
+  }
+
+  public boolean mayBePartitioned() {
+    return view().cut() != 0
+        || links.reachability().mayBePartitioned(ledger.topology().roster().members());
+  }
+
+  private long doubtNanos() {
+    return links.reachability().doubtNanos(loop.nanos());
+  }
+
+  public void depose() {
+    deposed = true;
+    links.close();
+    indexes.stopLeading();
+    batcher.abandon();
+    stale.abandon();
+    int successor = log.successor();
+    if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
+      new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
+      out.count(term + 1).count(HandoverState.FORMAT).count(sites);
+      links.brief(out);
+      host.network().send(new NodeId(self, successor), Channel.SITES, out.take());
+    }
+  }
+
+  /** Whether it knows what became of all its entries, and has missed no news of the links. */
+  private boolean isInGoodOrder() {
+    return inTouch
+        && inFlight.isEmpty()
+        && loop.nanos() - runningNanos < STALL_NANOS
+        && links.canBrief();
+  }
+
+  public void takeBriefing(HandoverState handoverState) {
+    // The other node may run another release, or its cluster file name more or fewer sites.
+    if (handoverState.in().count() == HandoverState.FORMAT && handoverState.in().count() == sites) {
+      links.takeBriefing(handoverState);
+    }
+  }
+
+  public void accept(Attempt attempt) {
+    if (attempt.source == Attempt.Source.CALLER) {
+      long sinceNanos = attempt.surelyAwaitedNanos();
+      attempt.seenEntries =
+          sinceNanos - electedNanos > 0 ? Attempt.DATED_HERE : seen.before(sinceNanos);
+    }
+    int decider = attempt.request.decidedBy(ledger.topology(), self);
+    if (decider == self || mayBeRefusedHere(attempt, decider)) {
+      enqueue(attempt);
+    } else {
+      links.forward(decider, attempt);
+    }
+  }
+
+  /** One that has been there already, or has time to go, gets the deciding site's own answer. */
+  private boolean mayBeRefusedHere(Attempt attempt, int decider) {
+    return attempt.request instanceof Request.Redeem
+        && !attempt.isResent()
+        && !attempt.awaitsDecision
+        && ledger.mayRefuseFor(decider);
+  }
+
+  private void forward(Attempt attempt) {
+    links.forward(attempt.request.decidedBy(ledger.topology(), self), attempt);
+  }
+
+  private void enqueue(Attempt attempt) {
+    if (attempt.ticket == Attempt.NO_TICKET || !pendingReplies.adopt(attempt)) {
+      batcher.add(attempt);
+      if (!attempt.done) {
+        proposeSoon();
+      }
+    }
+  }
+
+  public void receive(NodeId from, NodeId origin, Packet.Envelope envelope, Decoder packet) {
+    noticeStall();
+    switch (envelope.kind()) {
+      case FENCED -> challenges.receiveFenced(envelope.from());
+      case CHALLENGE -> challenges.receiveChallenge(envelope.from(), packet);
+      case RESPONSE -> challenges.receiveResponse(envelope.from(), packet);
+      default -> links.receive(from, origin, envelope, packet);
+    }
+    pendingReplies.settleRepeatedRefusals();
+    batcher.lookAhead();
+    if (attempts.takeFarRefusals()) {
+      // An entry with a later date shows the followers that their next calls came after those.
+      loop.schedule(1, this::proposeSoon);
+    }
+    if (inbox.pressing() || challenges.needAnEntry()) {
+      proposeSoon();
+    }
+  }
+
+  public void tick() {
+    long now = noticeStall();
+    boolean backed = log.backed() && !mayBeDeserted;
+    long overdueNanos = log.majorityOverdueNanos();
+    departed = log.departed();
+    inTouch = backed && overdueNanos == 0;
+    router.tick(now);
+    links.tick(now, backed && !ledger.stopped(), overdueNanos);
+    noteLoss(now);
+    challenges.tick(now);
+    if (view().cut() != 0) {
+      batcher.expectBacklog();
+    }
+    batcher.watchSpace(log.majoritySpace(), log.marginBytes(), log.isTrimmed());
+    replicas.tick(now);
+    handOverIfLookupIsSlow(now);
+    stale.tick(now);
+    handOverIfStallsRecur(backed, now);
+    pendingReplies.settleEarlyRefusals(view().cut() != 0);
+    pendingReplies.settleRepeatedRefusals();
+    pendingReplies.forgetExpired();
+    batcher.forgetExpired();
+    long idleNanos = now - proposedNanos;
+    if (pressing()
+        || replicas.needsAnEntry()
+        || inbox.isDueAtTick()
+        || (idleNanos >= LEISURE_NANOS
+            && (!inbox.isEmpty() || !links.departuresUnknownTo(ledger).isEmpty()))
+        || idleNanos / Millis.toNanos(1) >= ledger.maxIdleMillis()) {
+      proposeSoon();
+    }
+  }
+
+  /**
+   * Whether trouble on some link is about to make the attempt late. Without trouble it waits on,
+   * since then only added travel can be the cause, which the promise allows for. After a break on
+   * the attempt's own way it allows for no forwarding, unless packets are being lost all the time.
+   */
+  public boolean isHeldUp(Attempt attempt, long nowNanos) {
+    Topology topology = ledger.topology();
+    int decider = attempt.request.decidedBy(topology, self);
+    boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
+    long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
+    attempt.delayedNanos = Math.max(attempt.delayedNanos, links.addedDelayNanos());
+    long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + attempt.delayedNanos;
+    long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
+    if (overdueNanos >= forwardingNanos) {
+      return calmNanosBefore(attempt, ~0, nowNanos) < RECOVERY_NANOS;
+    }
+    int way = 1 << decider | 1 << topology.stewardOf(attempt.request.account());
+    return overdueNanos >= 0
+        && !loss.prevails()
+        && calmNanosBefore(attempt, way, nowNanos) < RESUMING_NANOS;
+  }
+
+  private long calmNanosBefore(Attempt attempt, int sites, long nowNanos) {
+    return attempt.askedNanos - links.reachability().lastBreakNanos(sites, nowNanos);
+  }
+
+  /** A break is reported for only so long, and one that seems that old may be none. */
+  private void noteLoss(long nowNanos) {
+    long breakNanos = links.reachability().lastBreakNanos(~0, nowNanos);
+    if (nowNanos - breakNanos < RECOVERY_NANOS) {
+      loss.noteBreak(breakNanos);
+    }
+  }
+
+  /** The log would not notice a disk that reads slowly, since no entry is waiting for a sync. */
+  private void handOverIfLookupIsSlow(long nowNanos) {
+    if (batcher.lookupsAreSlow(nowNanos)
+        && nowNanos - electedNanos >= LEAST_TERM_NANOS
+        && nowNanos - resumedNanos >= AFTER_STALL_NANOS
+        && !log.paused()
+        && log.progress().voters().size() > 1) {
+      log.handOver(() -> {});
+    }
+  }
+
+  /** Its pulse would keep it in place, although after each it must meet the other sites anew. */
+  private void handOverIfStallsRecur(boolean backed, long nowNanos) {
+    int others = ledger.topology().roster().members() & ~(1 << self);
+    if (others == 0
+        || (backed && (others & ~view().notUp()) != 0)
+        || nowNanos - resumedNanos >= STALLS_APART_NANOS) {
+      longStallsInARow = 0;
+    } else if (longStallsInARow >= CHRONIC_STALLS && !log.followersInTouch().isEmpty()) {
+      longStallsInARow = 0;
+      log.handOver(() -> {});
+    }
+  }
+
+  private long noticeStall() {
+    long now = loop.nanos();
+    long stalledNanos = now - runningNanos;
+    runningNanos = now;
+    resumedNanos = stalledNanos >= STALL_NANOS ? now : resumedNanos;
+
+    if (stalledNanos >= Reachability.AWAY_NANOS) {
+      links.startOver(allSilent(), now);
+      wasAway = true;
+      mayBeDeserted = true;
+      longStallsInARow++;
+    } else if (stalledNanos >= STALL_NANOS) {
+      links.reachability().excuse(stalledNanos, now);
+    }
+    return now;
+  }
+
+  private boolean pressing() {
+    return challenges.needAnEntry()
+        || stale.needAnEntry()
+        || batcher.pressing()
+        || router.hasReports()
+        || wasAway
+        || !view().equals(proposedView);
+  }
+
+  private void proposeSoon() {
+    boolean full = batcher.freshCallsFillAnEntry();
+    int unhurried = Math.max(entryGap.mostInFlight(), batcher.shouldOverlap() ? 2 : 1);
+    if (proposalScheduled
+        || batcher.isLookingUp()
+        || inFlight.size() >= (full ? entrySize.mostInFlight() : unhurried)) {
+      return;
+    }
+    proposalScheduled = true;
+    long waitNanos = entryGap.dueNanos() - loop.nanos();
+    if (waitNanos > 0 && !full) {
+      loop.schedule(waitNanos, this::propose);
+    } else {
+      loop.execute(this::propose);
+    }
+  }
+
+  private void propose() {
+    proposalScheduled = false;
+    if (deposed || log.paused()) {
+      return;
+    }
+    long now = noticeStall();
+    EntryBatcher.Draft draft = batcher.takeReady(now);
+    if (draft != null) {
+      append(draft, now);
+    } else {
+      boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
+      entryGap.entryBegan(now);
+      batcher.begin(!holding, router.takeReports(), now, this::propose);
+    }
+  }
+
+  /** The lookup may have been slow, so everything that depends on the time is decided only now. */
+  private void append(EntryBatcher.Draft ready, long now) {
+    List<Attempt> batch = new ArrayList<>(ready.attempts().size());
+    List<Request> requests = new ArrayList<>(ready.attempts().size());
+    for (Attempt attempt : ready.attempts()) {
+      if (now - attempt.deadlineNanos >= 0) {
+        attempts.answer(attempt, Answer.No.UNDECIDED);
+      } else if (!attempt.done) {
+        attempt.passedOn = true;
+        batch.add(attempt);
+        requests.add(attempt.entering(ageMillis(attempt, now)));
+      }
+    }
+
+    long elapsedMillis = (now - ledgerClockNanos) / Millis.toNanos(1);
+    Entry entry =
+        new Entry(
+            elapsedMillis,
+            loop.wallMillis(),
+            ledger.linksOf(links.reachability().view()),
+            wasAway,
+            challenges.propose(),
+            replicas.takeTiming(),
+            inbox.takeReceipts(),
+            ready.frames(),
+            requests,
+            batcher.disks(),
+            replicas.takeAgreedDigest(),
+            links.departuresUnknownTo(ledger),
+            ready.reports(),
+            stale.takeConfirmations(now));
+    proposedView = view();
+    wasAway = false;
+    ledgerClockNanos += Millis.toNanos(elapsedMillis);
+    proposedNanos = now;
+    inFlight.add(new Proposal(entry, ready, batch));
+    ready.prefetch().encode(entry.encode(out));
+    log.append(out.all(RecentCharges.Run.allOf(batch), run -> run.encode(out)).take());
+    if ((!batch.isEmpty() && batcher.queued() > 0) || batcher.backlogFillsItsShare()) {
+      proposeSoon();
+    }
+  }
+
+  /** Applies the oldest entry in flight, which has just been committed. */
+  public void applyCommitted() {
+    Proposal proposal = inFlight.remove();
+    mayBeDeserted = false;
+    appliedClockNanos += Millis.toNanos(proposal.entry.elapsedMillis());
+    long startNanos = loop.nanos();
+    boolean wasStopped = ledger.stopped();
+    proposal.draft.prefetch().prime(store);
+    pendingReplies.apply(proposal.entry, proposal.attempts, startNanos);
+    if (wasStopped && !ledger.stopped()) {
+      inbox.forgetFrames();
+    }
+    challenges.committed();
+    batcher.applied(proposal.draft);
+    entrySize.applied(
+        proposal.attempts.size() + Inbox.idsIn(proposal.draft.frames()), loop.nanos() - startNanos);
+    links.applied(loop.nanos());
+    pendingReplies.settleRepeatedRefusals();
+    attempts.flush();
+    router.applied(proposal.entry.indexReports());
+    links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
+    // Followers learn of a commit from the next entry. Until then they date a retry before it.
+    if (ledger.takeNewRefusals() || pressing()) {
+      proposeSoon();
+    }
+  }
+
+  public void answered(long ticket, Answer answer) {
+    pendingReplies.answered(ticket, answer);
+  }
+
+  public void toppedUp(Key purchaseId) {
+    topUps.toppedUp(purchaseId, loop.nanos());
+  }
+}

@@ -1,0 +1,286 @@
+package dev.escrow.node.request;
+
+import static dev.escrow.ledger.model.Request.Redeem.NEXT_TRY;
+
+import dev.escrow.api.NodeClock;
+import dev.escrow.api.Priority;
+import dev.escrow.api.Window;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.node.config.Millis;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One try at a request, waiting at this node for its answer. */
+public final class Attempt {
+  public static final long NO_TICKET = 0;
+
+  /** Set in the numbers of a call that its node may try again, and above every other number. */
+  public static final long REPEATABLE = NEXT_TRY >> 1;
+
+  /** In place of {@link #seenEntries}, where this leader's own clock has dated the attempt. */
+  public static final long DATED_HERE = Long.MAX_VALUE / 2;
+
+  /** Where an answer goes: a caller, another node of this site, or another site. */
+  public interface Origin {
+    void answer(Attempt attempt, Answer answer);
+
+    /** See {@link Caller#isWaiting}. */
+    default boolean isWaiting() {
+      return true;
+    }
+
+    /** See {@link Caller#confirmWaiting}. Over a network, no reply may ever come. */
+    void confirmWaiting(Attempt attempt, Consumer<Boolean> reply);
+
+    /** What the way to another site and back takes, if the attempt came from there. */
+    default long roundTripNanos() {
+      return 0;
+    }
+
+    /** Only a sender that may send the attempt again has a use for its ticket. */
+    default void parked(long tag, long ticket) {}
+
+    /** See {@link Attempts#hold}. Only a follower times its attempts as the leader does. */
+    default void held(long tag) {}
+
+    /** Follows each run of answers. */
+    void flush();
+  }
+
+  /** How the attempt came here. */
+  public enum Source {
+    CALLER,
+    FOLLOWER,
+    OTHER_SITE
+  }
+
+  /** Given by the node that the caller asked, and kept on every hop. */
+  public final long number;
+
+  public final Request request;
+  public final long arrivedNanos;
+  public final long deadlineNanos;
+  public final Source source;
+  public final Origin origin;
+  public final long tag;
+
+  /** Decided by the node that the caller asked, and kept on every hop. */
+  public Priority priority = Priority.FRESH;
+
+  /** The window in which this node's latest copy takes a place. */
+  private @Nullable Window window;
+
+  /** Since when its caller has waited, as far as this node knows. */
+  public long askedNanos;
+
+  /** Its caller had not given up on it before this, but may have at any time since. */
+  public long awaitedNanos;
+
+  /** Whether that date is the caller's own estimate: see {@link Intake#addDated}. */
+  public boolean datedByCaller;
+
+  /** See {@link Caller#answersQuestions}. */
+  public boolean revivable;
+
+  /** Whether it was stale and not confirmed, and whether the try before it was. */
+  boolean unconfirmed;
+
+  boolean followsUnconfirmed;
+
+  /**
+   * Nor had it given up before this site's ledger had applied so many entries. Clocks that are
+   * slewed or suspended can make a date too late, but not this: see {@link SeenEntries}.
+   */
+  public long seenEntries = DATED_HERE;
+
+  /**
+   * Nor before this node's clock showed so much, if a follower has passed it on for another site.
+   * No clock can make that too late either: see {@code LeaderReadings}.
+   */
+  OptionalLong seenNanos = OptionalLong.empty();
+
+  /** Whether a copy may be charged although an earlier one was refused. */
+  public boolean outlivesRefusals;
+
+  /** The most that a slow link has added to a round trip while it waited. */
+  public long delayedNanos;
+
+  /** Whether a copy may already be in some log. */
+  public boolean passedOn;
+
+  /** From when on, if such a copy was for an earlier leader, or of an earlier try. */
+  public OptionalLong firstSentNanos = OptionalLong.empty();
+
+  /** Under which the deciding site's ledger has parked its latest copy. */
+  public long ticket = NO_TICKET;
+
+  /** Whether another site must decide it. */
+  public boolean goesElsewhere;
+
+  /** Whether, in a partition, it waits until the last moment before it is told to retry. */
+  public boolean patient;
+
+  /** Whether its caller asked to be kept waiting for a decision, up to the deadline. */
+  public boolean awaitsDecision;
+
+  public boolean done;
+
+  public Attempt(
+      long number,
+      Request request,
+      long arrivedNanos,
+      long deadlineNanos,
+      Source source,
+      Origin origin,
+      long tag) {
+    this.number = number;
+    this.request = request;
+    this.arrivedNanos = arrivedNanos;
+    askedNanos = arrivedNanos;
+    awaitedNanos = arrivedNanos;
+    this.deadlineNanos = deadlineNanos;
+    this.source = source;
+    this.origin = origin;
+    this.tag = tag;
+  }
+
+  public static Attempt of(
+      Forwarded copy, Request request, long nowNanos, Source source, Origin origin) {
+    long number = copy.number();
+    var attempt =
+        new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
+    attempt.awaitedNanos = copy.awaitedNanos();
+    attempt.datedByCaller = copy.datedByCaller();
+    attempt.revivable = copy.revivable();
+    attempt.seenEntries = copy.seenEntries();
+    attempt.seenNanos = copy.seenNanos();
+    attempt.ticket = copy.ticket();
+    attempt.priority = copy.priority();
+    attempt.awaitsDecision = copy.awaitsDecision();
+    attempt.firstSentNanos = copy.firstSentNanos();
+    attempt.askedNanos = copy.firstSentNanos().orElse(nowNanos);
+    return attempt;
+  }
+
+  /**
+   * The attempt that takes this undecided one's place when the node tries again for the same
+   * caller. Nothing shows that the caller still waits, so it keeps this one's date, less a margin
+   * for a clock that is being slewed.
+   */
+  Attempt successor(long nowNanos) {
+    long nextNumber = number + NEXT_TRY;
+    var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
+    next.priority = priority;
+    next.askedNanos = askedNanos;
+    next.awaitedNanos = awaitedNanos - (nowNanos - arrivedNanos) / 5;
+    next.datedByCaller = datedByCaller;
+    next.revivable = revivable;
+    next.followsUnconfirmed = unconfirmed;
+    next.awaitsDecision = awaitsDecision;
+    next.firstSentNanos = OptionalLong.of(askedNanos);
+    return next;
+  }
+
+  /** What the numbers of all the tries at one call have in common. */
+  public static long callOf(long number) {
+    return number & (NEXT_TRY - 1);
+  }
+
+  /** The request as it enters the log now. */
+  public Request entering(long ageMillis) {
+    boolean replaceable = source == Source.OTHER_SITE || awaitsDecision;
+    return request.withAge(ageMillis, !replaceable ? 0 : isResent() ? -number : number);
+  }
+
+  /** Its date, less what its caller may have added while this site's clocks stood still. */
+  public long surelyAwaitedNanos() {
+    return awaitedNanos - (datedByCaller ? NodeClock.MOST_AHEAD_NANOS : 0);
+  }
+
+  /** Its caller was found to be waiting after this moment of this node's. */
+  public void confirmedAt(long nanos) {
+    awaitedNanos = nanos;
+    datedByCaller = false;
+    seenEntries = DATED_HERE;
+    seenNanos = OptionalLong.of(nanos);
+  }
+
+  /** A moment of this leader's before which its caller had not given up, if any is known. */
+  public OptionalLong notGivenUpBefore() {
+    return source == Source.CALLER ? OptionalLong.of(surelyAwaitedNanos()) : seenNanos;
+  }
+
+  /** Its age by that date, rounded up, since the ledger's clock has whole milliseconds. */
+  public long ageMillis(long nowNanos) {
+    return Math.max(0, nowNanos - surelyAwaitedNanos()) / Millis.toNanos(1) + 1;
+  }
+
+  /**
+   * @param theirAwaitedNanos a lower bound on their clock at {@link #awaitedNanos}
+   * @param theirEntries how many entries of their ledger were known before that moment
+   * @param theirSeenNanos see {@link #seenNanos}
+   */
+  public Forwarded copy(
+      long deadlineNanos,
+      long theirClockAheadNanos,
+      long theirAwaitedNanos,
+      long theirEntries,
+      OptionalLong theirSeenNanos) {
+    return new Forwarded(
+        number,
+        deadlineNanos + theirClockAheadNanos,
+        theirAwaitedNanos,
+        datedByCaller,
+        revivable,
+        theirEntries,
+        theirSeenNanos,
+        isResent()
+            ? OptionalLong.of(firstSentNanos.getAsLong() + theirClockAheadNanos)
+            : firstSentNanos,
+        ticket,
+        awaitsDecision,
+        priority,
+        request);
+  }
+
+  /** Gives up its place in any window, and takes one in this if there is one. */
+  void occupy(@Nullable Window next) {
+    if (window != null) {
+      window.callEnded();
+    }
+    window = next;
+    if (next != null) {
+      next.callSent();
+    }
+  }
+
+  /** A copy leaves this node. See {@link Request.Redeem#copy}. */
+  public void passOn() {
+    passedOn = true;
+    outlivesRefusals |= (goesElsewhere || awaitsDecision) && isResent();
+  }
+
+  /** The leader that it was passed on to has gone. */
+  public void noteResent() {
+    if (passedOn && !isResent()) {
+      firstSentNanos = OptionalLong.of(arrivedNanos);
+    }
+  }
+
+  /** As far as is known yet. */
+  public boolean needsAnotherSite() {
+    return goesElsewhere || ticket != NO_TICKET;
+  }
+
+  /** Whether the same call may have been charged through an earlier copy or try. */
+  public boolean isResent() {
+    return firstSentNanos.isPresent();
+  }
+
+  /** An operator's order counts as one too: it is in no hurry, and can be repeated freely. */
+  public boolean isRead() {
+    return !(request instanceof Request.Redeem || request instanceof Request.Purchase);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.escrow.node.request;
+
+import dev.escrow.api.Reply;
+import java.util.function.Consumer;
+
+/** Where the replies to one connection's calls go. Its methods run on the node's loop. */
+public interface Caller {
+  /** Each call gets exactly one reply, though not in order. */
+  void reply(long tag, Reply reply);
+
+  /** Follows each run of replies, so that they can leave together. */
+  void flush();
+
+  /** False once the caller may have gone, after which the node must not retry a call for it. */
+  default boolean isWaiting() {
+    return true;
+  }
+
+  /** Whether {@link #confirmWaiting} can ever say yes. */
+  default boolean answersQuestions() {
+    return false;
+  }
+
+  /**
+   * Replies on the loop whether the caller still waits for this call. A yes lets a refused ID be
+   * charged, so it must be the word of the caller itself, given after it was asked. A caller that
+   * cannot be asked is taken to have gone.
+   */
+  default void confirmWaiting(long tag, Consumer<Boolean> reply) {
+    reply.accept(false);
+  }
+}

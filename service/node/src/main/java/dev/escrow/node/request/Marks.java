@@ -1,0 +1,57 @@
+package dev.escrow.node.request;
+
+import dev.escrow.node.config.Millis;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knew at some past moments, oldest first. Close and old ones are thinned out. */
+public final class Marks<T> {
+  private static final long SPACING_NANOS = Millis.toNanos(10);
+  private static final int MAX_MARKS = 1_024;
+
+  record Mark<T>(long nanos, T known) {}
+
+  private final List<Mark<T>> marks = new ArrayList<>();
+
+  public void add(long nowNanos, T known) {
+    if (marks.size() >= 2 && nowNanos - marks.get(marks.size() - 2).nanos < SPACING_NANOS) {
+      marks.removeLast();
+    }
+    marks.add(new Mark<>(nowNanos, known));
+    if (marks.size() > MAX_MARKS) {
+      for (int index = MAX_MARKS / 2; index > 0; index -= 2) {
+        marks.remove(index);
+      }
+    }
+  }
+
+  void removeIf(Predicate<T> wrong) {
+    marks.removeIf(mark -> wrong.test(mark.known));
+  }
+
+  public @Nullable T latest() {
+    return marks.isEmpty() ? null : marks.getLast().known;
+  }
+
+  /** What was known before that moment, or earlier still. */
+  public @Nullable T before(long nanos) {
+    return last(mark -> nanos - mark.nanos > 0);
+  }
+
+  /** The test must hold for every mark up to some point, and for none after it. */
+  @Nullable T last(Predicate<Mark<T>> early) {
+    int low = 0;
+    int high = marks.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (early.test(marks.get(middle))) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low == 0 ? null : marks.get(low - 1).known;
+  }
+}

@@ -1,0 +1,223 @@
+package dev.escrow.node.request;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.model.Roster;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.config.Cluster;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns callers' names into the ledger's keys, and its answers into replies. Thread-safe. */
+public final class Translator {
+  private final Topology topology;
+  private final Fingerprints fingerprints;
+  private final Reply[] problems =
+      Arrays.stream(No.values()).map(Translator::problem).toArray(Reply[]::new);
+
+  /** Those in the cluster file, and then any later ones that the log names. It only grows. */
+  private volatile List<String> sites;
+
+  public Translator(Cluster cluster) {
+    topology = cluster.topology();
+    sites = topology.sites();
+    fingerprints = new Fingerprints(cluster.secret());
+  }
+
+  /** Takes up the sites that were added after this node read its cluster file. On the loop. */
+  public void learnSites(List<String> logged) {
+    List<String> known = sites;
+    if (logged.size() > known.size()) {
+      sites = Stream.concat(known.stream(), logged.stream().skip(known.size())).toList();
+    }
+  }
+
+  /** Whether it has a name for every site that the answer speaks of. */
+  public boolean canName(Answer answer, Roster roster) {
+    return switch (answer) {
+      case Answer.Yes yes -> yes.site() < sites.size();
+      case Answer.Balance balance ->
+          IntStream.range(sites.size(), balance.heldBySite().size())
+              .noneMatch(site -> lists(balance, site, roster));
+      default -> true;
+    };
+  }
+
+  /**
+   * {@code invalid} says that nothing was charged, so it takes a node that would know of a new
+   * site.
+   *
+   * @param current whether this node is in step with its site's log
+   */
+  public Reply replyForUnknownSite(String site, boolean current, Ledger ledger) {
+    return current && !sites.contains(site) && ledger.rulesOutSitesBeyond(sites.size())
+        ? new Reply.Problem(
+            Code.INVALID, "the ID names site " + site + ", which is not among " + sites)
+        : new Reply.Problem(
+            Code.UNAVAILABLE,
+            "this node is catching up, has no leader or has an old cluster file, and knows of no site "
+                + site
+                + "; retry with the same ID, at another node if you can");
+  }
+
+  public Key account(String name) {
+    return fingerprints.account(name);
+  }
+
+  public Submission prepare(Call call) {
+    String problem = call.problem();
+    if (problem != null) {
+      return new Submission.Invalid(problem);
+    }
+    MintedId minted = MintedId.parse(call.id());
+    if (minted != null && !sites.contains(minted.site())) {
+      return new Submission.ForUnknownSite(minted.site());
+    }
+    Key account = account(call.account());
+    return new Submission.Valid(
+        switch (call.kind()) {
+          case REDEEM -> new Request.Redeem(account, id(account, call, minted), call.units());
+          case PURCHASE -> purchase(account, call, id(account, call, minted));
+          case LOOKUP -> new Request.Lookup(account, id(account, call, minted));
+          case BALANCE -> new Request.Balance(account);
+          case LOCAL_BALANCE -> new Request.LocalBalance(account);
+        },
+        call.awaitsDecision(),
+        call.retry());
+  }
+
+  /** The position of a site, or -1. */
+  public int site(String name) {
+    return sites.indexOf(name);
+  }
+
+  /** An operator may be shown a site that neither this node's file nor its log names yet. */
+  public String name(int site) {
+    return site < sites.size() ? sites.get(site) : "site-" + site;
+  }
+
+  /** It counts as made at the site that decides it, unless it is forwarded there. */
+  private Request purchase(Key account, Call call, RequestId id) {
+    int decider = id.minted() ? id.mintedFor() : topology.stewardOf(account);
+    return new Request.Purchase(account, call.account(), id, call.units(), decider);
+  }
+
+  /** An operator's order about a purchase under an own ID. */
+  public Submission reconcile(String account, String id, boolean block) {
+    Submission prepared = prepare(Call.purchase(account, id, 1));
+    if (!(prepared instanceof Submission.Valid(Request.Purchase purchase, _, _))) {
+      return prepared;
+    }
+    return purchase.id().minted()
+        ? new Submission.Invalid("a minted ID counts only at the site that it names")
+        : new Submission.Valid(new Request.Reconcile(purchase.account(), purchase.id(), block));
+  }
+
+  private RequestId id(Key account, Call call, @Nullable MintedId minted) {
+    Key key =
+        call.kind() == Call.Kind.PURCHASE
+            ? fingerprints.purchase(account, call.id())
+            : fingerprints.redemption(account, call.id());
+    return minted == null
+        ? RequestId.own(key)
+        : new RequestId(key, sites.indexOf(minted.site()), minted.millis());
+  }
+
+  public Reply reply(Answer answer, int here, Roster roster) {
+    return switch (answer) {
+      case Answer.Yes yes -> new Reply.Yes(yes.units(), name(yes.site()), yes.replayed());
+      case No no -> problems[no.ordinal()];
+      case Answer.Held held -> new Reply.LocalBalance(sites.get(here), held.units());
+      case Answer.Balance balance -> balance(balance, roster);
+    };
+  }
+
+  private Reply balance(Answer.Balance balance, Roster roster) {
+    Map<String, Long> held = new LinkedHashMap<>();
+    for (int site = 0; site < balance.heldBySite().size(); site++) {
+      if (lists(balance, site, roster)) {
+        held.put(name(site), balance.heldBySite().get(site));
+      }
+    }
+    if (!balance.hasTotals()) {
+      return new Reply.PartialBalance(held);
+    }
+    long remaining = held.values().stream().mapToLong(Long::longValue).sum();
+    long redeemed = Math.max(0, balance.purchased() - remaining);
+    if (balance.complete()) {
+      return new Reply.Balance(balance.purchased(), redeemed, held);
+    }
+    var totals =
+        new Reply.UncheckedTotals(
+            balance.purchased(), redeemed, Math.min(redeemed, balance.unchecked()));
+    return new Reply.PartialBalance(held, Optional.of(totals));
+  }
+
+  private static boolean lists(Answer.Balance balance, int site, Roster roster) {
+    long units = balance.heldBySite().get(site);
+    return units != Answer.Balance.UNKNOWN && (units > 0 || !roster.isFenced(site));
+  }
+
+  private static Reply problem(No no) {
+    return switch (no) {
+      case INSUFFICIENT -> new Reply.Problem(Code.INSUFFICIENT, "the account has too few units");
+      case CUT_OFF ->
+          new Reply.Problem(Code.CUT_OFF, "too few units are within reach while a site is cut off");
+      case ID_REUSED -> new Reply.Problem(Code.ID_REUSED, "this ID was used with other units");
+      case EXPIRED ->
+          new Reply.Problem(Code.EXPIRED, "this ID was minted before the retention period");
+      case MINTED_IN_THE_FUTURE ->
+          new Reply.Problem(Code.INVALID, "this ID was minted in the future; check the clocks");
+      case ACCOUNT_FULL -> Reply.Problem.ACCOUNT_FULL;
+      case NOT_CHARGED -> new Reply.Problem(Code.NOT_FOUND, "this ID was not charged");
+      case OVERLOADED ->
+          new Reply.Problem(
+              Code.OVERLOADED, "the site is over its capacity, or this account is over its share");
+      case DISKS_FULL ->
+          new Reply.Problem(
+              Code.OVERLOADED,
+              "the deciding site's disks are nearly full; it recovers as old IDs expire, or when an operator adds space");
+      case MINTED_FOR_FENCED ->
+          new Reply.Problem(
+              Code.EXPIRED,
+              "this ID was minted for a site that is lost; it may have counted there, and will count nowhere else");
+      case NOT_CUT_OFF ->
+          new Reply.Problem(
+              Code.INVALID, "only a site that is cut off can be fenced; stop its nodes first");
+      case SUSPENDED ->
+          new Reply.Problem(
+              Code.UNAVAILABLE,
+              "a site that is lost may have credited this ID; retry with the same ID once an operator has run ./escrow reopen. A purchase that was never sent before can be made now under a minted ID");
+      case BLOCKED ->
+          new Reply.Problem(
+              Code.EXPIRED,
+              "a site that is lost may have credited this ID, so an operator has blocked it; ask the operator to settle the payment, and do not send it under another ID");
+      case NOT_SUSPENDED ->
+          new Reply.Problem(
+              Code.INVALID,
+              "these purchases are not suspended here; /v1/losses at each site lists those that are");
+      case NO_MAJORITY ->
+          new Reply.Problem(
+              Code.INVALID,
+              "most sites are out of reach, and could fence this one; if they are truly gone, fence as a minority");
+      case NOT_WRITTEN_OFF ->
+          new Reply.Problem(Code.INVALID, "fewer units than that were written off this account");
+      case STALE, UNDECIDED ->
+          new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");
+    };
+  }
+}

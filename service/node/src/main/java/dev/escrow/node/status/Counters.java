@@ -1,0 +1,25 @@
+package dev.escrow.node.status;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A node's running totals. */
+public final class Counters {
+  public long transfers;
+  public long movedUnits;
+  public long wanWaits;
+  public long malformedMessages;
+  public long linkRetries;
+  long stalledMillis;
+
+  public Map<String, Long> byName() {
+    Map<String, Long> counters = new LinkedHashMap<>();
+    counters.put("escrow_transfers_total", transfers);
+    counters.put("escrow_moved_units_total", movedUnits);
+    counters.put("escrow_wan_waits_total", wanWaits);
+    counters.put("escrow_malformed_messages_total", malformedMessages);
+    counters.put(NodeStatus.LINK_RETRIES, linkRetries);
+    counters.put(NodeStatus.STALLED_MILLIS, stalledMillis);
+    return counters;
+  }
+}

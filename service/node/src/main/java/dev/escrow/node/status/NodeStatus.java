@@ -1,0 +1,42 @@
+package dev.escrow.node.status;
+
+import dev.escrow.ledger.model.Reach;
+import dev.escrow.node.Node;
+import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.store.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What a node knows of itself and its site.
+ *
+ * @param leader the number of the node believed to lead, or -1
+ * @param reach how this site sees each member of the cluster, by name
+ * @param addedDelayNanos see {@link Node#addedDelayNanos}
+ * @param fenced the sites that are fenced
+ * @param counting whether a fence or a new site is still being settled
+ * @param obstacle what has kept this node from voting for some seconds
+ * @param alarms what needs an operator, each saying what to do
+ * @param store what the request IDs take up and cost
+ * @param counters running totals since this process started, by metric name
+ */
+public record NodeStatus(
+    boolean ready,
+    int leader,
+    long term,
+    ReplicatedLog.Progress progress,
+    Map<String, Reach> reach,
+    long addedDelayNanos,
+    List<String> fenced,
+    boolean counting,
+    Optional<ReplicatedLog.Obstacle> obstacle,
+    List<String> alarms,
+    Store.Usage store,
+    Map<String, Long> counters) {
+  /** The counter of callers who were told to retry for trouble on a link, while connected. */
+  public static final String LINK_RETRIES = "escrow_link_retries_total";
+
+  /** The counter of time for which the loop was kept from its work. */
+  public static final String STALLED_MILLIS = "escrow_stalled_milliseconds_total";
+}

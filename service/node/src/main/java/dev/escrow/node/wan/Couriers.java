@@ -1,0 +1,95 @@
+package dev.escrow.node.wan;
+
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.wire.Packet;
+import dev.escrow.node.wire.Parcel;
+import dev.escrow.node.wire.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+
+/**
+ * Chooses nodes at which messages leave this site and enter another. Two sites are connected if any
+ * of their nodes are, so no fixed few may be relied on. The choice is random, since some pattern of
+ * dead nodes would defeat any fixed order.
+ */
+public final class Couriers {
+  private final Host host;
+  private final Supplier<Cluster> cluster;
+  private final IntToLongFunction departedFrom;
+  private final SplittableRandom random;
+  private final Map<Integer, NodeId> lastHeard = new HashMap<>();
+
+  /**
+   * @param departedFrom each site's {@link Packet#departed}, as far as the ledger knows
+   */
+  public Couriers(Host host, Supplier<Cluster> cluster, IntToLongFunction departedFrom) {
+    this.host = host;
+    this.cluster = cluster;
+    this.departedFrom = departedFrom;
+    random = new SplittableRandom(host.loop().nanos());
+  }
+
+  public void heardFrom(NodeId farNode) {
+    lastHeard.put(farNode.site(), farNode);
+  }
+
+  /** The site's node that is likeliest to be up. Mostly it is the leader. */
+  Optional<NodeId> lastHeardAt(int site) {
+    return Optional.ofNullable(lastHeard.get(site));
+  }
+
+  int anyEntrance(int site) {
+    List<Integer> nodes = entrances(site);
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  /** So many that one is up if a majority is, and no fewer than {@code least} if there are such. */
+  List<NodeId> enoughEntrances(int site, int least) {
+    List<Integer> nodes = new ArrayList<>(entrances(site));
+    Collections.shuffle(nodes, random);
+    int enough = Math.max(least, (nodes.size() + 1) / 2);
+    return nodes.stream().limit(enough).map(node -> new NodeId(site, node)).toList();
+  }
+
+  /** Every node that may be a member of the site's log. A retired one is until it has departed. */
+  private List<Integer> entrances(int site) {
+    Cluster file = cluster.get();
+    long departed = departedFrom.applyAsLong(site);
+    return file.listed(site).stream()
+        .filter(node -> (departed >>> node & 1) == 0 || !file.hasRetired(new NodeId(site, node)))
+        .toList();
+  }
+
+  /** This node or any of those others of its site. */
+  int anyExit(List<Integer> others) {
+    int choice = random.nextInt(others.size() + 1);
+    return choice < others.size() ? others.get(choice) : host.self().number();
+  }
+
+  boolean isAnother(int exit) {
+    return exit != Path.LEADER && exit != host.self().number();
+  }
+
+  /** Sends a message to a node of another site from that node of this one. */
+  void send(int exit, NodeId to, Channel channel, byte[] message) {
+    NodeId self = host.self();
+    if (!isAnother(exit)) {
+      host.network().send(to, channel, message);
+    } else {
+      // A connection could deliver a beacon long after it was true.
+      Channel inside = channel.isDatagram() ? Channel.EXPRESS : Channel.SITES;
+      byte[] parcel = new Parcel(to.number(), channel, message).encode(self.site(), to.site());
+      host.network().send(new NodeId(self.site(), exit), inside, parcel);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.escrow.raft.model;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.raft.recovery.Vouching;
+import java.util.List;
+
+/** What a site's log must know of the rest of its cluster: see {@link Vouching}. */
+public interface OtherSites {
+  /** The other sites that are not fenced, by the entries that this node has applied. */
+  List<Integer> sites();
+
+  /** The other sites that are fenced, by the same entries. */
+  List<Integer> fenced();
+
+  /** Whether so many sites have logged those fences that no fenced site can renew its lease. */
+  boolean haveHeardOfFences();
+
+  /**
+   * Whether this node leads, and a majority of the sites have heard from it within that time. If
+   * so, no other majority had fenced its site before then.
+   */
+  boolean reachedMostWithin(long nanos);
+
+  /** A few of a site's nodes, which in time include each. Any of them passes a message on. */
+  List<NodeId> someNodesOf(int site);
+
+  /** Whether the node has been retired, so that nothing it says counts. */
+  boolean refuses(NodeId sender);
+
+  /** Whether this site has been told that it is fenced, or that its data is old. */
+  boolean hasStopped();
+}

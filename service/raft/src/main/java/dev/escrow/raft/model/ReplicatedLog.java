@@ -1,0 +1,220 @@
+package dev.escrow.raft.model;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** One site's log, as one node sees it. Nodes are named by their number in the site. */
+public interface ReplicatedLog {
+  int NOBODY = -1;
+
+  /**
+   * Whether this node leads and has applied every entry of earlier terms. While that holds, the
+   * entries applied are exactly those that it appends, in order.
+   */
+  boolean leads();
+
+  /** Proposes an entry, only while this node {@link #leads} and is not {@link #paused}. */
+  void append(byte[] entry);
+
+  /**
+   * Whether the leader takes no entries for now, because it is handing over, is short of disk or
+   * has no majority.
+   */
+  boolean paused();
+
+  /**
+   * The best level of free space that a majority of the members has, since no entry is committed
+   * without one. Only a leader knows it; the others say {@link DiskSpace#AMPLE}.
+   */
+  DiskSpace majoritySpace();
+
+  /** The distance between two levels of {@link DiskSpace} on this node's disk. */
+  long marginBytes();
+
+  /**
+   * Whether this node keeps its log {@linkplain StateMachine#cannotWaitForSpace short}, and no
+   * checkpoint is due or under way. Entries that are made only then never pile up on the disk.
+   */
+  boolean isTrimmed();
+
+  /**
+   * For each member, the latest {@link StateMachine#summary} heard in this term, or no bytes if
+   * there is none. Only a node that {@link #leads} may ask, and it has heard from a majority.
+   */
+  List<byte[]> summaries();
+
+  /** The node believed to lead, or {@link #NOBODY}. */
+  int leader();
+
+  /** The node to which this one handed over when it last led, or {@link #NOBODY}. */
+  int successor();
+
+  long term();
+
+  /** How long a follower has heard nothing from a leader; a healthy one speaks every 25 ms. */
+  long leaderSilenceNanos();
+
+  /**
+   * Whether this node leads, and a majority that is {@link #ready} has answered its last few
+   * heartbeats.
+   */
+  boolean backed();
+
+  /** For how long a leader that is {@link #backed} has waited in vain for a majority's answers. */
+  long majorityOverdueNanos();
+
+  /**
+   * Whether this node has caught up since it started and can reach any leader that it hears, and so
+   * may answer.
+   */
+  boolean ready();
+
+  /** Whether this node takes no entries for lack of space, and so counts for no commit. */
+  boolean shortOfDisk();
+
+  /** Gives up the lead if this node has it, and calls {@code done} when it no longer does. */
+  void handOver(Runnable done);
+
+  /**
+   * Asks whether this node, whose disk is damaged, may stop. It calls {@code granted} only if the
+   * leader has a majority of nodes that have not asked the same, and must otherwise be repeated.
+   */
+  void askLeave(Runnable granted);
+
+  /**
+   * Has the site move, a node at a time, to these members. Only a leader acts on it, and not if the
+   * site would have {@linkplain Obstacle.Outgrown outgrown} its founders.
+   *
+   * @param listed how many nodes the list has that these come from, retired ones included. A leader
+   *     whose log aims at a later node ignores the list as stale
+   * @param returned each node that has been taken back after it had left, once for each time and in
+   *     that order. Without it, the list could be the very one that old images have
+   */
+  void wantMembers(Set<Integer> members, int listed, List<Integer> returned);
+
+  /**
+   * Lets this node's roll call do without a node whose disk an operator has given up. The node
+   * stays a member, and the declaration ends once this node may vote.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> declareLost(int node);
+
+  /**
+   * Lets this node's roll call do without another site's word, since an operator says that these
+   * are the nodes that the site is now meant to have. That lapses after 3 s unless it is repeated.
+   * It also gives up the data of members that are {@linkplain Obstacle.Emptied without it}.
+   *
+   * @return the reason if that is refused
+   */
+  Optional<String> confirmMembers(Set<Integer> members);
+
+  /** Takes an operator's word that the site is new, if none of its nodes has any entry. */
+  void allowFounding();
+
+  /** Limits the ways in which this node may gain the right to vote. At first there is no limit. */
+  void restrict(Restriction restriction);
+
+  /** How far a node must hold back, because the list of nodes that it was given may be stale. */
+  enum Restriction {
+    NONE,
+    /** Only a leader can admit it, since a roll call might leave out most of the site. */
+    NO_ROLL_CALL,
+    /** It gives up its vote and any lead, and is not ready, since its leader may be a false one. */
+    SUSPENDED
+  }
+
+  /** The members by this node's log, in order. */
+  List<Integer> members();
+
+  /** The other members that have answered lately, or none unless this node leads. */
+  List<Integer> followersInTouch();
+
+  /** The highest number of a member in this node's log, committed or not. */
+  int highestMember();
+
+  /** What keeps this node from voting or from its leader, or its site from the wanted members. */
+  Optional<Obstacle> obstacle();
+
+  /** Why a node is not ready, or a change of members does not begin. */
+  sealed interface Obstacle {
+    /** These nodes do not answer. */
+    record Silence(List<Integer> nodes) implements Obstacle {}
+
+    /** The answers show something that an operator must put right. */
+    record Objection(String reason) implements Obstacle {}
+
+    /**
+     * Most of the site's machines have restarted, so they may be old images, and no other site has
+     * said that they are not.
+     */
+    record Unconfirmed() implements Obstacle {}
+
+    /** No node has any entry. The site may be new, or its machines may be empty images. */
+    record Unfounded() implements Obstacle {}
+
+    /** These members, a majority, came back with empty or damaged disks. The rest may be behind. */
+    record Emptied(List<Integer> nodes) implements Obstacle {}
+
+    /** Another site knows of a change of members that is in none of the answering nodes' logs. */
+    record Outdated() implements Obstacle {}
+
+    /**
+     * With empty disks, their first list of nodes and leave to do so, the founders could found the
+     * site again, and they would be a minority of the wanted members. So one of them must be
+     * retired.
+     */
+    record Outgrown(List<Integer> founders) implements Obstacle {}
+
+    /**
+     * These wanted nodes have left, and the list does not record their return. If there are none,
+     * it lacks a return that the log has taken up.
+     */
+    record UnrecordedReturns(List<Integer> nodes) implements Obstacle {}
+
+    /** The members can change no further until these other sites have heard of the goal. */
+    record Unannounced(List<Integer> sites) implements Obstacle {}
+
+    /** Another machine runs as this node, and counts in its place. */
+    record Rival() implements Obstacle {}
+
+    /** This node hears its leader, but messages between the two do not pass directly both ways. */
+    record BrokenLink() implements Obstacle {}
+  }
+
+  /**
+   * Whether the node is not wanted and has not been a member for 10 s, so that its messages must be
+   * refused. A log that has not caught up since its start cannot tell, and may need that node's
+   * data. Nor can one that has not caught up since it last heard no leader for 10 s.
+   */
+  boolean hasLeft(int node);
+
+  /** The nodes that this log knows of and that cannot lead it, being no members: one bit each. */
+  long departed();
+
+  Progress progress();
+
+  /**
+   * For operators.
+   *
+   * @param members the voters, and a removed node for as long as a loss of power could make the
+   *     site wait for it
+   * @param voters the members by the last committed change
+   * @param lagByMember how many entries each member lacks; empty unless this node leads
+   * @param majoritySpace see {@link ReplicatedLog#majoritySpace}
+   */
+  record Progress(
+      long appliedIndex,
+      Set<Integer> members,
+      Set<Integer> voters,
+      Map<Integer, Long> lagByMember,
+      DiskSpace ownSpace,
+      DiskSpace majoritySpace) {
+    /** A log that has applied nothing takes every listed node for a member. */
+    public boolean isBlank() {
+      return appliedIndex == Position.ORIGIN.index();
+    }
+  }
+}

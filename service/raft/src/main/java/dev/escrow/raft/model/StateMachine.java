@@ -1,0 +1,82 @@
+package dev.escrow.raft.model;
+
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the log drives. All calls are on the loop. */
+public interface StateMachine {
+  /** Applies the next entry, which a true majority of the site's nodes has synced. */
+  void apply(byte[] entry);
+
+  /**
+   * Saves the state as it is now into files under {@code folder}, which never change afterwards. It
+   * works in the background while entries go on being applied, and calls {@code done} once the
+   * files and their names are durable. One runs at a time.
+   */
+  void checkpoint(String folder, Runnable done);
+
+  /**
+   * Reads every byte of a checkpoint's chosen files in the background, which a restore need not,
+   * and tells whether they are sound. If they are not, the next restore refuses any checkpoint that
+   * shares the damage. Nothing is saved or restored meanwhile.
+   */
+  void verify(String folder, Predicate<String> chosenNames, Consumer<Boolean> sound);
+
+  /**
+   * Whether every file of this name has the same bytes, in any checkpoint on any node. A copy from
+   * a peer skips such files if it has them already.
+   */
+  boolean isNamedUniquely(String name);
+
+  /**
+   * A few bytes that this node's leader should know of its machine. They go with each of a
+   * follower's reports, and the leader reads them in {@link ReplicatedLog#summaries}.
+   */
+  byte[] summary();
+
+  /** About how much a checkpoint would have to write afresh, however little had changed. */
+  long imageBytes();
+
+  /** The size of the machine's working files, other than those that have one of these names. */
+  long workingBytesExcept(Set<String> names);
+
+  /** The room on the disk that work under way will still take, even if no entry is applied. */
+  long promisedBytes();
+
+  /**
+   * Whether too much of what has been applied still waits in memory to be written. The node takes
+   * no more entries meanwhile, so that a slow disk cannot exhaust its memory.
+   */
+  boolean congested();
+
+  /**
+   * Whether it has work that must go through the log however full the disks are. A node that is
+   * nearly out of space then keeps its log as short as it can.
+   */
+  boolean cannotWaitForSpace();
+
+  /**
+   * Replaces the state with a checkpoint, this node's or a copy of another's, or with the empty
+   * state if there is no folder. It is called before the first entry, and never while a checkpoint
+   * is being saved. It must work on a full disk. The folder stays until a later checkpoint has been
+   * saved or restored.
+   *
+   * @throws dev.escrow.base.MalformedException if the files are damaged
+   */
+  void restore(@Nullable String folder);
+
+  /**
+   * The log's {@link ReplicatedLog#leader} or {@link ReplicatedLog#term} has changed, or whether it
+   * {@link ReplicatedLog#leads}. A deposed leader hears this before any entry not its own is
+   * applied.
+   */
+  void leadershipChanged();
+
+  /**
+   * The leader of that term has sent entries or a heartbeat, when its monotonic clock showed so
+   * much. Such messages can come late, and out of order.
+   */
+  void heardLeader(long term, long leaderNanos);
+}

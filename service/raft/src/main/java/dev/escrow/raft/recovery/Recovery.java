@@ -1,0 +1,695 @@
+package dev.escrow.raft.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.raft.model.Content;
+import dev.escrow.raft.model.CrashVector;
+import dev.escrow.raft.model.Lineage;
+import dev.escrow.raft.model.Listing;
+import dev.escrow.raft.model.Members;
+import dev.escrow.raft.model.Position;
+import dev.escrow.raft.model.Replica;
+import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.raft.model.ReplicatedLog.Restriction;
+import dev.escrow.raft.snapshot.Checkpoints;
+import dev.escrow.raft.wire.Message.Loss;
+import dev.escrow.raft.wire.Message.Present;
+import dev.escrow.raft.wire.Message.RollCall;
+import dev.escrow.raft.wire.Peers;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a started node may take part in decisions. It cannot tell whether its disk is
+ * current, so it may have forgotten votes and acknowledgements that others rely on. Until it is
+ * <em>proven</em> it follows the log, but counts for nothing. There are two ways out.
+ *
+ * <ol>
+ *   <li>It applies a {@link Content.Rejoin} that names this run. A majority committed that without
+ *       it and after its restart, so it now holds whatever it promised before.
+ *   <li>When too few are proven for that, {@linkplain Attendance enough members} answer two roll
+ *       calls in a row without restarting. At some instant between the two, all the answering runs
+ *       were alive together, and one of them held each committed entry and each term that still
+ *       matters. The node spends its vote in the highest term heard, and takes the best log heard
+ *       as its <em>floor</em>. It then counts, votes only for logs that reach the floor, and is
+ *       proven when its own does. It goes on calling the roll until then, in case the owner of the
+ *       floor loses its disk too.
+ * </ol>
+ *
+ * <p>A node that does not answer may be a leader that is only paused or cut off. It may still hold
+ * an acknowledgement that this node has forgotten, and commit with it later. So a roll call that
+ * does without any node first has the others move to a new term, in which they refuse that leader.
+ * {@code VoteCount} does the same for forgotten votes.
+ *
+ * <p>An earlier run may not be dead either: a machine that was replaced can come back, or was only
+ * cut off. So either way in has the others save this run among their {@link CrashVector} first.
+ * Every vote, acknowledgement and answer tells what its sender knows of those, and a run that any
+ * of them shows to be superseded is not counted. A majority that includes the earlier run also
+ * includes a node that saved this one. That node either says so, or had already passed on to this
+ * run what it promises. The log and its copies carry the runs to the majorities of later members. A
+ * run that learns that it is superseded begins again, and {@linkplain Rivals yields}.
+ *
+ * <p>A roll call asks only the nodes that its logs and its cluster file name, and those may all be
+ * old images or retired machines. So it also needs a sign that the site has had no later members:
+ * enough {@linkplain Mark marks}, {@linkplain Vouching another site's word}, or an operator's word
+ * that the cluster file is current. A site that has no entries may be empty images, so only an
+ * operator's word founds it. Only that word starts a site most of whose disks are seen to be gone,
+ * since the rest may be behind.
+ *
+ * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
+ * one time, where a node that runs on two machines counts as an old disk. It is checked in {@code
+ * testing/models/rejoin.pml} and {@code testing/models/twins.pml}.
+ */
+public final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final int CALL_EVERY_TICKS = 3;
+
+  /** A run waits this long for every node before it does without any. */
+  private static final int PATIENCE_TICKS = 20;
+
+  /** A node that has not answered for this long is shown to operators as silent. */
+  private static final int SILENT_TICKS = 40;
+
+  /** A roll call that lacks nothing more is followed by an election within this time. */
+  private static final int ELECTION_TICKS = 200;
+
+  private static final int NO_TERM = 0;
+
+  /** The rest of the log, as far as admission needs it. */
+  public interface Listener {
+    /** Whether this node leads, or has lately heard a leader. */
+    boolean hasLeader();
+
+    /** Whether this node leads, but has for a while been unable to commit. */
+    boolean stalled();
+
+    /** The node must give up any lead or candidacy, and move to this term. */
+    void enterTerm(int term);
+
+    /** The node may have voted in any term up to this one, and must not do so again. */
+    void spendVotesThrough(int term);
+  }
+
+  private record Heard(Present answer, int tick) {}
+
+  private final Peers peers;
+  private final Replica replica;
+  private final Members founders;
+  private final Checkpoints checkpoints;
+  private final RandomGenerator random;
+  private final Listener listener;
+  private final Rivals rivals;
+  private final Mark mark;
+  private final Vouching vouching;
+  private Listing file = Listing.NONE;
+  private Restriction restriction = Restriction.NONE;
+  private long run;
+  private boolean mayFound;
+  private boolean proven;
+  private boolean caughtUp;
+  private Loss loss = Loss.NONE;
+  private @Nullable String objection;
+  private @Nullable Position floor;
+  private long round;
+  private Map<Integer, Present> answers = new TreeMap<>();
+  private Map<Integer, Present> earlierAnswers = new TreeMap<>();
+  private final Map<Integer, Heard> latest = new TreeMap<>();
+  private Members lost = Members.NONE;
+
+  /** What each node has last said of its log. */
+  private final Map<Integer, Lineage> lineages = new TreeMap<>();
+
+  /** When this node first asked each leader for that. */
+  private final Map<Integer, Integer> askedTicks = new TreeMap<>();
+
+  /**
+   * The nodes that an operator has last said that the site is meant to have, until it is proven.
+   */
+  private Members confirmed = Members.NONE;
+
+  /**
+   * Nodes that the confirmed file retires, though a roll call's best log had not heard of their
+   * addition or return. They may still be the site's members, so the operator's word counts only
+   * with their answers.
+   */
+  private Members strangers = Members.NONE;
+
+  /** What the latest roll call that was otherwise enough had heard from other sites. */
+  private Vouching.Verdict verdict = Vouching.Verdict.CURRENT;
+
+  /** The roll calls that were answered before this node had synced the runs that it knows. */
+  private final Map<Integer, RollCall> answeredEarly = new TreeMap<>();
+
+  /** A term above that of any leader that was elected before this run, once one is known. */
+  private int newTerm;
+
+  private int ticks;
+  private int begunTick;
+
+  /** When the roll call last got something that it had lacked. */
+  private int progressTick;
+
+  public Recovery(
+      Peers peers,
+      Replica replica,
+      Members founders,
+      Checkpoints checkpoints,
+      Rivals rivals,
+      Mark mark,
+      Vouching vouching,
+      RandomGenerator random,
+      Listener listener) {
+    this.peers = peers;
+    this.replica = replica;
+    this.founders = founders;
+    this.checkpoints = checkpoints;
+    this.rivals = rivals;
+    this.mark = mark;
+    this.vouching = vouching;
+    this.random = random;
+    this.listener = listener;
+  }
+
+  /** Begins a run, on a log that has just been read from disk. */
+  public void begin(boolean knownDamaged) {
+    if (knownDamaged) {
+      loss = Loss.DAMAGE;
+    } else if (replica.last().equals(Position.ORIGIN) && !checkpoints.wereDiscarded()) {
+      loss = Loss.EVERYTHING;
+    } else if (loss == Loss.DAMAGE) {
+      loss = Loss.NONE;
+    }
+    revoke();
+    callRoll();
+  }
+
+  /** The node counts for nothing until it is admitted again, as a new run. */
+  public void revoke() {
+    renumber();
+    proven = false;
+    caughtUp = false;
+    floor = null;
+    lost = Members.NONE;
+    strangers = Members.NONE;
+    verdict = Vouching.Verdict.CURRENT;
+    newTerm = NO_TERM;
+    begunTick = ticks;
+    latest.clear();
+    answers.clear();
+    nextRound();
+  }
+
+  private void renumber() {
+    mark.checkOwnRun();
+    replica.learn(mark.runs());
+    run = CrashVector.after(Math.max(run, replica.runs().of(peers.self())), random);
+    mark.beginRun(run);
+  }
+
+  /** Takes in what a peer knows of the site's runs. */
+  public void learn(CrashVector runs) {
+    replica.learn(runs);
+    checkOwnRun();
+  }
+
+  /** A run that does not count yet has promised nothing, and only needs a higher number. */
+  public void checkOwnRun() {
+    mark.checkOwnRun();
+    if (!replica.runs().supersedes(peers.self(), run)) {
+      return;
+    }
+    if (counts()) {
+      LOG.warn("Another run of node {} has superseded this one", peers.self());
+      revoke();
+      listener.enterTerm(replica.term());
+    } else {
+      renumber();
+    }
+  }
+
+  /** Whether this node must keep quiet, because another machine counts in its place. */
+  public boolean yields() {
+    return rivals.yields() && replica.runs().of(peers.self()) != run;
+  }
+
+  public void restrict(Restriction next) {
+    restriction = next;
+  }
+
+  public Restriction restriction() {
+    return restriction;
+  }
+
+  /** An old disk may name only some of today's members, so the roll includes these too. */
+  public void want(Listing listing) {
+    file = listing;
+  }
+
+  public long run() {
+    return run;
+  }
+
+  public boolean proven() {
+    if (!proven && floor != null && replica.last().reaches(floor)) {
+      prove();
+    }
+    return proven;
+  }
+
+  private void prove() {
+    proven = true;
+    loss = Loss.NONE;
+    confirmed = Members.NONE;
+    mark.set();
+  }
+
+  /** Whether this node's acknowledgements may count towards a majority. */
+  public boolean counts() {
+    return proven || floor != null;
+  }
+
+  /** Whether this run has once had all that its leader had, and so may answer callers. */
+  public boolean caughtUp() {
+    return caughtUp;
+  }
+
+  public void noteCaughtUp() {
+    caughtUp = proven;
+    if (caughtUp) {
+      rivals.forgetOwnRival();
+    }
+  }
+
+  public boolean mayVoteFor(Position candidatesLast) {
+    return proven() || (floor != null && candidatesLast.reaches(floor));
+  }
+
+  /**
+   * Whether this node may take a leader's entries, which would ruin its disk if their logs have
+   * {@linkplain Lineage forked}. If in doubt it asks. After a while a follower's answer will do,
+   * since the leader may be in reach only by way of a relay.
+   */
+  public boolean mayFollow(int leader, int term) {
+    if (counts() || replica.lineage().equals(Lineage.NONE)) {
+      return true;
+    }
+    Lineage theirs = lineages.get(leader);
+    boolean may =
+        theirs == null
+            ? ticks - askedTicks.computeIfAbsent(leader, _ -> ticks) >= PATIENCE_TICKS
+                && latest.values().stream()
+                    .anyMatch(heard -> followsOnOurBranch(heard.answer(), term))
+            : !theirs.forksFrom(replica.lineage());
+    if (!may) {
+      peers.send(leader, rollCall());
+    }
+    return may;
+  }
+
+  private boolean followsOnOurBranch(Present answer, int term) {
+    return answer.proven()
+        && answer.hasLeader()
+        && answer.term() == term
+        && answer.lineage().committedIndex() >= replica.committed().index()
+        && !answer.lineage().forksFrom(replica.lineage());
+  }
+
+  public void applied(Content.Rejoin rejoin) {
+    // The log is first read before any run has begun, and entries that omit this node name none.
+    boolean namesThisRun = run != 0 && rejoin.runs().of(peers.self()) == run;
+    if (!proven && namesThisRun && restriction != Restriction.SUSPENDED) {
+      prove();
+    }
+  }
+
+  /**
+   * Counts a silent node as an empty disk until this node is proven, or until that one answers.
+   *
+   * @return the reason if that is refused
+   */
+  public Optional<String> declareLost(int node) {
+    if (proven()) {
+      return Optional.empty();
+    }
+    Attendance declared = new Attendance(recentAnswers(), file.wanted(), founders, lost.with(node));
+    if (declared.answers().containsKey(node)) {
+      return Optional.of("it answers the roll call");
+    }
+    if (declared.tooManyLost()) {
+      return Optional.of(
+          "a majority of the site's disks would then be lost, empty or damaged, so acknowledged"
+              + " redemptions could be lost too");
+    }
+    lost = declared.lost();
+    return Optional.empty();
+  }
+
+  /**
+   * Takes an operator's word that the site is meant to have these nodes. If the cluster file
+   * agrees, the roll call asks every one of them, and so finds any later members. The word lapses
+   * unless it is repeated, since the site may go on to change its members or to be fenced.
+   *
+   * @return the reason if that is refused
+   */
+  public Optional<String> confirm(Members members) {
+    if (!members.equals(file.wanted())) {
+      return Optional.of("its cluster file lists other nodes");
+    }
+    if (!proven) {
+      confirmed = members;
+      vouching.noteConfirmed();
+    }
+    return Optional.empty();
+  }
+
+  public void allowFounding() {
+    mayFound = true;
+  }
+
+  /** Whether the latest roll call would have succeeded if another site had answered. */
+  public boolean isHeldUpByOtherSites() {
+    return !proven && restriction == Restriction.NONE && verdict == Vouching.Verdict.NONE;
+  }
+
+  /** Whether the roll call lacks only an operator's word, or one that would do in its place. */
+  public boolean awaitsWord() {
+    if (proven || verdict == Vouching.Verdict.CURRENT) {
+      return false;
+    }
+    Attendance recent = attendance(recentAnswers());
+    boolean needsAll = recent.best().blank() || lacksMostDisks(recent);
+    return needsAll ? recent.complete() : recent.suffices();
+  }
+
+  /** Why the roll call has not succeeded, for operators. */
+  public Optional<ReplicatedLog.Obstacle> obstacle() {
+    var nobody = new ReplicatedLog.Obstacle.Silence(List.of());
+    return Optional.of(likeliestObstacle())
+        .filter(obstacle -> !obstacle.equals(nobody) || ticks - progressTick >= ELECTION_TICKS);
+  }
+
+  private ReplicatedLog.Obstacle likeliestObstacle() {
+    Attendance recent = attendance(recentAnswers());
+    if (objection != null) {
+      return new ReplicatedLog.Obstacle.Objection(objection);
+    }
+    if (awaitsWord() && recent.best().blank()) {
+      return new ReplicatedLog.Obstacle.Unfounded();
+    }
+    if (awaitsWord() && unheardStrangers(recent).size() > 0) {
+      return new ReplicatedLog.Obstacle.Silence(unheardStrangers(recent).nodes());
+    }
+    if (awaitsWord() && lacksMostDisks(recent)) {
+      return new ReplicatedLog.Obstacle.Emptied(recent.bereft().nodes());
+    }
+    if (awaitsWord()) {
+      return verdict == Vouching.Verdict.OUTDATED
+          ? new ReplicatedLog.Obstacle.Outdated()
+          : new ReplicatedLog.Obstacle.Unconfirmed();
+    }
+    boolean lostAreNeeded = recent.tooManyLost() || recent.awaited().size() == 0;
+    Members silent = recent.roll().where(node -> !recent.answers().containsKey(node));
+    return new ReplicatedLog.Obstacle.Silence((lostAreNeeded ? silent : recent.awaited()).nodes());
+  }
+
+  public void tick() {
+    if (++ticks % CALL_EVERY_TICKS == 0 || rivals.ownRivalIsDoubtful()) {
+      endRoundIfEnoughAnswered();
+      callRoll();
+    }
+  }
+
+  public void answer(int from, RollCall call) {
+    if (yields()) {
+      return;
+    }
+    Lineage excerpt = replica.lineage().excerptFor(call.committedIndex());
+    peers.send(from, present(call.round(), rivals.hasRival(from, call.run()), excerpt));
+    if (!replica.runsAreSynced()) {
+      answeredEarly.put(from, call);
+    }
+  }
+
+  /** Roll calls wait for the runs to be synced, so they hear of that at once. */
+  public void synced() {
+    if (!replica.runsAreSynced()) {
+      return;
+    }
+    answeredEarly.forEach(this::answer);
+    answeredEarly.clear();
+    if (!proven()) {
+      endRoundIfAllAnswered();
+    }
+  }
+
+  public void hear(int from, Present answer) {
+    lineages.put(from, answer.lineage());
+    if (proven()
+        || replica.runs().supersedes(from, answer.run())
+        || rivals.hasRival(from, answer.run())) {
+      return;
+    }
+    if (answer.hearsRival()) {
+      rivals.noteOwnRival();
+    }
+    if (!heardLately(from)) {
+      progressTick = ticks;
+    }
+    latest.put(from, new Heard(answer, ticks));
+    // A node that starts after a declaration may have the best log, so it must learn of it too.
+    lost = lost.and(answer.lost()).where(node -> node != peers.self() && !latest.containsKey(node));
+    if (answer.round() == round) {
+      answers.put(from, answer);
+      endRoundIfAllAnswered();
+    }
+  }
+
+  private void callRoll() {
+    if (!proven()) {
+      ask(thisRound().roll());
+      endRoundIfAllAnswered();
+    }
+  }
+
+  private void ask(Members roll) {
+    peers.sendAll(roll.and(strangers).nodes(), rollCall());
+  }
+
+  private RollCall rollCall() {
+    return new RollCall(round, newTerm, run, replica.runs(), replica.committed().index());
+  }
+
+  private void endRoundIfAllAnswered() {
+    if (answers.size() + 1 < file.wanted().size()) {
+      return; // Working out the roll for each of a large site's answers would take seconds.
+    }
+    Attendance all = thisRound();
+    if (!all.complete()) {
+      return;
+    }
+    if (yields() || restriction != Restriction.NONE) {
+      objection = all.objection();
+      seekWord(all); // So that the answer is here when the restriction ends.
+      nextRound();
+      return;
+    }
+    Members roll = all.roll();
+    CrashVector present = runsOf(roll.with(peers.self()));
+    if (!roll.nodes().stream().allMatch(this::sameRunAsEarlier)
+        || !replica.runs().covers(present)) {
+      learn(present);
+      nextRound();
+      ask(roll);
+    } else if (!roll.nodes().stream().allMatch(node -> knows(node, present))) {
+      nextRound();
+    } else if (enoughHaveSynced(all)) {
+      conclude(all);
+      nextRound();
+    }
+  }
+
+  /** The runs in which these nodes have answered this round. */
+  private CrashVector runsOf(Members nodes) {
+    return CrashVector.from(nodes, node -> requireNonNull(answers.get(node)).run());
+  }
+
+  private boolean knows(int node, CrashVector runs) {
+    return requireNonNull(answers.get(node)).runs().covers(runs);
+  }
+
+  /** Not all need have, since a full disk must not keep its site from starting. */
+  private static boolean enoughHaveSynced(Attendance attendance) {
+    Collection<Present> all = attendance.answers().values();
+    return all.stream().filter(Present::runsSynced).count()
+        >= Math.min(all.size(), attendance.best().members().majority());
+  }
+
+  /** A site that has a working leader is left alone, since a new term would depose it. */
+  private void endRoundIfEnoughAnswered() {
+    boolean mayTry =
+        restriction == Restriction.NONE && !yields() && ticks - begunTick >= PATIENCE_TICKS;
+    if (proven() || !mayTry || !thisRound().suffices()) {
+      return;
+    }
+    Map<Integer, Present> steady = new TreeMap<>(answers);
+    steady.keySet().removeIf(node -> node != peers.self() && !sameRunAsEarlier(node));
+    if (!thisRound().showsAWorkingLeader() && attendance(steady).suffices()) {
+      if (newTerm == NO_TERM) {
+        newTerm = attendance(steady).highestTerm() + 1;
+        enter(newTerm);
+      }
+      CrashVector present = runsOf(Members.of(steady.keySet()));
+      learn(present);
+      steady
+          .values()
+          .removeIf(answer -> answer.syncedTerm() < newTerm || !answer.runs().covers(present));
+      if (steady.containsKey(peers.self())
+          && attendance(steady).suffices()
+          && enoughHaveSynced(attendance(steady))) {
+        conclude(attendance(steady));
+      }
+    }
+    nextRound();
+  }
+
+  /** Moves to the term that a roll call asks for, if that is later than this node's. */
+  public void enter(int term) {
+    if (term > replica.term()) {
+      listener.enterTerm(term);
+    }
+  }
+
+  private boolean sameRunAsEarlier(int node) {
+    Present earlier = earlierAnswers.get(node);
+    Present now = answers.get(node);
+    return earlier != null && now != null && earlier.run() == now.run();
+  }
+
+  private void conclude(Attendance attendance) {
+    objection = attendance.objection();
+    if (objection != null) {
+      return;
+    }
+    seekWord(attendance);
+    if (verdict != Vouching.Verdict.CURRENT) {
+      return;
+    }
+    Position best = attendance.best().last();
+    if (floor == null) {
+      floor = best;
+      progressTick = ticks;
+      listener.spendVotesThrough(attendance.highestTerm());
+    } else if (floor.reaches(best)) {
+      floor = best;
+    }
+  }
+
+  private void seekWord(Attendance attendance) {
+    if (attendance.best().blank()) {
+      // No other site can tell that this one has never served, since it may have in a cut.
+      verdict =
+          mayFound || takesOperatorsWord(attendance)
+              ? Vouching.Verdict.CURRENT
+              : Vouching.Verdict.NONE;
+    } else if (lacksMostDisks(attendance)) {
+      verdict = takesOperatorsWord(attendance) ? Vouching.Verdict.CURRENT : Vouching.Verdict.NONE;
+    } else if (attendance.marksShowNoLaterMembers() || takesOperatorsWord(attendance)) {
+      verdict = Vouching.Verdict.CURRENT;
+    } else {
+      verdict = vouching.verdictOn(attendance);
+    }
+  }
+
+  /** A founding that was interrupted before its first commit leaves most disks empty too. */
+  private boolean lacksMostDisks(Attendance attendance) {
+    return attendance.mostAreBereft() && !(mayFound && attendance.showsNoCommit());
+  }
+
+  private boolean takesOperatorsWord(Attendance attendance) {
+    if (confirmed.size() == 0 || !confirmed.equals(file.wanted()) || !vouching.wasJustConfirmed()) {
+      return false;
+    }
+    strangers =
+        strangers.and(unknownTo(attendance.best()).where(node -> !file.wanted().contains(node)));
+    return unheardStrangers(attendance).size() == 0;
+  }
+
+  private Members unheardStrangers(Attendance attendance) {
+    return strangers
+        .where(unknownTo(attendance.best())::contains)
+        .where(node -> !attendance.answers().containsKey(node) && !lost.contains(node));
+  }
+
+  private Members unknownTo(Present answer) {
+    return file.unknownTo(answer.listed(), answer.returns());
+  }
+
+  private void nextRound() {
+    round = random.nextLong();
+    earlierAnswers = answers;
+    answers = new TreeMap<>();
+  }
+
+  private Attendance thisRound() {
+    answers.put(peers.self(), ownAnswer());
+    answers
+        .entrySet()
+        .removeIf(answer -> replica.runs().supersedes(answer.getKey(), answer.getValue().run()));
+    return attendance(answers);
+  }
+
+  /** Silent strangers are not on the roll, since another site's word would do without them. */
+  private Attendance attendance(Map<Integer, Present> given) {
+    return new Attendance(
+        given, file.wanted().and(strangers.where(this::heardLately)), founders, lost);
+  }
+
+  private boolean heardLately(int node) {
+    Heard heard = latest.get(node);
+    return heard != null && ticks - heard.tick() < SILENT_TICKS;
+  }
+
+  private Map<Integer, Present> recentAnswers() {
+    Map<Integer, Present> recent = new TreeMap<>(Map.of(peers.self(), ownAnswer()));
+    latest.values().removeIf(heard -> ticks - heard.tick() >= SILENT_TICKS);
+    latest.forEach((node, heard) -> recent.put(node, heard.answer()));
+    return recent;
+  }
+
+  private Present ownAnswer() {
+    return present(round, false, replica.lineage());
+  }
+
+  private Present present(long inRound, boolean hearsRival, Lineage lineage) {
+    return new Present(
+        inRound,
+        run,
+        replica.runs(),
+        replica.runsAreSynced(),
+        hearsRival,
+        replica.term(),
+        replica.syncedTerm(),
+        replica.last(),
+        lineage,
+        replica.members(),
+        replica.committedMembers(),
+        replica.membership().goal(),
+        replica.committedMembership().goal(),
+        replica.membership().listed(),
+        replica.membership().returns(),
+        proven() ? Members.NONE : lost,
+        proven(),
+        listener.hasLeader(),
+        listener.stalled(),
+        loss,
+        checkpoints.anyWasBegun(),
+        mark.position());
+  }
+}

@@ -1,0 +1,65 @@
+package dev.escrow.raft.replication;
+
+import dev.escrow.host.Loop;
+import dev.escrow.raft.model.Members;
+import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.raft.wire.Message;
+import dev.escrow.raft.wire.Message.AppendResponse;
+import dev.escrow.raft.wire.Message.Relayed;
+import dev.escrow.raft.wire.Message.Report;
+import dev.escrow.raft.wire.Peers;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A follower's part in {@link FanOut}: it passes the leader's entries on to its group, and their
+ * reports back in one message. It changes neither, so to the log it is only a slow network.
+ */
+public final class Relay {
+  /** How long the reports of most of a group wait for the rest. */
+  private static final long MOST_WAIT_NANOS = 1_500_000;
+
+  /** Fewer are seldom what a commit waits for, and may go with the reports of the next entry. */
+  private static final long FEW_WAIT_NANOS = 10_000_000;
+
+  private final Peers peers;
+  private final Loop loop;
+  private final Map<Integer, Report> gathered = new TreeMap<>();
+  private int leader = ReplicatedLog.NOBODY;
+  private int groupSize;
+  private long round;
+
+  public Relay(Peers peers, Loop loop) {
+    this.peers = peers;
+    this.loop = loop;
+  }
+
+  public void passOn(Relayed relayed) {
+    leader = relayed.leader();
+    groupSize = relayed.group().size();
+    peers.sendAll(relayed.group().nodes(), new Relayed(leader, Members.NONE, relayed.append()));
+  }
+
+  public void gather(int node, AppendResponse response) {
+    boolean another = gathered.put(node, new Report(node, response)) == null;
+    long thisRound = round;
+    if (gathered.size() >= groupSize) {
+      passBack(thisRound);
+    } else if (another && gathered.size() == groupSize / 2 + 1) {
+      loop.schedule(MOST_WAIT_NANOS, () -> passBack(thisRound));
+    } else if (another && gathered.size() == 1) {
+      loop.schedule(FEW_WAIT_NANOS, () -> passBack(thisRound));
+    }
+  }
+
+  private void passBack(long dueRound) {
+    if (dueRound == round) {
+      round++;
+      if (leader != ReplicatedLog.NOBODY) {
+        peers.send(leader, new Message.Reports(List.copyOf(gathered.values())));
+      }
+      gathered.clear();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.escrow.raft.wal;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.base.MalformedException;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** Small conveniences over {@link Disk}. */
+public final class Files {
+  private static final int DIGITS = 12;
+  private static final Pattern NUMBER = Pattern.compile("\\d{12}");
+
+  private Files() {}
+
+  /** A name that sorts by its number. */
+  public static String numbered(String prefix, long number) {
+    return prefix + String.format(Locale.ROOT, "%012d", number);
+  }
+
+  /** The number in a path that starts with a {@link #numbered} name, or 0. */
+  public static long numberOf(String prefix, String path) {
+    String rest = path.substring(prefix.length());
+    return NUMBER.matcher(rest).lookingAt() ? Long.parseLong(rest.substring(0, DIGITS)) : 0;
+  }
+
+  public static byte[] read(Disk.File file, long offset, long length) {
+    byte[] bytes = new byte[Math.toIntExact(length)];
+    file.read(offset, ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
+  /** Works off the loop, and reports the result, or a failing disk or damaged file, back on it. */
+  public static <T> void inBackground(
+      Host host, Supplier<T> work, Consumer<T> done, Consumer<RuntimeException> failed) {
+    AtomicReference<Runnable> outcome = new AtomicReference<>(() -> {});
+    host.loop()
+        .offload(
+            () -> {
+              try {
+                T result = work.get();
+                outcome.set(() -> done.accept(result));
+              } catch (UncheckedIOException | MalformedException e) {
+                outcome.set(() -> failed.accept(e));
+              }
+            },
+            () -> requireNonNull(outcome.get()).run());
+  }
+}

@@ -1,0 +1,102 @@
+package dev.escrow.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.raft.replication.Applier;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Random faults under load, watched by {@link History}; then all is mended and must recover. */
+class RandomFaultsTest {
+  private static final long FIRST_SEED = Long.getLong("seed", 0);
+  private static final long SEEDS = Long.getLong("seeds", 300);
+
+  @Test
+  @Tag("long")
+  void everyPromiseHolds() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(RandomFaultsTest::run);
+  }
+
+  /** These are applied one at a time, between other events: see {@link Applier}. */
+  @Test
+  @Tag("long")
+  void everyPromiseHoldsWithLargeEntries() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 10))
+        .parallel()
+        .forEach(seed -> run(seed, same -> new Storm(same).withEntriesOf(Applier.LARGE_BYTES)));
+  }
+
+  @Test
+  void everyPromiseHoldsOnWorseDisks() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, DiskStorm::new));
+  }
+
+  @Test
+  void everyPromiseHoldsWithFilesThatCopiesSkip() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, same -> new DiskStorm(same).withBulkFiles()));
+  }
+
+  @Test
+  @Tag("long")
+  void everyPromiseHoldsWhileNodesStayAway() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, AbsenceStorm::new));
+  }
+
+  @Test
+  @Tag("long")
+  void everyPromiseHoldsThroughLargeEditsOfTheMembers() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, MembersStorm::new));
+  }
+
+  @Test
+  @Tag("long")
+  void everyPromiseHoldsWhileTwoMachinesRunAsOneNode() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
+        .parallel()
+        .forEach(seed -> run(seed, TwinStorm::new));
+  }
+
+  @Test
+  @Tag("long")
+  void everyPromiseHoldsWithTwinsWhileTheMembersChange() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
+        .parallel()
+        .forEach(seed -> run(seed, ChangingTwinStorm::new));
+  }
+
+  @Test
+  @Tag("long")
+  void aMajorityCommitsBesideLinksThatStayBroken() {
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
+        .parallel()
+        .forEach(seed -> run(seed, BrokenLinksStorm::new));
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameRun() {
+    LongStream.range(0, 10).forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
+  }
+
+  private static long run(long seed) {
+    return run(seed, Storm::new);
+  }
+
+  private static long run(long seed, LongFunction<Storm> storm) {
+    try {
+      return storm.apply(seed).blow();
+    } catch (RuntimeException | AssertionError e) {
+      String replay = "mvn -pl log -am test -Dseed=" + seed + " -Dseeds=1";
+      throw new AssertionError("replay with: " + replay, e);
+    }
+  }
+}

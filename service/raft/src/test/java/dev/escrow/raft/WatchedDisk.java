@@ -1,0 +1,105 @@
+package dev.escrow.raft;
+
+import dev.escrow.host.Disk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/** Reports each of {@link History}'s entries once it has been written and then synced. */
+final class WatchedDisk implements Disk {
+  private final Disk disk;
+  private final LongConsumer synced;
+  private final Map<String, List<Long>> unsyncedByPath = new HashMap<>();
+
+  WatchedDisk(Disk disk, LongConsumer synced) {
+    this.disk = disk;
+    this.synced = synced;
+  }
+
+  @Override
+  public File open(String path) {
+    File file = disk.open(path);
+    List<Long> unsynced = unsyncedByPath.computeIfAbsent(path, key -> new ArrayList<>());
+    return new File() {
+      @Override
+      public void write(long position, ByteBuffer from) {
+        ByteBuffer bytes = from.duplicate();
+        file.write(position, from);
+        for (int at = bytes.position(); at + 2 * Long.BYTES <= bytes.limit(); at++) {
+          if (bytes.getLong(at) == History.MARK) {
+            unsynced.add(bytes.getLong(at + Long.BYTES));
+          }
+        }
+      }
+
+      @Override
+      public void sync(Runnable done) {
+        List<Long> covered = List.copyOf(unsynced);
+        file.sync(
+            () -> {
+              covered.forEach(synced::accept);
+              unsynced.removeAll(covered);
+              done.run();
+            });
+      }
+
+      @Override
+      public long size() {
+        return file.size();
+      }
+
+      @Override
+      public void read(long position, ByteBuffer into) {
+        file.read(position, into);
+      }
+
+      @Override
+      public void truncate(long size) {
+        file.truncate(size);
+      }
+
+      @Override
+      public void close() {
+        file.close();
+      }
+    };
+  }
+
+  @Override
+  public List<String> list(String prefix) {
+    return disk.list(prefix);
+  }
+
+  @Override
+  public void delete(String path) {
+    disk.delete(path);
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    disk.rename(from, to);
+  }
+
+  @Override
+  public void link(String existing, String path) {
+    disk.link(existing, path);
+  }
+
+  @Override
+  public void syncNames(Runnable done) {
+    disk.syncNames(done);
+  }
+
+  @Override
+  public long freeBytes() {
+    return disk.freeBytes();
+  }
+
+  @Override
+  public long totalBytes() {
+    return disk.totalBytes();
+  }
+}

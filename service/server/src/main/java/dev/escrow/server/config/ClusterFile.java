@@ -1,0 +1,312 @@
+package dev.escrow.server.config;
+
+import static dev.escrow.node.config.Cluster.MAX_NODES_PER_SITE;
+import static dev.escrow.server.config.JsonFiles.required;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.config.Cluster;
+import io.netty.util.NetUtil;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that describes a cluster. Nodes' copies may differ in addresses only. One that can be
+ * constructed is valid; mistakes are {@link SetupException}s.
+ *
+ * @param retentionS how long request IDs are remembered; a day by default
+ * @param stewards names of sites; by default the most central ones
+ * @param rttMs the usual round trip between each two sites, in the order of {@code sites}
+ * @param founders how many of the sites were there at the start; by default all of them
+ */
+public record ClusterFile(
+    String secret,
+    @Nullable Long retentionS,
+    @Nullable List<String> stewards,
+    int @Nullable [][] rttMs,
+    @Nullable Integer founders,
+    List<Site> sites) {
+
+  private static final long MAX_RETENTION_SECONDS = 366 * 24 * 60 * 60;
+
+  /**
+   * A site. Its name is part of minted IDs.
+   *
+   * @param retired names of nodes that are to leave; they stay listed, since a node is known by its
+   *     position
+   * @param returned names of nodes that have been taken back, once for each time. It only grows
+   * @param sharedNames host names by which callers reach any of its nodes. Every node's certificate
+   *     has them
+   */
+  public record Site(
+      String name,
+      List<Member> nodes,
+      @Nullable List<String> retired,
+      @Nullable List<String> returned,
+      @Nullable List<String> sharedNames) {
+    public Site {
+      require(
+          required(name, "name").matches("[a-z][a-z0-9_-]{0,31}"),
+          "a site's name is a-z, then up to 31 of a-z, 0-9, '_' and '-', unlike '" + name + "'");
+      nodes = List.copyOf(required(nodes, "nodes"));
+      require(
+          !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,
+          "a site has 1 to " + MAX_NODES_PER_SITE + " nodes");
+      List<String> names = nodes.stream().map(Member::name).toList();
+      require(returned == null || names.containsAll(returned), "returned names a site's own nodes");
+      require(
+          sharedNames == null
+              || sharedNames.stream()
+                  .allMatch(
+                      host -> host.matches("[A-Za-z0-9*._-]+") || NetUtil.isValidIpV6Address(host)),
+          "a shared name is a host name or an IP address, with no port");
+      if (retired != null) {
+        require(
+            names.containsAll(retired) && !retired.containsAll(names),
+            "retired names some of a site's nodes, but not all");
+      }
+    }
+
+    public Site(
+        String name,
+        List<Member> nodes,
+        @Nullable List<String> retired,
+        @Nullable List<String> returned) {
+      this(name, nodes, retired, returned, null);
+    }
+
+    public Site(String name, List<Member> nodes, @Nullable List<String> retired) {
+      this(name, nodes, retired, null);
+    }
+
+    public Site(String name, List<Member> nodes) {
+      this(name, nodes, null);
+    }
+
+    public Site withSharedNames(List<String> more) {
+      List<String> all =
+          Stream.concat(requireNonNullElse(sharedNames, List.<String>of()).stream(), more.stream())
+              .distinct()
+              .toList();
+      return new Site(name, nodes, retired, returned, all);
+    }
+
+    /** The name of each node, by its number. */
+    public List<String> nodeNames() {
+      return nodes.stream().map(Member::name).toList();
+    }
+
+    /**
+     * The same, with a tilde before the name of each node that is retired, and then the number of
+     * returns, if any, with a star before it. That list only grows, so its length will do.
+     */
+    public List<String> markedNodeNames() {
+      return Stream.concat(
+              nodeNames().stream()
+                  .map(node -> retired != null && retired.contains(node) ? "~" + node : node),
+              returns().isEmpty() ? Stream.empty() : Stream.of("*" + returns().size()))
+          .toList();
+    }
+
+    List<Integer> returns() {
+      return returned == null ? List.of() : returned.stream().map(nodeNames()::indexOf).toList();
+    }
+
+    /** The numbers of the nodes that are not retired. */
+    public List<Integer> members() {
+      return IntStream.range(0, nodes.size())
+          .filter(number -> retired == null || !retired.contains(nodes.get(number).name()))
+          .boxed()
+          .toList();
+    }
+  }
+
+  /** A node, and where it listens for its peers and for callers. */
+  public record Member(String name, Address peer, Address http, Address grpc) {
+    public Member {
+      require(
+          required(name, "name").matches("[a-z0-9][a-z0-9_-]{0,62}"),
+          "a node's name is 1 to 63 of a-z, 0-9, '_' and '-', unlike '" + name + "'");
+      requireDistinct(
+          List.of(required(peer, "peer"), required(http, "http"), required(grpc, "grpc")),
+          "address");
+    }
+  }
+
+  public ClusterFile(
+      String secret,
+      @Nullable Long retentionS,
+      @Nullable List<String> stewards,
+      int @Nullable [][] rttMs,
+      List<Site> sites) {
+    this(secret, retentionS, stewards, rttMs, null, sites);
+  }
+
+  public ClusterFile(
+      String secret,
+      @Nullable Long retentionS,
+      @Nullable List<String> stewards,
+      int @Nullable [][] rttMs,
+      @Nullable Integer founders,
+      List<Site> sites) {
+    require(!required(secret, "secret").isBlank(), "the secret is empty");
+    sites = List.copyOf(required(sites, "sites"));
+    int size = sites.size();
+    require(
+        size >= 1 && size <= Topology.MAX_SITES, "there are 1 to " + Topology.MAX_SITES + " sites");
+    List<String> names = sites.stream().map(Site::name).toList();
+    List<Member> members = sites.stream().flatMap(site -> site.nodes().stream()).toList();
+    requireDistinct(names, "site");
+    requireDistinct(members.stream().map(Member::name).toList(), "node");
+    requireDistinct(members.stream().map(Member::peer).toList(), "peer address");
+    require(
+        retentionS == null || (retentionS >= 1 && retentionS <= MAX_RETENTION_SECONDS),
+        "retention_s is from 1 to " + MAX_RETENTION_SECONDS);
+    if (stewards != null) {
+      requireDistinct(stewards, "steward");
+      require(
+          !stewards.isEmpty() && names.containsAll(stewards),
+          "stewards are one or more of the sites " + names);
+    }
+    if (rttMs != null) {
+      require(
+          rttMs.length == size && Arrays.stream(rttMs).allMatch(row -> row.length == size),
+          "rtt_ms has a row and a column for each of the " + size + " sites");
+      require(
+          Arrays.stream(rttMs).flatMapToInt(Arrays::stream).allMatch(ms -> ms >= 0 && ms <= 10_000),
+          "rtt_ms holds figures from 0 to 10000");
+    }
+    require(
+        founders == null || (founders >= 1 && founders <= size), "founders is from 1 to " + size);
+    this.founders = founders;
+    this.secret = secret;
+    this.retentionS = retentionS;
+    this.stewards = stewards;
+    this.rttMs = rttMs;
+    this.sites = sites;
+  }
+
+  public static ClusterFile read(Path path) {
+    return JsonFiles.read(path, ClusterFile.class);
+  }
+
+  public void write(Path path) {
+    JsonFiles.write(path, this);
+  }
+
+  /** Adds to an existing file what this one has beyond it, and keeps the file's comments. */
+  public void amend(Path path) {
+    JsonFiles.amend(path, this);
+  }
+
+  public Cluster cluster() {
+    List<Integer> listedCounts = sites.stream().map(site -> site.nodes().size()).toList();
+    return new Cluster(
+        topology(),
+        secret,
+        listedCounts,
+        sites.stream().map(Site::members).toList(),
+        sites.stream().map(Site::returns).toList());
+  }
+
+  public Topology topology() {
+    List<String> names = sites.stream().map(Site::name).toList();
+    int[][] rtt = requireNonNullElse(rttMs, new int[names.size()][names.size()]);
+    long retention = requireNonNullElse(retentionS, Topology.DEFAULT_RETENTION_SECONDS);
+    Topology all =
+        stewards == null
+            ? Topology.withCentralStewards(names, rtt, retention)
+            : new Topology(
+                names, stewards.stream().map(names::indexOf).sorted().toList(), rtt, retention);
+    return all.foundedBy(requireNonNullElse(founders, names.size()));
+  }
+
+  public List<NodeId> nodeIds() {
+    var ids = new ArrayList<NodeId>();
+    for (int site = 0; site < sites.size(); site++) {
+      for (int number = 0; number < sites.get(site).nodes().size(); number++) {
+        ids.add(new NodeId(site, number));
+      }
+    }
+    return ids;
+  }
+
+  public Member member(NodeId id) {
+    return sites.get(id.site()).nodes().get(id.number());
+  }
+
+  public NodeId find(String nodeName) {
+    return nodeIds().stream()
+        .filter(id -> member(id).name().equals(nodeName))
+        .findFirst()
+        .orElseThrow(() -> new SetupException("the cluster file has no node '" + nodeName + "'"));
+  }
+
+  /** Makes sure that a running node can take up the other file in place of this one. */
+  public void checkSuccessor(ClusterFile next, NodeId self) {
+    require(
+        next.sites.size() <= sites.size(),
+        "a new site is taken up only by a restart, as in an upgrade");
+    require(next.identity().equals(identity()), "the secret, sites and stewards cannot change");
+    require(
+        next.nodeIds().containsAll(nodeIds()),
+        "a node that leaves stays listed, and is named in retired");
+    for (int site = 0; site < sites.size(); site++) {
+      List<Integer> earlier = sites.get(site).returns();
+      require(
+          next.sites.get(site).returns().stream().limit(earlier.size()).toList().equals(earlier),
+          "names are only ever appended to returned");
+    }
+    require(
+        next.member(self).equals(member(self)),
+        "a node's own name and addresses change only with a restart");
+  }
+
+  /** A digest of the secret, sites and stewards. */
+  public String identity() {
+    return identityUpTo(sites.size() - 1);
+  }
+
+  /**
+   * What two nodes must agree on before they may talk. It ends with the later of their sites, since
+   * a new site is added to one node's file at a time.
+   */
+  public String identityUpTo(int lastSite) {
+    Topology topology = topology();
+    String text =
+        topology.sites().subList(0, lastSite + 1) + "\n" + topology.stewards() + "\n" + secret;
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "cluster " + identity(); // Never the secret.
+  }
+
+  private static void requireDistinct(List<?> values, String what) {
+    var seen = new HashSet<Object>();
+    values.forEach(value -> require(seen.add(value), what + " '" + value + "' is listed twice"));
+  }
+
+  private static void require(boolean holds, String mistake) {
+    if (!holds) {
+      throw new SetupException(mistake);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.escrow.server.grpc;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Messages;
+import dev.escrow.api.Reply;
+import dev.escrow.api.v1.Balance;
+import dev.escrow.api.v1.BalanceRequest;
+import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.api.v1.LocalBalance;
+import dev.escrow.api.v1.LookupRequest;
+import dev.escrow.api.v1.PurchaseRequest;
+import dev.escrow.api.v1.Receipt;
+import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.api.v1.ReplyBatch;
+import dev.escrow.api.v1.StatusRequest;
+import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.server.ingress.Ingress;
+import dev.escrow.server.ingress.View;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.Channel;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** The service of escrow.proto. Its methods run on the thread of the caller's connection. */
+final class EscrowService extends EscrowGrpc.EscrowImplBase {
+  private final Ingress ingress;
+  private final Set<Exchange> streams = ConcurrentHashMap.newKeySet();
+
+  EscrowService(Ingress ingress) {
+    this.ingress = ingress;
+  }
+
+  void announce() {
+    streams.forEach(Exchange::announce);
+  }
+
+  @Override
+  public void purchase(PurchaseRequest request, StreamObserver<Receipt> out) {
+    answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void redeem(RedeemRequest request, StreamObserver<Receipt> out) {
+    answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void lookup(LookupRequest request, StreamObserver<Receipt> out) {
+    answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void getBalance(BalanceRequest request, StreamObserver<Balance> out) {
+    Call call = Call.balance(request.getAccount());
+    answer(call, 0, out, EscrowService::balance);
+  }
+
+  @Override
+  public void getLocalBalance(BalanceRequest request, StreamObserver<LocalBalance> out) {
+    Call call = Call.localBalance(request.getAccount());
+    answer(call, 0, out, reply -> Messages.toMessage((Reply.LocalBalance) reply));
+  }
+
+  @Override
+  public void status(StatusRequest request, StreamObserver<StatusResponse> out) {
+    View view = ingress.view();
+    StatusResponse.Builder status =
+        StatusResponse.newBuilder()
+            .setSite(view.site())
+            .setName(view.name())
+            .setNumber(view.number())
+            .setReady(view.ready())
+            .setLeader(view.status().leader())
+            .setTerm(view.status().term())
+            .addAllFenced(view.status().fenced())
+            .addAllAlarms(view.alarms())
+            .putAllCounters(view.counters());
+    view.status()
+        .reach()
+        .forEach((site, reach) -> status.putReach(site, reach.name().toLowerCase(Locale.ROOT)));
+    out.onNext(status.build());
+    out.onCompleted();
+  }
+
+  @Override
+  public StreamObserver<CallBatch> exchange(StreamObserver<ReplyBatch> replies) {
+    var out = (ServerCallStreamObserver<ReplyBatch>) replies;
+    var stream =
+        new Exchange(
+            ingress,
+            Credentials.PLACE.get().socket(),
+            Credentials.ACCESS.get(),
+            Credentials.PLACE.get()::charge,
+            KeptBatches.OF_STREAM.get(),
+            out);
+    streams.add(stream);
+    stream.start(() -> streams.remove(stream));
+    return stream;
+  }
+
+  private <T> void answer(
+      Call call, int waitSeconds, StreamObserver<T> out, Function<Reply, T> toMessage) {
+    Channel socket = Credentials.PLACE.get().socket();
+    Ingress.Session session =
+        ingress.open(
+            socket,
+            new Ingress.Listener() {
+              @Override
+              public void reply(long tag, Reply reply) {
+                if (reply instanceof Reply.Problem problem) {
+                  out.onError(Messages.toError(problem));
+                } else {
+                  out.onNext(toMessage.apply(reply));
+                  out.onCompleted();
+                }
+              }
+
+              @Override
+              public void flush() {}
+            });
+    long now = ingress.nanos();
+    long deadlineNanos = now + timeoutNanos(Integer.toUnsignedLong(waitSeconds));
+    Credentials.PLACE.get().owesReplyWithin(deadlineNanos - now);
+    Context.current().addListener(_ -> session.hangUp(), Runnable::run);
+    session.noteArrival();
+    if (waitSeconds == 0) {
+      session.offer(0, call, Credentials.ACCESS.get().get(), now, deadlineNanos);
+    } else {
+      session.offerAwaiting(0, call, Credentials.ACCESS.get(), now, deadlineNanos);
+    }
+    session.submit();
+  }
+
+  /** The shorter of the wait that the caller asked for and its deadline, if it gave either. */
+  private static long timeoutNanos(long waitSeconds) {
+    Deadline deadline = Context.current().getDeadline();
+    if (deadline == null && waitSeconds == 0) {
+      return CallBatches.DEFAULT_TIMEOUT_NANOS;
+    }
+    long nanos = CallBatches.MAX_TIMEOUT_NANOS;
+    if (waitSeconds > 0) {
+      nanos = Math.min(nanos, SECONDS.toNanos(waitSeconds));
+    }
+    return deadline == null ? nanos : Math.min(nanos, deadline.timeRemaining(NANOSECONDS));
+  }
+
+  private static Receipt receipt(Reply reply) {
+    return Messages.toMessage((Reply.Yes) reply);
+  }
+
+  private static Balance balance(Reply reply) {
+    return reply instanceof Reply.PartialBalance partial
+        ? Messages.toMessage(partial)
+        : Messages.toMessage((Reply.Balance) reply);
+  }
+}

@@ -1,0 +1,433 @@
+package dev.escrow.server.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.server.ingress.BufferAge;
+import dev.escrow.server.ingress.Ingress;
+import dev.escrow.server.machine.Arrivals;
+import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Guard;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundInvoker;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/1.1 connection. Pipelined calls run at once and are answered in order.
+ *
+ * <p>A caller can make it hold only so much: it stops decoding while {@link #MAX_PIPELINED}
+ * requests are unanswered, stops answering while the caller does not read, and closes once a whole
+ * {@link #PATIENCE_SECONDS} has passed with no answer, be the caller idle, slow to send or deaf.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements Ingress.Listener {
+  private static final int MAX_PIPELINED = 256;
+  static final int SOCKET_BYTES = 128 << 10;
+
+  /** A paused connection reads on for so long, in order to see its caller hang up. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** More than can wait undecoded: the socket's, which Linux doubles, those, a read and TLS's. */
+  private static final int MOST_WAITING_BYTES = 512 << 10;
+
+  static final int PATIENCE_SECONDS = 60;
+  private static final int LINGER_SECONDS = 2;
+  private static final int MAX_BODY_BYTES = 4 << 10;
+  private static final int TURN_BYTES = 256;
+
+  /** A header of four bytes takes over a hundred on the heap. */
+  private static final int HEAP_BYTES_PER_BYTE = 32;
+
+  private static final AsciiString PREFER = AsciiString.cached("prefer");
+
+  /** A request's place in the line of responses. */
+  private static final class Turn {
+    HttpVersion version = HttpVersion.HTTP_1_1;
+    boolean keepAlive;
+    boolean headOnly;
+    boolean purchase;
+    int answerBytes;
+    @Nullable String reader;
+    @Nullable Supplier<FullHttpResponse> response;
+  }
+
+  private final Channel socket;
+  private final Ingress ingress;
+  private final Router router;
+  private final ConnectionLimit.@Nullable Place place;
+  private final Ingress.Session session;
+  private final Guard.Checker checker;
+  private final ArrayDeque<Turn> line = new ArrayDeque<>();
+  private final Turn[] turnByTag = new Turn[MAX_PIPELINED];
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final BufferAge age = new BufferAge(MOST_WAITING_BYTES);
+
+  /** The request that is being decoded reached this machine no sooner. */
+  private long earliestNanos;
+
+  /**
+   * How long the TLS handshake took, until the first request is taken. That request is dated so
+   * much earlier, because a proxy holds it meanwhile and may send it after its caller has given up.
+   */
+  private long handshakeNanos;
+
+  private long openedNanos;
+  private @Nullable HttpRequest request;
+  private int nextTag;
+  private long unfinishedBytes;
+  private long answerBytes;
+  private boolean paused;
+  private boolean ending;
+  private boolean inputEnded;
+  private boolean lingering;
+  private boolean flushing;
+  private boolean answeredLately;
+
+  private HttpConnection(Channel socket, Ingress ingress, ConnectionLimit limit) {
+    this.socket = socket;
+    this.ingress = ingress;
+    this.router = new Router(ingress);
+    this.place = limit.placeOf(socket.remoteAddress());
+    this.session = ingress.open(socket, this);
+    this.checker = ingress.guard().newChecker();
+    earliestNanos = ingress.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
+  }
+
+  static void serve(Channel socket, Ingress ingress, ConnectionLimit limit) {
+    var connection = new HttpConnection(socket, ingress, limit);
+    socket.pipeline().addLast(connection.new Decoder(), new HttpResponseEncoder(), connection);
+    var check =
+        socket
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                connection::closeIfStalled, PATIENCE_SECONDS, PATIENCE_SECONDS, SECONDS);
+    socket.closeFuture().addListener(closed -> check.cancel(false));
+    socket.closeFuture().addListener(closed -> connection.session.hangUp());
+  }
+
+  /** About what the socket's requests take on the heap, from their first byte to their answers. */
+  static long objectBytes(Channel socket) {
+    HttpConnection connection = socket.pipeline().get(HttpConnection.class);
+    return connection == null
+        ? 0
+        : connection.unfinishedBytes * HEAP_BYTES_PER_BYTE
+            + (long) connection.line.size() * TURN_BYTES
+            + connection.answerBytes;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (ending) {
+      return;
+    }
+    if (part.decoderResult().cause() instanceof TooLongFrameException) {
+      abandon(Code.TOO_LARGE, "the request line may be 4 KiB, and the headers 8 KiB");
+    } else if (part.decoderResult().isFailure()) {
+      abandon(Code.INVALID, "this is not HTTP/1.1");
+    } else if (part instanceof HttpRequest head) {
+      begin(head);
+    } else if (part instanceof HttpContent content) {
+      if (fits((long) body.size() + content.content().readableBytes())) {
+        body.writeBytes(ByteBufUtil.getBytes(content.content()));
+        if (content instanceof LastHttpContent) {
+          take(requireNonNull(request));
+        }
+      }
+    }
+  }
+
+  private void begin(HttpRequest head) {
+    request = head;
+    body.reset();
+    List<String> codings = head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
+    if (head.protocolVersion().majorVersion() != 1) {
+      abandon(Code.INVALID, "this port speaks HTTP/1.1; gRPC has a port of its own");
+    } else if (!codings.isEmpty() && !String.join(",", codings).equalsIgnoreCase("chunked")) {
+      abandon(Code.INVALID, "the only Transfer-Encoding is chunked");
+    } else if (fits(HttpUtil.getContentLength(head, 0L))
+        && HttpUtil.is100ContinueExpected(head)
+        && line.isEmpty()) {
+      socket.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private boolean fits(long bodyBytes) {
+    if (bodyBytes > MAX_BODY_BYTES) {
+      abandon(Code.TOO_LARGE, "a body may be " + MAX_BODY_BYTES + " bytes");
+    }
+    return !ending;
+  }
+
+  private void take(HttpRequest head) {
+    request = null;
+    unfinishedBytes = 0;
+    long heldNanos = handshakeNanos;
+    handshakeNanos = 0;
+    var turn = new Turn();
+    turn.version = head.protocolVersion();
+    turn.keepAlive = HttpUtil.isKeepAlive(head);
+    turn.headOnly = head.method().equals(HttpMethod.HEAD);
+    turn.reader = Console.reader(head, ingress);
+    enqueue(turn);
+    String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    Access access =
+        place == null ? checker.check(authorization) : checker.check(authorization, place);
+    int tag = nextTag;
+    nextTag = (nextTag + 1) % MAX_PIPELINED;
+    switch (router.route(head, body.toByteArray(), access)) {
+      case Router.Page page -> turn.response = page.response();
+      case Router.Errand errand -> {
+        turn.answerBytes = errand.answerBytes();
+        answerBytes += turn.answerBytes;
+        ingress.order(
+            orders -> {
+              // Answers must not pile up for a connection that was closed for holding too much.
+              if (errand.answerBytes() == 0 || socket.isActive()) {
+                errand.run(orders, response -> respondLater(turn, response));
+              }
+            });
+      }
+      case Router.ToNode(Call call) -> {
+        turn.purchase = call.kind() == Call.Kind.PURCHASE;
+        turnByTag[tag] = turn;
+        long now = ingress.nanos();
+        earliestNanos = age.earliestOfTaken(earliestNanos, now);
+        session.noteArrival(earliestNanos - Math.clamp(earliestNanos - openedNanos, 0, heldNanos));
+        long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
+        if (waitNanos > 0) {
+          if (place != null && access instanceof Access.Granted) {
+            place.owesReplyWithin(waitNanos);
+          }
+          session.offerAwaiting(
+              tag, call, () -> checker.check(authorization), now, now + waitNanos);
+        } else {
+          session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);
+        }
+      }
+    }
+  }
+
+  private void respondLater(Turn turn, Supplier<FullHttpResponse> response) {
+    socket
+        .eventLoop()
+        .execute(
+            () -> {
+              turn.response = response;
+              flush();
+            });
+  }
+
+  /** There is no telling where the next request starts, so this answer is the last. */
+  private void abandon(Code code, String detail) {
+    var turn = new Turn();
+    turn.headOnly = request != null && request.method().equals(HttpMethod.HEAD);
+    turn.response = Router.problem(new Reply.Problem(code, detail)).response();
+    enqueue(turn);
+  }
+
+  private void enqueue(Turn turn) {
+    line.add(turn);
+    ending = !turn.keepAlive;
+    paused |= line.size() == MAX_PIPELINED;
+  }
+
+  @Override
+  public void reply(long tag, Reply reply) {
+    Turn turn = turnByTag[(int) tag];
+    if (reply instanceof Reply.Problem problem && problem.code() == Code.NOT_FOUND) {
+      turn.response = () -> Problems.notCharged(ingress.view().lookupHorizonSeconds());
+    } else {
+      turn.response = () -> Responses.of(reply, turn.purchase);
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (flushing) {
+      return; // Writing changes writability, which comes back here.
+    }
+    flushing = true;
+    do {
+      while (isAnswerDue()) {
+        write(line.remove());
+      }
+      socket.flush();
+    } while (isAnswerDue());
+    flushing = false;
+    if (line.isEmpty() && (ending || (inputEnded && !paused))) {
+      socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> closeInStages());
+    } else if (paused && line.size() <= MAX_PIPELINED / 2) {
+      socket.eventLoop().execute(this::resume);
+    }
+  }
+
+  /**
+   * Closes the sending side first, and drops what still arrives. Closing a socket with unread bytes
+   * resets it, which can destroy the last answer on its way: RFC 9112, section 9.6.
+   */
+  private void closeInStages() {
+    if (inputEnded || !(socket instanceof DuplexChannel duplex)) {
+      socket.close();
+    } else if (!lingering) {
+      lingering = true;
+      SslHandler tls = socket.pipeline().get(SslHandler.class);
+      (tls == null ? socket.newSucceededFuture() : tls.closeOutbound())
+          .addListener(_ -> duplex.shutdownOutput());
+      var limit = socket.eventLoop().schedule(() -> socket.close(), LINGER_SECONDS, SECONDS);
+      socket.closeFuture().addListener(_ -> limit.cancel(false));
+    }
+  }
+
+  private boolean isAnswerDue() {
+    return !line.isEmpty() && line.element().response != null && socket.isWritable();
+  }
+
+  private void write(Turn turn) {
+    FullHttpResponse response = requireNonNull(turn.response).get();
+    if (line.isEmpty() && ingress.isDraining()) {
+      // The caller then takes its next request elsewhere, and none is in flight when this node
+      // ends.
+      turn.keepAlive = false;
+      ending = true;
+    }
+    HttpUtil.setKeepAlive(response.headers(), turn.version, turn.keepAlive);
+    if (turn.reader != null) {
+      response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, turn.reader);
+    }
+    if (turn.headOnly) {
+      response.content().clear();
+    }
+    socket.write(response, socket.voidPromise());
+    answerBytes -= turn.answerBytes;
+    answeredLately = true;
+  }
+
+  private void resume() {
+    if (paused && line.size() < MAX_PIPELINED && socket.isActive()) {
+      paused = false;
+      // The decoder is woken from behind TLS, which would swallow an empty buffer.
+      ChannelHandlerContext tls = socket.pipeline().context(SslHandler.class);
+      ChannelInboundInvoker source = tls == null ? socket.pipeline() : tls;
+      source.fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+    }
+  }
+
+  private void closeIfStalled() {
+    if (!answeredLately && session.openCalls() == 0) {
+      socket.close();
+    }
+    answeredLately = false;
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // After the other connections that are ready, so that their calls wake the loop only once.
+    socket.eventLoop().execute(session::submit);
+    flush();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (socket.isWritable()) {
+      flush();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    HttpListener.report(cause);
+    socket.close();
+  }
+
+  /**
+   * Leaves what it has read undecoded while the connection is paused, and soon asks for no more.
+   */
+  private final class Decoder extends HttpRequestDecoder {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+      // What was left undecoded keeps its date, which later reads say nothing about.
+      if (!paused && ((ByteBuf) bytes).isReadable()) {
+        long sinceNanos = Arrivals.earliestNanos().orElse(earliestNanos);
+        earliestNanos = sinceNanos - earliestNanos > 0 ? sinceNanos : earliestNanos;
+      }
+      super.channelRead(context, bytes);
+      socket.config().setAutoRead(!paused || actualReadableBytes() < READ_AHEAD_BYTES);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+        throws Exception {
+      if (ending) {
+        in.skipBytes(in.readableBytes());
+      } else if (!paused) {
+        int before = in.readableBytes();
+        super.decode(context, in, out);
+        unfinishedBytes += before - in.readableBytes();
+        age.take(before - in.readableBytes());
+      }
+    }
+
+    /** Netty's decoder drops what it holds at the end of the input, so a paused one is not told. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        openedNanos = Arrivals.openedNanos(socket);
+        handshakeNanos = ingress.nanos() - openedNanos;
+      } else if (event instanceof ChannelInputShutdownEvent
+          || event instanceof SslCloseCompletionEvent) {
+        session.hangUp(); // A caller that has closed its socket looks the same.
+        if (!paused) {
+          super.userEventTriggered(context, event);
+        }
+        inputEnded = true;
+        ending |= event instanceof SslCloseCompletionEvent; // Our TLS then sends no more either.
+        context.fireChannelReadComplete();
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+      if (paused) {
+        discardSomeReadBytes();
+        context.fireChannelReadComplete();
+      } else {
+        super.channelReadComplete(context);
+      }
+    }
+  }
+}

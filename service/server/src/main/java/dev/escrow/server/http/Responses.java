@@ -1,0 +1,292 @@
+package dev.escrow.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.escrow.api.Reply;
+import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.AdminApi;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.ingress.HotAccounts;
+import dev.escrow.server.ingress.Ingress;
+import dev.escrow.server.ingress.View;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** Replies in their HTTP form. */
+final class Responses {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  private record DateHeader(long second, AsciiString text) {}
+
+  private static volatile DateHeader lastDate = new DateHeader(0, AsciiString.EMPTY_STRING);
+
+  private Responses() {}
+
+  interface Members {
+    void write(JsonGenerator out) throws IOException;
+  }
+
+  static FullHttpResponse of(Reply reply, boolean isPurchase) {
+    return switch (reply) {
+      case Reply.Problem problem -> Problems.of(problem);
+      case Reply.Yes yes ->
+          json(
+              out -> {
+                out.writeNumberField("units", yes.units());
+                if (!isPurchase) {
+                  out.writeStringField("site", yes.site());
+                }
+                out.writeBooleanField("replayed", yes.replayed());
+              });
+      case Reply.Balance balance ->
+          json(
+              out -> {
+                out.writeNumberField("purchased", balance.purchased());
+                out.writeNumberField("redeemed", balance.redeemed());
+                out.writeNumberField("remaining", balance.remaining());
+                out.writeObjectField("held", balance.held());
+                out.writeBooleanField("complete", true);
+              });
+      case Reply.PartialBalance partial ->
+          json(
+              out -> {
+                if (partial.totals().isPresent()) {
+                  Reply.UncheckedTotals totals = partial.totals().get();
+                  out.writeNumberField("purchased", totals.purchased());
+                  out.writeNumberField("redeemed", totals.redeemed());
+                  out.writeNumberField("remaining", totals.remaining());
+                  out.writeNumberField("unchecked", totals.unchecked());
+                }
+                out.writeObjectField("held", partial.held());
+                out.writeBooleanField("complete", false);
+              });
+      case Reply.LocalBalance local ->
+          json(
+              out -> {
+                out.writeStringField("site", local.site());
+                out.writeNumberField("held", local.held());
+              });
+    };
+  }
+
+  static FullHttpResponse done(Reply.Yes yes) {
+    return json(out -> out.writeBooleanField("replayed", yes.replayed()));
+  }
+
+  /** The reply to {@link AdminApi#reconcile}. */
+  static FullHttpResponse purchaseState(Reply reply) {
+    if (reply instanceof Reply.Yes yes) {
+      return purchaseState("credited", yes.units());
+    }
+    var problem = (Reply.Problem) reply;
+    return switch (problem.code()) {
+      case EXPIRED -> purchaseState("blocked", 0);
+      case NOT_FOUND -> purchaseState("unknown", 0);
+      default -> Problems.of(problem);
+    };
+  }
+
+  private static FullHttpResponse purchaseState(String state, long units) {
+    return json(
+        out -> {
+          out.writeStringField("state", state);
+          out.writeNumberField("units", units);
+        });
+  }
+
+  static FullHttpResponse declaredLost(String node) {
+    return json(out -> out.writeStringField("lost", node));
+  }
+
+  static FullHttpResponse confirmed(String site) {
+    return json(out -> out.writeStringField("confirmed", site));
+  }
+
+  static FullHttpResponse survey(AdminApi.Survey survey) {
+    return json(
+        out -> {
+          out.writeObjectField("accounts", survey.page().losses());
+          out.writeArrayFieldStart("parts");
+          for (Loss.Part part : survey.page().parts()) {
+            writePart(part, out);
+          }
+          out.writeEndArray();
+          out.writeObjectField("lost_books", survey.lostBooks());
+          out.writeObjectField("suspended", survey.suspended());
+          out.writeObjectField("fenced", survey.fenced());
+          out.writeBooleanField("counting", survey.counting());
+          if (survey.page().next() != Loss.Page.END) {
+            out.writeNumberField("next", survey.page().next());
+          }
+          if (survey.heir() != null) {
+            out.writeStringField("heir", survey.heir());
+          }
+        });
+  }
+
+  private static void writePart(Loss.Part part, JsonGenerator out) throws IOException {
+    HexFormat hex = HexFormat.of();
+    out.writeStartObject();
+    out.writeStringField(
+        "key", hex.toHexDigits(part.account().high()) + hex.toHexDigits(part.account().low()));
+    if (part.name() != null) {
+      out.writeStringField("account", part.name());
+    }
+    out.writeNumberField("units", part.units());
+    out.writeEndObject();
+  }
+
+  static FullHttpResponse status(View view) {
+    return json(out -> writeStatus(view, out));
+  }
+
+  private static void writeStatus(View view, JsonGenerator out) throws IOException {
+    out.writeStringField("site", view.site());
+    out.writeStringField("name", view.name());
+    out.writeNumberField("number", view.number());
+    out.writeBooleanField("ready", view.ready());
+    out.writeBooleanField("leads", view.leads());
+    out.writeNumberField("leader", view.status().leader());
+    out.writeNumberField("term", view.status().term());
+    var progress = view.status().progress();
+    out.writeNumberField("applied_index", progress.appliedIndex());
+    if (view.newestEntry() != null) {
+      out.writeStringField("newest_entry", view.newestEntry().toString());
+    }
+    out.writeObjectField("members", progress.members().stream().sorted().toList());
+    out.writeObjectField("lag", progress.lagByMember());
+    out.writeObjectFieldStart("reach");
+    for (var site : view.status().reach().entrySet()) {
+      out.writeStringField(site.getKey(), site.getValue().name().toLowerCase(Locale.ROOT));
+    }
+    out.writeEndObject();
+    out.writeObjectField("fenced", view.status().fenced());
+    out.writeBooleanField("counting", view.status().counting());
+    out.writeObjectField("alarms", view.alarms());
+    out.writeObjectField("counters", view.counters());
+  }
+
+  /** The cluster file, less its secret and the addresses that callers do not use. */
+  static FullHttpResponse cluster(View view) {
+    ClusterFile file = view.file();
+    Topology topology = file.topology().without(view.status().fenced());
+    return json(
+        out -> {
+          out.writeArrayFieldStart("sites");
+          for (int number = 0; number < topology.size(); number++) {
+            ClusterFile.Site site = file.sites().get(number);
+            out.writeStartObject();
+            out.writeStringField("name", site.name());
+            out.writeBooleanField("steward", topology.isSteward(number));
+            out.writeBooleanField("fenced", topology.roster().isFenced(number));
+            out.writeObjectField("rtt_ms", topology.rttMillis()[number]);
+            out.writeArrayFieldStart("nodes");
+            for (int member : site.members()) {
+              out.writeStartObject();
+              out.writeStringField("name", site.nodes().get(member).name());
+              out.writeNumberField("number", member);
+              out.writeStringField("http", site.nodes().get(member).http().toString());
+              out.writeEndObject();
+            }
+            out.writeEndArray();
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+        });
+  }
+
+  static FullHttpResponse activity(Ingress ingress) {
+    return json(
+        out -> {
+          out.writeNumberField("uptime_ms", ManagementFactory.getRuntimeMXBean().getUptime());
+          out.writeObjectFieldStart("status");
+          writeStatus(ingress.view(), out);
+          out.writeEndObject();
+          out.writeObjectField("redemptions", ingress.metrics().redemptions());
+          out.writeArrayFieldStart("waits");
+          for (ClassicHistogramBucket bucket : ingress.metrics().redemptionWaits()) {
+            out.writeStartObject();
+            if (Double.isFinite(bucket.getUpperBound())) {
+              out.writeNumberField("up_to_ms", bucket.getUpperBound() * 1000);
+            }
+            out.writeNumberField("count", bucket.getCount());
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+          out.writeObjectFieldStart("hottest");
+          for (HotAccounts.Heat heat : ingress.hottestAccounts()) {
+            out.writeNumberField(heat.account(), heat.perSecond());
+          }
+          out.writeEndObject();
+        });
+  }
+
+  static FullHttpResponse ok() {
+    return ok(HttpHeaderValues.TEXT_PLAIN, "ok\n".getBytes(UTF_8));
+  }
+
+  static FullHttpResponse ok(CharSequence contentType, byte[] body) {
+    return response(HttpResponseStatus.OK, contentType, body);
+  }
+
+  private static FullHttpResponse json(Members members) {
+    return ok(HttpHeaderValues.APPLICATION_JSON, object(members));
+  }
+
+  static FullHttpResponse response(
+      HttpResponseStatus status, CharSequence contentType, byte[] body) {
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .add(HttpHeaderNames.DATE, date())
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    return response;
+  }
+
+  private static AsciiString date() {
+    Instant now = Instant.now();
+    DateHeader date = lastDate;
+    if (date.second != now.getEpochSecond()) {
+      date =
+          new DateHeader(
+              now.getEpochSecond(), AsciiString.of(DateFormatter.format(Date.from(now))));
+      lastDate = date;
+    }
+    return date.text;
+  }
+
+  static byte[] object(Members members) {
+    var bytes = new ByteArrayOutputStream(64);
+    try (JsonGenerator out = JSON.createGenerator(bytes)) {
+      out.writeStartObject();
+      members.write(out);
+      out.writeEndObject();
+      out.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+}

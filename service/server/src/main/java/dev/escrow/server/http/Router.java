@@ -1,0 +1,332 @@
+package dev.escrow.server.http;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.node.AdminApi;
+import dev.escrow.server.ingress.Ingress;
+import dev.escrow.server.ingress.Metrics;
+import dev.escrow.server.ingress.View;
+import dev.escrow.server.security.Access;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What each request means. docs/openapi.yaml says the same for callers. */
+final class Router {
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString REQUIRE_READY = AsciiString.cached("escrow-require-ready");
+
+  /** Who answers a request. */
+  sealed interface Route {}
+
+  record ToNode(Call call) implements Route {}
+
+  /** The door itself, which makes the response only once there is room to send it. */
+  record Page(Supplier<FullHttpResponse> response) implements Route {}
+
+  /** The node's {@link AdminApi}, on its loop. */
+  non-sealed interface Errand extends Route {
+    void run(AdminApi orders, Consumer<Supplier<FullHttpResponse>> respond);
+
+    /** The most memory that its answer takes until it is sent, if that is worth counting. */
+    default int answerBytes() {
+      return 0;
+    }
+  }
+
+  private final Ingress ingress;
+
+  Router(Ingress ingress) {
+    this.ingress = ingress;
+  }
+
+  Route route(HttpRequest request, byte[] body, Access access) {
+    if (Console.isPreflight(request)) {
+      return new Page(Console::preflight);
+    }
+    if (request.headers().contains(REQUIRE_READY) && !ingress.view().ready()) {
+      // A proxy without health checks judges nodes by status, and healthy nodes send 503s too.
+      Reply.Problem unready = unready(ingress.view());
+      return new Page(() -> Problems.of(HttpResponseStatus.BAD_GATEWAY, unready));
+    }
+    Target target = Target.of(request.uri());
+    if (target.segment(0).equals("v1")) {
+      Page objection = HeaderChecks.objection(request);
+      return objection == null ? api(new Request(request, target, body, access)) : objection;
+    }
+    String path = target.path();
+    return switch (path) {
+      case "/livez" -> get(request, new Page(this::liveness));
+      case "/readyz" -> get(request, new Page(this::readiness));
+      case "/metrics" -> get(request, new Page(this::metrics));
+      case "/console" -> get(request, new Page(Console::redirect));
+      default ->
+          Console.has(path) ? get(request, new Page(() -> Console.file(path))) : noSuchPath();
+    };
+  }
+
+  /** A request whose path is {@code /v1/COLLECTION/NAME/ACTION/ID}, or the start of that. */
+  private record Request(HttpRequest head, Target target, byte[] body, Access access) {
+    /** How many segments follow the collection. */
+    int depth() {
+      return target.segments().size() - 2;
+    }
+
+    String name() {
+      return target.segment(2);
+    }
+
+    String action() {
+      return target.segment(3);
+    }
+
+    boolean is(HttpMethod method) {
+      return head.method().equals(method);
+    }
+  }
+
+  /** Reads the rest of a request, once its caller is known to have a token. */
+  private interface Reader {
+    Route read() throws InvalidRequestException;
+  }
+
+  private Route api(Request request) {
+    String collection = request.target.segment(1);
+    if (request.depth() > 0) {
+      return switch (collection) {
+        case "accounts" -> account(request);
+        case "sites" -> site(request);
+        case "nodes" ->
+            request.depth() == 2 && request.action().equals("lost")
+                ? order(request, () -> AdminRoutes.declareLost(request.name(), ingress.view()))
+                : noSuchPath();
+        default -> noSuchPath();
+      };
+    }
+    Access access = request.access;
+    return switch (collection) {
+      case "losses" -> survey(null, request);
+      case "status" -> get(request.head, status(access));
+      case "cluster" -> get(request.head, watch(access, () -> Responses.cluster(ingress.view())));
+      case "activity" -> get(request.head, watch(access, () -> Responses.activity(ingress)));
+      default -> noSuchPath();
+    };
+  }
+
+  private Route site(Request request) {
+    String site = request.name();
+    if (request.depth() == 3 && request.action().equals("nodes")) {
+      String names = request.target.segment(4);
+      return order(
+          request,
+          () ->
+              AdminRoutes.confirmNodes(
+                  site, names, RequestBodies.newestEntry(request.body), ingress.view()));
+    }
+    return switch (request.depth() == 2 ? request.action() : "") {
+      case "holdings" -> survey(site, request);
+      case "fence" -> order(request, () -> AdminRoutes.fence(site, false));
+      case "fence-as-minority" -> order(request, () -> AdminRoutes.fence(site, true));
+      case "reopen" -> order(request, () -> AdminRoutes.reopen(site));
+      default -> noSuchPath();
+    };
+  }
+
+  /** A node that is catching up would list too little. */
+  private Route survey(@Nullable String site, Request request) {
+    View view = ingress.view();
+    Route route =
+        view.ready()
+            ? AdminRoutes.survey(site, request.target.parameters())
+            : problem(unready(view));
+    return get(request.head, unless(request.access.objectionToWatching(), route));
+  }
+
+  /** Orders are PUTs, because a browser sends none to another origin unasked. */
+  private static Route order(Request request, Reader errand) {
+    if (!request.is(HttpMethod.PUT)) {
+      return wrongMethod("PUT");
+    }
+    return forAdmin(
+        request,
+        () -> {
+          refuseParameters(request);
+          return errand.read();
+        });
+  }
+
+  private static Route forAdmin(Request request, Reader errand) {
+    Reply.Problem objection = request.access.objectionToOrders();
+    try {
+      return objection == null ? errand.read() : problem(objection);
+    } catch (InvalidRequestException mistake) {
+      return problem(mistake.problem());
+    }
+  }
+
+  private Route account(Request request) {
+    if (request.depth() == 1) {
+      return reads(request.head)
+          ? call(Call.Kind.BALANCE, request, () -> balance(request))
+          : wrongMethod("GET, HEAD");
+    }
+    boolean endsHere = request.depth() == 2;
+    return switch (request.action()) {
+      case "redemptions" -> redemptions(request);
+      case "blocked-purchases" -> blockedPurchase(request);
+      case String action when endsHere && action.equals("purchases") ->
+          request.is(HttpMethod.POST) ? write(Call.Kind.PURCHASE, request) : wrongMethod("POST");
+      case String action when endsHere && action.equals("credit") ->
+          order(
+              request, () -> AdminRoutes.credit(request.name(), RequestBodies.units(request.body)));
+      // A proxy makes such a path of a lookup of the ID "../x", and a 404 would say "not charged".
+      default ->
+          problem(
+              new Reply.Problem(
+                  Code.INVALID,
+                  "an account has no such path; if this was a lookup, send its ID in an Idempotency-Key header"));
+    };
+  }
+
+  private static Route balance(Request request) throws InvalidRequestException {
+    return switch (request.target.parameters()) {
+      case "" -> new ToNode(Call.balance(request.name()));
+      case "view=local" -> new ToNode(Call.localBalance(request.name()));
+      default -> throw new InvalidRequestException("the only query is view=local");
+    };
+  }
+
+  private Route redemptions(Request request) {
+    if (reads(request.head)) {
+      return call(
+          Call.Kind.LOOKUP,
+          request,
+          () -> new ToNode(Call.lookup(request.name(), namedId(request))));
+    }
+    if (request.depth() > 2) {
+      return wrongMethod("GET, HEAD");
+    }
+    return request.is(HttpMethod.POST)
+        ? write(Call.Kind.REDEEM, request)
+        : wrongMethod("GET, HEAD, POST");
+  }
+
+  private Route write(Call.Kind kind, Request request) {
+    return call(
+        kind,
+        request,
+        () -> {
+          refuseParameters(request);
+          String id = RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY));
+          return new ToNode(new Call(kind, request.name(), id, RequestBodies.units(request.body)));
+        });
+  }
+
+  /** A GET only asks what is known of the ID. */
+  private static Route blockedPurchase(Request request) {
+    boolean block = request.is(HttpMethod.PUT);
+    return block || reads(request.head)
+        ? forAdmin(request, () -> AdminRoutes.reconcile(request.name(), namedId(request), block))
+        : wrongMethod("GET, HEAD, PUT");
+  }
+
+  /** A write takes no parameters, because one that it ignored might have asked for a dry run. */
+  private static void refuseParameters(Request request) throws InvalidRequestException {
+    if (request.target.hasParameters()) {
+      throw new InvalidRequestException("this call takes no query parameters, and has no dry run");
+    }
+  }
+
+  /**
+   * The ID that a request asks about, from its path or else its header. An ID in a path must be one
+   * segment with nothing after it. A bare slash shows that the caller did not encode the ID, or
+   * that a proxy decoded it and may have merged slashes, so the answer could be about another ID.
+   */
+  private static String namedId(Request request) throws InvalidRequestException {
+    if (request.depth() == 2) {
+      refuseParameters(request);
+      return RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY));
+    }
+    Target target = request.target;
+    if (request.depth() > 3 || target.query() != null || target.path().contains("#")) {
+      throw new InvalidRequestException(
+          "the ID in this path has a '/', '?' or '#' that is not percent-encoded, so a proxy may have altered it; leave it out of the path, and send it in an Idempotency-Key header");
+    }
+    return target.segment(4);
+  }
+
+  /** A stranger learns only that it is one, and its body is not parsed. */
+  private Route call(Call.Kind kind, Request request, Reader reader) {
+    Reply.Problem problem;
+    if (request.access instanceof Access.Denied denied) {
+      problem = denied.problem();
+    } else {
+      try {
+        return reader.read();
+      } catch (InvalidRequestException mistake) {
+        problem = mistake.problem();
+      }
+    }
+    ingress.metrics().count(kind, problem);
+    return problem(problem);
+  }
+
+  private Route status(Access access) {
+    return access instanceof Access.Denied denied
+        ? problem(denied.problem())
+        : new Page(() -> Responses.status(ingress.view()));
+  }
+
+  private static Route watch(Access access, Supplier<FullHttpResponse> response) {
+    return unless(access.objectionToWatching(), new Page(response));
+  }
+
+  private static Route unless(Reply.@Nullable Problem objection, Route route) {
+    return objection == null ? route : problem(objection);
+  }
+
+  private FullHttpResponse liveness() {
+    View view = ingress.view();
+    return view.state() == View.State.HUNG ? Problems.of(unready(view)) : Responses.ok();
+  }
+
+  private FullHttpResponse readiness() {
+    View view = ingress.view();
+    return view.ready() ? Responses.ok() : Problems.of(unready(view));
+  }
+
+  private static Reply.Problem unready(View view) {
+    return new Reply.Problem(Code.UNAVAILABLE, view.whyUnready());
+  }
+
+  private FullHttpResponse metrics() {
+    return Responses.ok(
+        Metrics.CONTENT_TYPE, ingress.metrics().scrape(ingress.view(), ingress.nanos()));
+  }
+
+  private static Route get(HttpRequest request, Route route) {
+    return reads(request) ? route : wrongMethod("GET, HEAD");
+  }
+
+  private static boolean reads(HttpRequest request) {
+    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+  }
+
+  private static Route wrongMethod(String allowed) {
+    return new Page(() -> Problems.wrongMethod(allowed));
+  }
+
+  private static Route noSuchPath() {
+    return new Page(Problems::noSuchPath);
+  }
+
+  static Page problem(Reply.Problem problem) {
+    return new Page(() -> Problems.of(problem));
+  }
+}

@@ -1,0 +1,449 @@
+package dev.escrow.server.ingress;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.api.Behind;
+import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.host.Loop;
+import dev.escrow.node.AdminApi;
+import dev.escrow.node.request.Caller;
+import dev.escrow.node.request.Intake;
+import dev.escrow.server.machine.Arrivals;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Guard;
+import io.netty.channel.Channel;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What lies between the doors and the node. Doors read and write on threads of their own, so that a
+ * flood of callers cannot delay a heartbeat; calls cross to the loop and back in batches.
+ *
+ * <p>The node sheds the load that its log cannot carry. What the doors cannot even read in time is
+ * shed here, before it is fingerprinted.
+ */
+public final class Ingress {
+  /**
+   * The node sheds load long before this. It bounds what can pile up behind a stalled loop. One
+   * token may have half of it.
+   */
+  private static final int MAX_OPEN_CALLS = 400_000;
+
+  private static final long TOKEN_REVIEW_MILLIS = 250;
+
+  /**
+   * How long an answer that invites a retry is held for a caller who cannot confirm an attempt.
+   * Doors date calls a little too early, so a retry that came any sooner would seem to have been
+   * overtaken by that answer, and be told "unavailable": see journal/only-the-caller-revives.md.
+   */
+  private static final long REFUSAL_HOLD_MILLIS = Arrivals.SWEEP_MILLIS + 10;
+
+  private static final long SLOW_REFUSAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final Reply.Problem FULL =
+      new Reply.Problem(Code.OVERLOADED, "this node has too many calls open");
+  private static final Reply.Problem BEHIND =
+      new Reply.Problem(Code.OVERLOADED, "this node is behind with its calls");
+  private static final Reply.Problem STOPPING =
+      new Reply.Problem(Code.UNAVAILABLE, "this node is stopping; try another");
+
+  private final Loop loop;
+  private final Backend backend;
+  private final Guard guard;
+  private final Metrics metrics;
+  private final Supplier<View> view;
+  private final HotAccounts hotAccounts;
+  private final Shares openCalls = new Shares(MAX_OPEN_CALLS);
+  private final Map<ScheduledExecutorService, Laps> lapsByThread = new ConcurrentHashMap<>();
+  private volatile boolean draining;
+  private volatile boolean closed;
+
+  public Ingress(Loop loop, Backend backend, Guard guard, Metrics metrics, Supplier<View> view) {
+    this.loop = loop;
+    this.backend = backend;
+    this.guard = guard;
+    this.metrics = metrics;
+    this.view = view;
+    hotAccounts = new HotAccounts(loop.nanos());
+  }
+
+  /** One connection's end of a session. Its methods run on that connection's thread. */
+  public interface Listener {
+    void reply(long tag, Reply reply);
+
+    /** Follows each run of replies. */
+    void flush();
+
+    /**
+     * From any thread: whether the caller itself can be asked. A proxy would answer a probe of the
+     * connection.
+     */
+    default boolean answersQuestions() {
+      return false;
+    }
+
+    /** See {@link Caller#confirmWaiting}. No answer may ever come. */
+    default void askIfWaiting(long tag, Consumer<Boolean> answer) {
+      answer.accept(false);
+    }
+  }
+
+  public Session open(Channel socket, Listener listener) {
+    return new Session(socket, listener);
+  }
+
+  /** Runs an operator's errand on the loop. Its right to has been checked. */
+  public void order(Consumer<AdminApi> errand) {
+    loop.execute(() -> errand.accept(backend.orders()));
+  }
+
+  public long nanos() {
+    return loop.nanos();
+  }
+
+  public Guard guard() {
+    return guard;
+  }
+
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  public View view() {
+    return view.get();
+  }
+
+  public List<HotAccounts.Heat> hottestAccounts() {
+    return hotAccounts.hottest(loop.nanos());
+  }
+
+  public int openCalls() {
+    return openCalls.taken();
+  }
+
+  /** Calls are still served, but connections end as soon as they owe nothing. */
+  public void drain() {
+    draining = true;
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Turns new calls away. Those that are open still get their replies. */
+  public void close() {
+    closed = true;
+  }
+
+  private Reply withHorizon(Reply reply) {
+    return reply instanceof Reply.Problem problem && problem.code() == Code.NOT_FOUND
+        ? LookupHorizon.notCharged(view().lookupHorizonSeconds())
+        : reply;
+  }
+
+  /** The calls of one connection or stream, for use on its thread. Each gets exactly one reply. */
+  public final class Session {
+    private final ScheduledExecutorService thread;
+    private final Laps laps;
+    private final Backlog backlog = new Backlog();
+    private final Listener listener;
+    private final Outbox outbox = new Outbox();
+
+    private final Tickets tickets = new Tickets();
+    private Intake intake = backend.intake(outbox);
+    private int offered;
+
+    /** The latest token, against which all of the session's open calls count. */
+    private String token = "";
+
+    private long waitedNanos;
+    private long earliestNanos;
+    private boolean datedByCaller;
+
+    // Written on the loop.
+    private volatile long crossingNanos;
+    private volatile Behind nodeBehind = Behind.NONE;
+
+    private volatile boolean hungUp;
+
+    /** The open calls that asked to wait, by their tags, each with the check of its token. */
+    private final Map<Long, Future<?>> tokenReviews = new HashMap<>();
+
+    /** The tags of those whose tokens have lapsed. The loop reads it. */
+    private final Set<Long> lapsed = ConcurrentHashMap.newKeySet();
+
+    private Session(Channel socket, Listener listener) {
+      this.thread = socket.eventLoop();
+      this.listener = listener;
+      laps = lapsByThread.computeIfAbsent(thread, _ -> new Laps(loop, thread));
+    }
+
+    /** The calls that are offered next reached this machine no sooner than that. */
+    public void noteArrival(long earliestNanos) {
+      this.earliestNanos = earliestNanos;
+      datedByCaller = false;
+    }
+
+    /** The same for calls in the bytes that are being read. */
+    public void noteArrival() {
+      long longAgoNanos = loop.nanos() - CallBatches.MAX_TIMEOUT_NANOS;
+      noteArrival(Arrivals.earliestNanos().orElse(longAgoNanos));
+    }
+
+    /** The same by the caller's own estimate: see {@link Intake#addDated}. */
+    public void noteCallersDate(long earliestNanos) {
+      this.earliestNanos = earliestNanos;
+      datedByCaller = true;
+    }
+
+    /** For a caller who dates its calls: those offered next have waited this long to be read. */
+    public void noteWait(long waitedNanos, long nowNanos) {
+      this.waitedNanos = waitedNanos;
+      backlog.note(waitedNanos, nowNanos);
+    }
+
+    /** A call that is turned away gets its reply at once, with no flush. */
+    public void offer(long tag, Call call, Access access, long arrivedNanos, long deadlineNanos) {
+      Reply.Problem objection = access.objection(call);
+      if (objection == null && access instanceof Access.Granted grant) {
+        countAgainst(grant.id());
+        objection = obstacle(arrivedNanos);
+      }
+      if (objection != null) {
+        metrics.count(call.kind(), objection);
+        listener.reply(tag, objection);
+        return;
+      }
+      hotAccounts.notice(call, arrivedNanos);
+      int ticket = tickets.issue(tag, call.kind(), arrivedNanos);
+      if (datedByCaller) {
+        intake.addDated(call, earliestNanos, deadlineNanos, ticket);
+      } else {
+        intake.add(call, earliestNanos, deadlineNanos, ticket);
+      }
+      offered++;
+    }
+
+    /**
+     * Offers a call that asked to wait. If its token lapses, the node stops trying and answers that
+     * it is undecided, as it does for any calls that are pipelined with it at that moment.
+     */
+    public void offerAwaiting(
+        long tag, Call call, Supplier<Access> access, long arrivedNanos, long deadlineNanos) {
+      int before = offered;
+      offer(tag, call.awaitingDecision(), access.get(), arrivedNanos, deadlineNanos);
+      if (offered > before) {
+        Runnable review =
+            () -> {
+              if (!lapsed.contains(tag) && access.get() instanceof Access.Denied) {
+                lapsed.add(tag);
+              }
+            };
+        tokenReviews.put(
+            tag,
+            thread.scheduleWithFixedDelay(
+                review, TOKEN_REVIEW_MILLIS, TOKEN_REVIEW_MILLIS, MILLISECONDS));
+      }
+    }
+
+    private void endTokenReview(long tag) {
+      Future<?> review = tokenReviews.isEmpty() ? null : tokenReviews.remove(tag);
+      if (review != null) {
+        review.cancel(false);
+        lapsed.remove(tag);
+      }
+    }
+
+    private void countAgainst(String latest) {
+      if (!latest.equals(token)) {
+        int submitted = tickets.open() - offered;
+        openCalls.take(latest, submitted);
+        openCalls.take(token, -submitted);
+        token = latest;
+      }
+    }
+
+    private Reply.@Nullable Problem obstacle(long nowNanos) {
+      if (closed) {
+        return STOPPING;
+      }
+      if (laps.isFull(nowNanos) || backlog.turnsAway(waitedNanos, nowNanos)) {
+        return BEHIND;
+      }
+      return openCalls.hasRoomFor(token, offered) ? null : FULL;
+    }
+
+    /** Hands the node all that was offered since the last time. */
+    public void submit() {
+      if (offered > 0) {
+        openCalls.take(token, offered);
+        cross(intake::submit);
+        intake = backend.intake(outbox);
+        offered = 0;
+      }
+    }
+
+    /** From any thread: the caller may have gone, so the node stops retrying calls for it. */
+    public void hangUp() {
+      hungUp = true;
+    }
+
+    /** Runs the task here once the loop has had a turn, which shows that it is not stuck. */
+    public void afterLoop(Runnable task) {
+      cross(() -> thread.execute(task));
+    }
+
+    private void cross(Runnable task) {
+      long leftNanos = loop.nanos();
+      loop.execute(
+          () -> {
+            crossingNanos = loop.nanos() - leftNanos;
+            nodeBehind = backend.behind();
+            task.run();
+          });
+    }
+
+    /** How long calls now wait to be read, then for the loop, and then for their turn. */
+    public Behind behind() {
+      return nodeBehind.plus(waitedNanos + crossingNanos);
+    }
+
+    public int openCalls() {
+      return tickets.open();
+    }
+
+    public LongStream openTags() {
+      return tickets.openTags();
+    }
+
+    /** Whether the session's thread has been reading its sockets promptly. */
+    public boolean threadKeepsUp() {
+      return laps.areShort();
+    }
+
+    /** About how much memory it keeps for its calls. */
+    public long heldBytes() {
+      return tickets.heldBytes();
+    }
+
+    /** See {@link #REFUSAL_HOLD_MILLIS}. */
+    private void deliverOrHold(IntArrayList answered, List<Reply> replies) {
+      if (!listener.answersQuestions()) {
+        int prompt = 0;
+        for (int i = 0; i < replies.size(); i++) {
+          int ticket = answered.getInt(i);
+          Reply reply = replies.get(i);
+          if (wouldOvertakeARetry(ticket, reply)) {
+            Runnable later = () -> deliver(IntArrayList.of(ticket), List.of(reply));
+            var _ = thread.schedule(later, REFUSAL_HOLD_MILLIS, MILLISECONDS);
+          } else {
+            answered.set(prompt, ticket);
+            replies.set(prompt++, reply);
+          }
+        }
+        replies.subList(prompt, replies.size()).clear();
+      }
+      deliver(answered, replies);
+    }
+
+    /**
+     * The ledger dates a refusal by when its call entered the log, so a slow one is old already.
+     */
+    private boolean wouldOvertakeARetry(int ticket, Reply reply) {
+      return reply instanceof Reply.Problem problem
+          && switch (problem.code()) {
+            case NOT_FOUND -> true;
+            case INSUFFICIENT, CUT_OFF, UNAVAILABLE ->
+                loop.nanos() - tickets.arrivedNanos(ticket) < SLOW_REFUSAL_NANOS;
+            default -> false;
+          };
+    }
+
+    private void deliver(IntArrayList answered, List<Reply> replies) {
+      try {
+        count(answered, replies);
+        for (int i = 0; i < replies.size(); i++) {
+          long tag = tickets.handIn(answered.getInt(i));
+          endTokenReview(tag);
+          listener.reply(tag, withHorizon(replies.get(i)));
+        }
+        listener.flush();
+      } finally {
+        openCalls.take(token, -replies.size());
+      }
+    }
+
+    /** Calls that came together mostly fare alike, and each such run is counted at once. */
+    private void count(IntArrayList answered, List<Reply> replies) {
+      long now = loop.nanos();
+      int end = 0;
+      for (int start = 0; start < replies.size(); start = end) {
+        Call.Kind kind = tickets.kind(answered.getInt(start));
+        long arrivedNanos = tickets.arrivedNanos(answered.getInt(start));
+        int result = Metrics.result(replies.get(start));
+        while (end < replies.size()
+            && tickets.kind(answered.getInt(end)) == kind
+            && tickets.arrivedNanos(answered.getInt(end)) == arrivedNanos
+            && Metrics.result(replies.get(end)) == result) {
+          end++;
+        }
+        metrics.count(kind, replies.get(start), now - arrivedNanos, end - start);
+      }
+    }
+
+    /** The session's end on the loop. */
+    private final class Outbox implements Caller {
+      private IntArrayList answered = new IntArrayList();
+      private List<Reply> replies = new ArrayList<>();
+
+      @Override
+      public void reply(long ticket, Reply reply) {
+        answered.add((int) ticket);
+        replies.add(reply);
+      }
+
+      @Override
+      public boolean isWaiting() {
+        return !hungUp && !closed && lapsed.isEmpty();
+      }
+
+      @Override
+      public boolean answersQuestions() {
+        return listener.answersQuestions();
+      }
+
+      @Override
+      public void confirmWaiting(long ticket, Consumer<Boolean> reply) {
+        Consumer<Boolean> tell = waits -> loop.execute(() -> reply.accept(waits && isWaiting()));
+        thread.execute(() -> listener.askIfWaiting(tickets.tag((int) ticket), tell));
+      }
+
+      @Override
+      public void flush() {
+        if (!replies.isEmpty()) {
+          IntArrayList theirTickets = answered;
+          List<Reply> batch = replies;
+          int room = Math.min(batch.size(), Tickets.KEPT_TICKETS);
+          answered = new IntArrayList(room);
+          replies = new ArrayList<>(room);
+          nodeBehind = backend.behind();
+          thread.execute(() -> deliverOrHold(theirTickets, batch));
+        }
+      }
+    }
+  }
+}

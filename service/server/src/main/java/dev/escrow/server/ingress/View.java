@@ -1,0 +1,83 @@
+package dev.escrow.server.ingress;
+
+import dev.escrow.node.status.NodeStatus;
+import dev.escrow.server.config.ClusterFile;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node as it was a moment ago, for threads other than its loop.
+ *
+ * @param file the latest edition that it has taken up
+ * @param alarms the node's, and those of the server around it
+ * @param counters likewise
+ * @param newestEntry when the newest entry of its log was made, or null if there is none
+ * @param lookupHorizonSeconds see {@link LookupHorizon}
+ */
+public record View(
+    ClusterFile file,
+    String site,
+    String name,
+    int number,
+    State state,
+    boolean leads,
+    NodeStatus status,
+    List<String> alarms,
+    SortedMap<String, Long> counters,
+    @Nullable Instant newestEntry,
+    long lookupHorizonSeconds) {
+  /** How the process around the node is doing. */
+  public enum State {
+    RUNNING,
+    STOPPING,
+
+    /** Its loop has not run for a second. */
+    STALLED,
+
+    /** Its loop has not run for a minute. */
+    HUNG
+  }
+
+  /** Whether callers should come here: it is running, has caught up and has had a leader lately. */
+  public boolean ready() {
+    return state == State.RUNNING && status.ready();
+  }
+
+  /** Callers without a token read this, so it repeats no alarm. */
+  public String whyUnready() {
+    return switch (state) {
+      case STOPPING -> "this node is stopping";
+      case STALLED -> "this node has stalled; check its processor, heap and disk";
+      case HUNG -> "this node has done no work for a minute; check its disk, and restart it";
+      case RUNNING -> {
+        if (!alarms.isEmpty()) {
+          yield "this node is not ready, and has an alarm; see /v1/status";
+        }
+        yield status.leader() < 0
+            ? "this node knows of no leader in its site"
+            : "this node is catching up, or its new site is still waiting for UDP from another";
+      }
+    };
+  }
+
+  public ClusterFile.Site ownSite() {
+    return file.sites().get(file.find(name).site());
+  }
+
+  public View in(State other) {
+    return new View(
+        file,
+        site,
+        name,
+        number,
+        other,
+        leads,
+        status,
+        alarms,
+        counters,
+        newestEntry,
+        lookupHorizonSeconds);
+  }
+}

@@ -1,0 +1,450 @@
+package dev.escrow.server.peer;
+
+import static dev.escrow.base.Invariants.check;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.host.Network;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.Formats;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.server.config.Address;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.machine.ConnectionLimit;
+import dev.escrow.server.machine.DescriptorBudget;
+import dev.escrow.server.machine.NettyLoop;
+import dev.escrow.server.machine.Sockets;
+import dev.escrow.server.security.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages between nodes over TCP, all on the node's loop.
+ *
+ * <p>Two nodes share a connection. Answers then carry TCP's acknowledgements, which would otherwise
+ * be half of all packets. Both take up the newest, and if two cross, the node that comes later in
+ * the cluster file answers on the one that the other has chosen.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class PeerNetwork implements Network {
+
+  /** Two machines that run as one peer, and a process whose end this node has not yet noticed. */
+  private static final int MAX_RUNS_PER_PEER = 3;
+
+  private static final Channel[] CHANNELS = Channel.values();
+
+  /** Bulk copies have a connection of their own, so that nothing waits behind them. */
+  private record Lane(NodeId peer, boolean bulk) {}
+
+  /**
+   * What has one incoming connection at a time. Two processes of a peer each get one: see {@link
+   * PeerConnection}.
+   */
+  private record Sender(Lane lane, long run) {}
+
+  private final NodeId self;
+  private final @Nullable Tls tls;
+  private final NettyLoop loop;
+  private final Complaints complaints = new Complaints();
+  private final ConnectionLimit limit;
+  private final AddressBook addresses;
+  private final Dialer dialer;
+  private final SecretKey secretWithoutTls;
+  private final PairKeys keys;
+  private final Seals seals;
+  private final SiteSizes sizes;
+  private final Datagrams datagrams;
+  private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
+  private final Map<Lane, PeerConnection> links = new HashMap<>();
+  private final Map<Sender, Inlet> inlets = new LinkedHashMap<>();
+  private final Map<io.netty.channel.Channel, NodeId> connectedPeers = new HashMap<>();
+
+  /** The pulse's thread reads these two as well. */
+  private volatile ClusterFile file;
+
+  private volatile Set<NodeId> members;
+  private List<String> fenced = List.of();
+  private long droppedMessages;
+  private long wanDatagramBytes;
+
+  public PeerNetwork(ClusterFile file, NodeId self, @Nullable Tls tls, NettyLoop loop) {
+    this.file = file;
+    this.members = Set.copyOf(file.nodeIds());
+    this.self = self;
+    this.tls = tls;
+    this.loop = loop;
+    this.secretWithoutTls = new SecretKeySpec(file.identityUpTo(0).getBytes(UTF_8), "Generic");
+    this.keys = new PairKeys(self, Formats.FINGERPRINT, this::secretSharedWith);
+    this.seals = new Seals(self, keys, Instant.now());
+    this.sizes = new SiteSizes(self.site());
+    this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
+    this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
+    this.dialer =
+        new Dialer(file, self, tls, addresses, seals, sizes, loop, complaints, this::hearSizes);
+    this.datagrams = new Datagrams(loop, seals, addresses, this::deliverDatagram);
+  }
+
+  /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
+  public void open() {
+    Sockets.listen(
+        file.member(self).peer(),
+        loop.thread(),
+        limit,
+        socket -> {
+          socket.pipeline().addLast(new BusyNotes(seals, this::deliverNote));
+          if (tls != null) {
+            socket.pipeline().addLast(tls.fromPeer(socket.alloc()));
+          }
+          socket.pipeline().addLast(new Inlet(socket, null));
+        });
+    datagrams.open(file.member(self).peer());
+    loop.execute(() -> reconfigure(file));
+  }
+
+  /** Takes up new peers and addresses. On the loop. */
+  public void reconfigure(ClusterFile changed) {
+    file = changed;
+    members = Set.copyOf(file.nodeIds());
+    dialer.reconfigure(file);
+    addresses.list(members.stream().map(peer -> file.member(peer).peer()).toList());
+    Cluster layout = file.cluster();
+    for (int site = 0; site < file.sites().size(); site++) {
+      // Retired nodes too, since one that was restored from an image must hear of the newer ones.
+      for (int number : site == self.site() ? layout.listed(site) : layout.gateways(site)) {
+        var peer = new NodeId(site, number);
+        if (!peer.equals(self)) {
+          link(new Lane(peer, /* bulk= */ false)).stayConnected();
+        }
+      }
+    }
+  }
+
+  /** Closes the connections whose certificates have been revoked since they opened. On the loop. */
+  public void closeRevoked() {
+    Map.copyOf(connectedPeers)
+        .forEach(
+            (socket, peer) -> {
+              if (socket.isActive() && !proves(socket, peer)) {
+                socket.close();
+              }
+            });
+  }
+
+  @Override
+  public void send(NodeId to, Channel channel, byte[] message) {
+    check(message.length <= MAX_MESSAGE_BYTES, "messages fit in a frame");
+    check(mayCarry(to, channel), "the channel may leave the site");
+    if (to.equals(self)) {
+      loop.execute(() -> deliver(self, channel, message));
+    } else if (channel.isDatagram() && members.contains(to)) {
+      int bytes = datagrams.send(to, file.member(to).peer(), channel, message);
+      wanDatagramBytes += to.site() == self.site() ? 0 : bytes;
+    } else if (!members.contains(to)
+        || !link(new Lane(to, channel == Channel.CATCH_UP)).send(channel.ordinal(), message)) {
+      droppedMessages++;
+    }
+  }
+
+  @Override
+  public void listen(Channel channel, Receiver receiver) {
+    receivers.put(channel, receiver);
+  }
+
+  @Override
+  public void pulseWhileBusy(List<NodeId> nodes) {
+    datagrams.pulseWhileBusy(
+        nodes.stream().filter(members::contains).toList(), to -> file.member(to).peer());
+  }
+
+  @Override
+  public void beaconWhileBusy(List<List<NodeId>> groups, byte[] message) {
+    datagrams.beaconWhileBusy(
+        groups.stream().map(nodes -> nodes.stream().filter(members::contains).toList()).toList(),
+        to -> file.member(to).peer(),
+        message);
+  }
+
+  @Override
+  public byte @Nullable [] keySharedWith(NodeId peer) {
+    PairKeys.Keys pair = keys.with(peer);
+    return pair == null ? null : pair.relaying().getEncoded();
+  }
+
+  /** The most that any peer has said of the size of this node's site. On the loop. */
+  public SiteSize reportedSize() {
+    return sizes.reported();
+  }
+
+  /** Tells the peers how many of this site's nodes have joined, if that is news. On the loop. */
+  public void reportJoined(int joined) {
+    if (sizes.noteJoined(self.site(), joined)) {
+      reportSizes(_ -> true);
+    }
+  }
+
+  /** Takes the names of the sites that are fenced. On the loop. */
+  public void noteFenced(List<String> sites) {
+    fenced = sites;
+  }
+
+  /** Running totals by metric name. On the loop. */
+  public Map<String, Long> counters() {
+    return Map.of(
+        "escrow_wan_sent_bytes_total",
+        dialer.wanSentBytes() + wanDatagramBytes,
+        "escrow_peer_dropped_messages_total",
+        droppedMessages,
+        "escrow_peer_refused_connections_total",
+        complaints.count());
+  }
+
+  /** A report can stop this node, so that of a retired or fenced node is ignored. */
+  private void hearSizes(NodeId from, SiteSizes.Report report) {
+    if (!isRetired(from) && !isFenced(from) && sizes.hear(from, report)) {
+      reportSizes(peer -> peer.site() == from.site());
+    }
+  }
+
+  private boolean isFenced(NodeId node) {
+    return node.site() != self.site() && fenced.contains(file.sites().get(node.site()).name());
+  }
+
+  private boolean isRetired(NodeId node) {
+    return members.contains(node)
+        && !file.sites().get(node.site()).members().contains(node.number());
+  }
+
+  /** A peer that is not connected now is told in the first frame of its next connection. */
+  private void reportSizes(Predicate<NodeId> receivers) {
+    links.forEach(
+        (lane, link) -> {
+          if (!lane.bulk() && receivers.test(lane.peer())) {
+            link.send(Frames.SIZES, sizes.reportFor(lane.peer(), file).encode());
+          }
+        });
+  }
+
+  private @Nullable SecretKey secretSharedWith(NodeId peer) {
+    if (!members.contains(peer)) {
+      return null;
+    }
+    return tls == null ? secretWithoutTls : tls.secretSharedWith(file, peer);
+  }
+
+  private boolean proves(io.netty.channel.Channel socket, NodeId peer) {
+    return tls == null || tls.proves(socket.pipeline().get(SslHandler.class), file, peer);
+  }
+
+  private void noteConnected(io.netty.channel.Channel socket, NodeId peer) {
+    connectedPeers.put(socket, peer);
+    socket.closeFuture().addListener(_ -> connectedPeers.remove(socket));
+  }
+
+  private boolean mayCarry(NodeId peer, Channel channel) {
+    return peer.site() == self.site() || channel.crossesSites();
+  }
+
+  private PeerConnection link(Lane lane) {
+    return links.computeIfAbsent(
+        lane,
+        key ->
+            new PeerConnection(
+                key.peer(), key.bulk(), dialer, loop, socket -> introduced(key, socket)));
+  }
+
+  private void introduced(Lane lane, io.netty.channel.Channel socket) {
+    noteConnected(socket, lane.peer());
+    if (!lane.bulk()) {
+      Dialer.listen(socket, new Inlet(socket, lane));
+    }
+  }
+
+  /** A peer's connections are not weighed, so it must not get one for each run that it invents. */
+  private void shutOldestIfTooMany(Lane lane) {
+    List<Sender> runs = inlets.keySet().stream().filter(run -> run.lane().equals(lane)).toList();
+    if (runs.size() > MAX_RUNS_PER_PEER) {
+      requireNonNull(inlets.remove(runs.getFirst())).shut();
+    }
+  }
+
+  private boolean comesEarlier(NodeId peer) {
+    return peer.site() == self.site() ? peer.number() < self.number() : peer.site() < self.site();
+  }
+
+  private void deliverNote(Seals.Opened note) {
+    loop.runNow(() -> deliver(note.from(), note.channel(), note.message()));
+  }
+
+  private void dialNow(Address found) {
+    links.forEach(
+        (lane, link) -> {
+          if (file.member(lane.peer()).peer().equals(found)) {
+            link.dialNow();
+          }
+        });
+  }
+
+  private void deliverDatagram(
+      NodeId from, InetSocketAddress source, Channel channel, byte[] message) {
+    addresses.heard(file.member(from).peer(), source);
+    if (mayCarry(from, channel)) {
+      deliver(from, channel, message);
+    }
+  }
+
+  private void deliver(NodeId from, Channel channel, byte[] message) {
+    Receiver receiver = receivers.get(channel);
+    if (receiver != null) {
+      receiver.receive(from, message);
+    }
+  }
+
+  /** What comes in on a connection. Anything amiss closes it, and nothing more is taken from it. */
+  private final class Inlet extends ByteToMessageDecoder {
+    private final io.netty.channel.Channel socket;
+    private @Nullable Hello hello;
+    private @Nullable Lane lane;
+    private boolean shut;
+
+    /** The lane is known already if this node dialled. */
+    Inlet(io.netty.channel.Channel socket, @Nullable Lane lane) {
+      this.lane = lane;
+      this.socket = socket;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+      if (shut) {
+        in.skipBytes(in.readableBytes());
+        return;
+      }
+      Frames.Frame frame = Frames.read(in, lane == null ? Hello.BYTES : MAX_MESSAGE_BYTES);
+      if (frame == null) {
+        return;
+      }
+      if (lane == null) {
+        welcome(Hello.decode(frame));
+        return;
+      }
+      NodeId from = lane.peer();
+      int type = frame.type();
+      if (type == Frames.HELLO && hello == null) {
+        hello = Hello.decode(frame);
+        hearSizes(from, hello.sizes());
+        seals.learn(from, hello.run(), hello.datagramNumber());
+        link(lane).identify(socket, hello.run());
+        return;
+      }
+      if (type == Frames.SIZES) {
+        hearSizes(from, SiteSizes.Report.read(ByteBuffer.wrap(frame.message())));
+        return;
+      }
+      require(type < CHANNELS.length && mayCarry(from, CHANNELS[type]), "it used a wrong channel");
+      if (!lane.bulk() && comesEarlier(from)) {
+        link(lane).share(socket);
+      }
+      loop.runNow(() -> deliver(from, CHANNELS[type], frame.message()));
+    }
+
+    private void welcome(Hello claim) {
+      NodeId from = claim.from();
+      boolean unlisted = from.site() == self.site() && !members.contains(from);
+      require(
+          unlisted || (members.contains(from) && !from.equals(self)), "it is not one of our peers");
+      String cluster = file.identityUpTo(Math.max(from.site(), self.site()));
+      require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
+      require(claim.to().equals(self), "it was meant for another node");
+      if (unlisted && isNewerNodeOfThisSite()) {
+        hearSizes(from, claim.sizes());
+      }
+      require(!unlisted, "it is not in our cluster file");
+      boolean proven = proves(socket, from);
+      if ((isRetired(from) || !proven) && !claim.bulk()) {
+        // It may have been restored from an image, and must hear this even if it is refused.
+        ByteBuf report = socket.alloc().ioBuffer();
+        Frames.write(report, Frames.SIZES, sizes.reportFor(from, file).encode());
+        socket.writeAndFlush(report);
+      }
+      if (!proven
+          && tls != null
+          && tls.provesNewerKey(socket.pipeline().get(SslHandler.class), file, from)) {
+        hearSizes(from, claim.sizes());
+      }
+      require(proven, "its certificate is revoked, or is not that of " + file.member(from).name());
+      noteConnected(socket, from);
+      hearSizes(from, claim.sizes());
+      hello = claim;
+      addresses.doubt(file.member(from).peer());
+      limit.trust(socket.remoteAddress());
+
+      // The sender has given its older connection up, though we may never be told.
+      lane = new Lane(from, claim.bulk());
+      var sender = new Sender(lane, lane.bulk() ? 0 : claim.run());
+      Inlet other = inlets.get(sender);
+      if (other != null && other.hello != null && claim.precedes(other.hello)) {
+        shut();
+        return;
+      }
+      if (other != null) {
+        other.shut();
+      }
+      inlets
+          .entrySet()
+          .removeIf(old -> old.getKey().lane().equals(lane) && !old.getValue().socket.isActive());
+      inlets.remove(sender); // So that the order is that of the connections.
+      inlets.put(sender, this);
+      shutOldestIfTooMany(lane);
+      seals.learn(from, claim.run(), claim.datagramNumber());
+      PeerConnection link = link(lane);
+      if (!lane.bulk()) {
+        link.identify(socket, claim.run());
+        dialer.prepareToSend(socket, from, /* bulk= */ false, claim.roundTripMillis());
+        dialer.greet(socket, from, /* bulk= */ false, claim.roundTripMillis());
+        socket.closeFuture().addListener(_ -> loop.execute(() -> link.closed(socket)));
+        link.share(socket);
+      } else {
+        loop.execute(link::dialNow);
+      }
+    }
+
+    private boolean isNewerNodeOfThisSite() {
+      return tls == null
+          || tls.provesUnlisted(socket.pipeline().get(SslHandler.class), file, self.site());
+    }
+
+    private void require(boolean holds, String complaint) {
+      if (!holds) {
+        throw new CorruptedFrameException(complaint);
+      }
+    }
+
+    private void shut() {
+      shut = true;
+      socket.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (!shut) {
+        complaints.about("from " + socket.remoteAddress(), cause);
+      }
+      shut();
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package dev.escrow.server;
+
+import dev.escrow.api.Behind;
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.Reach;
+import dev.escrow.node.AdminApi;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.request.Caller;
+import dev.escrow.node.request.Intake;
+import dev.escrow.node.status.NodeStatus;
+import dev.escrow.raft.model.DiskSpace;
+import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.server.ingress.Backend;
+import dev.escrow.store.Store;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says yes to every valid call, except that an account named after a code gets that problem, and
+ * the account {@code held} gets nothing until it is released.
+ */
+public final class ScriptedNode implements Backend, AdminApi {
+  record Seen(Call call, long earliestNanos, long timeLeftNanos, Caller caller, long tag) {}
+
+  final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
+  final Queue<String> ordered = new ConcurrentLinkedQueue<>();
+  volatile boolean ready = true;
+  volatile int leader = 0;
+  volatile @Nullable Instant newestEntry;
+
+  private final Loop loop;
+  private final List<Runnable> held = new ArrayList<>();
+
+  public ScriptedNode(Loop loop) {
+    this.loop = loop;
+  }
+
+  List<Call> calls() {
+    return seen.stream().map(Seen::call).toList();
+  }
+
+  /** Asks the door whether the call's caller still waits. */
+  CompletableFuture<Boolean> confirmWaiting(Seen call) {
+    var waiting = new CompletableFuture<Boolean>();
+    loop.execute(() -> call.caller().confirmWaiting(call.tag(), waiting::complete));
+    return waiting;
+  }
+
+  /** Answers the calls held so far, last first. */
+  void release() {
+    loop.execute(
+        () -> {
+          held.reversed().forEach(Runnable::run);
+          held.clear();
+        });
+  }
+
+  /** Answers so many of the latest calls that are held. */
+  void release(int count) {
+    loop.execute(() -> IntStream.range(0, count).forEach(_ -> held.removeLast().run()));
+  }
+
+  @Override
+  public Intake intake(Caller caller) {
+    List<Runnable> calls = new ArrayList<>();
+    return new Intake() {
+      @Override
+      public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
+        calls.add(prepare(call, earliestNanos, deadlineNanos, caller, tag));
+      }
+
+      @Override
+      public void submit() {
+        calls.forEach(Runnable::run);
+      }
+    };
+  }
+
+  private Runnable prepare(
+      Call call, long earliestNanos, long deadlineNanos, Caller caller, long tag) {
+    Runnable answer =
+        () -> {
+          caller.reply(tag, reply(call));
+          caller.flush();
+        };
+    return () -> {
+      seen.add(new Seen(call, earliestNanos, deadlineNanos - loop.nanos(), caller, tag));
+      if (call.account().equals("held")) {
+        held.add(answer);
+      } else {
+        answer.run();
+      }
+    };
+  }
+
+  private static Reply reply(Call call) {
+    String problem = call.problem();
+    if (problem != null) {
+      return new Reply.Problem(Code.INVALID, problem);
+    }
+    for (Code code : Code.values()) {
+      if (call.account().equals(code.text())) {
+        return new Reply.Problem(code, "as \"scripted\"");
+      }
+    }
+    return switch (call.kind()) {
+      case PURCHASE, REDEEM -> new Reply.Yes(call.units(), "iad", false);
+      case LOOKUP -> new Reply.Yes(3, "fra", true);
+      case BALANCE ->
+          switch (call.account()) {
+            case "partial" -> new Reply.PartialBalance(Map.of("iad", 70L));
+            case "unchecked" ->
+                new Reply.PartialBalance(
+                    Map.of("iad", 70L), Optional.of(new Reply.UncheckedTotals(100, 30, 20)));
+            default -> new Reply.Balance(100, 30, Map.of("iad", 70L));
+          };
+      case LOCAL_BALANCE -> new Reply.LocalBalance("iad", 70);
+    };
+  }
+
+  @Override
+  public AdminApi orders() {
+    return this;
+  }
+
+  @Override
+  public void fence(String site, boolean asMinority, Consumer<Reply> done) {
+    ordered.add("fence " + site);
+    done.accept(reply(Call.purchase(site, "fence", 1)));
+  }
+
+  @Override
+  public void credit(String account, long totalUnits, Consumer<Reply> done) {
+    ordered.add("credit " + account);
+    done.accept(reply(Call.purchase(account, "credit", totalUnits)));
+  }
+
+  @Override
+  public void reconcile(String account, String id, boolean block, Consumer<Reply> done) {
+    ordered.add((block ? "block " : "find ") + id);
+    done.accept(reply(Call.purchase(account, id, 1)));
+  }
+
+  @Override
+  public void reopen(String firstSteward, Consumer<Reply> done) {
+    ordered.add("reopen " + firstSteward);
+    done.accept(reply(Call.purchase(firstSteward, "reopen", 1)));
+  }
+
+  @Override
+  public Optional<String> confirmMembers(Set<Integer> members) {
+    ordered.add("nodes " + members);
+    return Optional.empty();
+  }
+
+  @Override
+  public Optional<String> declareLost(int node) {
+    ordered.add("lost " + node);
+    return Optional.empty();
+  }
+
+  @Override
+  public void catchUp(Consumer<Boolean> done) {
+    done.accept(true);
+  }
+
+  @Override
+  public Survey writtenOff(long from) {
+    var part = new Loss.Part(new Key(1, 2), "globex", 5);
+    var page = new Loss.Page(List.of(new Loss("acme", 30, 10)), List.of(part), from + 1);
+    return new Survey(page, null, List.of("sin"), List.of("sin"), List.of("sin"), false);
+  }
+
+  @Override
+  public @Nullable Survey lastHeldAt(String site, long from) {
+    return site.equals("invalid")
+        ? null
+        : new Survey(writtenOff(from).page(), "iad", List.of(), List.of(), List.of(), false);
+  }
+
+  @Override
+  public void start(Runnable onNewLeader) {}
+
+  @Override
+  public void reconfigure(Cluster cluster) {}
+
+  @Override
+  public void restrict(ReplicatedLog.Restriction restriction) {}
+
+  @Override
+  public int highestMember() {
+    return 1;
+  }
+
+  @Override
+  public NodeStatus status() {
+    var progress =
+        new ReplicatedLog.Progress(
+            42, Set.of(0, 1), Set.of(0, 1), Map.of(1, 5L), DiskSpace.VERY_LOW, DiskSpace.LOW);
+    Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
+    return new NodeStatus(
+        ready,
+        leader,
+        3,
+        progress,
+        Map.of("fra", Reach.UP),
+        0,
+        List.of(),
+        false,
+        Optional.empty(),
+        List.of(),
+        Store.Usage.NONE,
+        counters);
+  }
+
+  @Override
+  public @Nullable Instant newestEntry() {
+    return newestEntry;
+  }
+
+  @Override
+  public long lookupHorizonSeconds() {
+    return 86_400;
+  }
+
+  @Override
+  public boolean leads() {
+    return leader == 0;
+  }
+
+  @Override
+  public Behind behind() {
+    return Behind.NONE;
+  }
+
+  @Override
+  public void handOver(Runnable done) {
+    leader = 1;
+    done.run();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.escrow.store;
+
+import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.state.Snapshot;
+import dev.escrow.store.file.FrameFile;
+import dev.escrow.store.file.Manifest;
+import dev.escrow.store.file.Workspace;
+import dev.escrow.store.ids.Charges;
+import dev.escrow.store.spool.SpillingSpool;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * One checkpoint being saved. The charges, the spools and the image are captured at once and
+ * written side by side; the manifest follows the last of them.
+ */
+final class Checkpoint {
+  private final Workspace workspace;
+  private final String folder;
+  private final Runnable done;
+  private final FrameFile imageFile;
+  private final FrameFile tailsFile;
+  private final List<SpillingSpool.Snapshot> spools = new ArrayList<>();
+  private final List<FrameFile> held = new ArrayList<>();
+  private final Charges.Snapshot[] charges = new Charges.Snapshot[IdKind.ALL.size()];
+  private int partsLeft = charges.length + 2;
+
+  Checkpoint(Workspace workspace, String folder, Runnable done) {
+    this.workspace = workspace;
+    this.folder = folder;
+    this.done = done;
+    imageFile = workspace.create("image");
+    tailsFile = workspace.create("spool");
+    held.addAll(List.of(imageFile, tailsFile));
+  }
+
+  void save(List<Charges> liveCharges, Collection<SpillingSpool> liveSpools, Snapshot image) {
+    for (SpillingSpool spool : liveSpools) {
+      SpillingSpool.Snapshot snapshot = spool.snapshot();
+      snapshot.spans().forEach(span -> hold(span.file()));
+      spools.add(snapshot);
+    }
+    saveTails(0);
+    for (IdKind kind : IdKind.ALL) {
+      liveCharges
+          .get(kind.ordinal())
+          .snapshot(
+              snapshot -> {
+                snapshot.runs().forEach(run -> hold(run.file()));
+                charges[kind.ordinal()] = snapshot;
+                partSaved();
+              });
+    }
+    workspace.loop().execute(() -> saveImage(image));
+  }
+
+  private void hold(FrameFile file) {
+    file.retain();
+    held.add(file);
+  }
+
+  /** Takes one block in a task, so that redemptions go on between them. */
+  private void saveImage(Snapshot image) {
+    byte[] block = image.next();
+    if (block == null) {
+      imageFile.finish(this::partSaved);
+      return;
+    }
+    imageFile.add(block);
+    if (imageFile.wantsFlush()) {
+      imageFile.flush(() -> saveImage(image));
+    } else {
+      workspace.loop().execute(() -> saveImage(image));
+    }
+  }
+
+  /** What the spools hold in memory goes into one file, from this spool on. */
+  private void saveTails(int first) {
+    workspace.compute(
+        () -> {
+          int next = first;
+          while (next < spools.size() && !tailsFile.wantsFlush()) {
+            SpillingSpool.Snapshot spool = spools.get(next);
+            if (spool.tail().isEmpty()) {
+              next++;
+            } else {
+              spools.set(next, spool.withSomeTailIn(tailsFile));
+            }
+          }
+          return next;
+        },
+        next -> {
+          if (next < spools.size()) {
+            tailsFile.flush(() -> saveTails(next));
+          } else {
+            tailsFile.finish(this::partSaved);
+          }
+        });
+  }
+
+  private void partSaved() {
+    if (--partsLeft == 0) {
+      workspace.compute(this::describe, this::publish);
+    }
+  }
+
+  private Manifest.Writer describe() {
+    var manifest = new Manifest.Writer();
+    Arrays.stream(charges).forEach(snapshot -> snapshot.save(manifest));
+    manifest.out().all(spools, spool -> spool.save(manifest));
+    manifest.file(imageFile);
+    return manifest;
+  }
+
+  private void publish(Manifest.Writer manifest) {
+    manifest.publish(
+        workspace,
+        folder,
+        () -> {
+          held.forEach(FrameFile::release);
+          done.run();
+        });
+  }
+}

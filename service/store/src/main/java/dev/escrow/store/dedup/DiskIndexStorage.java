@@ -1,0 +1,332 @@
+package dev.escrow.store.dedup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.escrow.host.Host;
+import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Configuration;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.proto.IndexManifestProto;
+import dev.escrow.store.file.IndexFolder;
+import dev.escrow.store.file.Scrubber;
+import dev.escrow.store.ids.Growth;
+import dev.escrow.store.lsm.Filters;
+import dev.escrow.store.lsm.ReadCounts;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link IndexStorage} on a node's disk: a log-structured merge tree that is no part of any
+ * checkpoint. All calls are on the loop.
+ *
+ * <p>The payers' streams are its write-ahead log. New records gather in tables, and each second a
+ * <em>commit</em> writes them as runs and publishes a manifest. The manifest has the cursors from
+ * when the commit began, so a crash only makes the node fetch its last second again.
+ */
+public final class DiskIndexStorage implements IndexStorage {
+  /** A record of an account that is not busy, with its share of fences and filter. */
+  public static final int DISK_BYTES_PER_RECORD = 40;
+
+  /** This bounds the records that exist only in memory here if their payer is destroyed. */
+  private static final long COMMIT_NANOS = SECONDS.toNanos(1);
+
+  /** In a backlog, a commit starts as soon as it has so many records. */
+  private static final int COMMIT_ROWS = 4 * RecordTable.MAX_ROWS;
+
+  /** One commit's records and the next one's, which take 18 MB. */
+  private static final int MAX_UNWRITTEN_ROWS = 2 * COMMIT_ROWS;
+
+  /** The free space is checked this often too, or one second of a backlog could take the log's. */
+  private static final int ROWS_PER_CHECK = 1024;
+
+  private final Filters filters;
+  private final ReadCounts reads;
+
+  /** All that are not yet runs. Records are added only to the open ones, by generation. */
+  private final List<RecordTable> tables = new ArrayList<>();
+
+  private final Map<Long, RecordTable> open = new TreeMap<>();
+  private IndexFolder folder;
+  private RecordRuns runs;
+
+  /** The runs in the durable manifest, which is a user of their files. */
+  private List<RecordRun> published;
+
+  private Positions cursors;
+  private @Nullable Configuration recoveredUnder;
+  private long highestGeneration;
+  private long highestTick;
+  private long forgotten = -1;
+  private int unwrittenRows;
+  private int uncheckedRows;
+  private boolean changed;
+  private boolean committing;
+  private boolean timerIsSet;
+  private boolean diskIsFull;
+  private Runnable lossListener = () -> {};
+
+  public DiskIndexStorage(
+      Host host, int slot, Filters filters, ReadCounts reads, LongSupplier keptFreeBytes) {
+    this.filters = filters;
+    this.reads = reads;
+    folder = new IndexFolder(host, "index/" + slot + "/", keptFreeBytes, _ -> lose());
+    start(folder.open());
+  }
+
+  private void start(IndexFolder.Saved saved) {
+    tables.clear();
+    open.clear();
+    unwrittenRows = 0;
+    changed = false;
+    committing = false;
+    timerIsSet = false;
+    diskIsFull = false;
+    cursors = Positions.fromList(saved.manifest().getCursorsList());
+    recoveredUnder =
+        saved.manifest().hasRecoveredUnder()
+            ? Configuration.of(saved.manifest().getRecoveredUnder())
+            : null;
+    highestGeneration = saved.manifest().getHighestGeneration();
+    highestTick = saved.manifest().getHighestTick();
+    published = saved.runs();
+    published.forEach(run -> run.file().retain());
+    runs = new RecordRuns(folder, filters, this::noteChange);
+    runs.add(published);
+    new Scrubber(folder, Runnable::run).scheduleRound();
+  }
+
+  private void lose() {
+    folder = folder.emptied();
+    filters.removeAbandoned();
+    start(IndexFolder.Saved.EMPTY);
+    lossListener.run();
+  }
+
+  @Override
+  public void whenLost(Runnable listener) {
+    lossListener = listener;
+  }
+
+  @Override
+  public Positions cursors() {
+    return cursors;
+  }
+
+  @Override
+  public long highestGeneration() {
+    return highestGeneration;
+  }
+
+  @Override
+  public long highestTick() {
+    return highestTick;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    if (diskIsFull || runs.isCongested()) {
+      setTimer(); // Nothing else would notice that the disk has room again.
+      return false;
+    }
+    return unwrittenRows < MAX_UNWRITTEN_ROWS;
+  }
+
+  @Override
+  public void add(List<ChargeRecord> records) {
+    RecordTable table = null;
+    for (ChargeRecord record : records) {
+      highestGeneration = Math.max(highestGeneration, record.generation());
+      highestTick = Math.max(highestTick, record.tick());
+      if (record.generation() > forgotten) {
+        if (table == null || !table.takes(record)) {
+          table = openTableFor(record);
+        }
+        table.add(record);
+        unwrittenRows++;
+      }
+    }
+    uncheckedRows += records.size();
+    if (uncheckedRows >= ROWS_PER_CHECK) {
+      checkRoom();
+    }
+    noteChange();
+    if (unwrittenRows >= COMMIT_ROWS && !committing) {
+      commit();
+    }
+  }
+
+  private RecordTable openTableFor(ChargeRecord record) {
+    RecordTable table = open.get(record.generation());
+    if (table == null || !table.takes(record)) {
+      table = new RecordTable(record.generation());
+      open.put(record.generation(), table);
+      tables.add(table);
+    }
+    return table;
+  }
+
+  @Override
+  public void advance(int payer, long position) {
+    if (position > cursors.of(payer)) {
+      cursors = cursors.raised(payer, position);
+      noteChange();
+    }
+  }
+
+  @Override
+  public @Nullable Configuration recoveredUnder() {
+    return recoveredUnder;
+  }
+
+  @Override
+  public void markRecovered(Configuration configuration) {
+    recoveredUnder = configuration;
+    noteChange();
+  }
+
+  @Override
+  public void forgetThrough(long generation) {
+    if (generation > forgotten) {
+      forgotten = generation;
+      runs.forgetThrough(generation);
+    }
+  }
+
+  private void noteChange() {
+    changed = true;
+    setTimer();
+  }
+
+  private void checkRoom() {
+    uncheckedRows = 0;
+    diskIsFull = folder.spareBytes() <= unwrittenBytes();
+  }
+
+  private void setTimer() {
+    if (!timerIsSet) {
+      timerIsSet = true;
+      folder.after(COMMIT_NANOS, this::onTimer);
+    }
+  }
+
+  private void onTimer() {
+    timerIsSet = false;
+    checkRoom();
+    if (changed && !committing) {
+      commit();
+    } else {
+      runs.tidy();
+    }
+  }
+
+  private void commit() {
+    committing = true;
+    changed = false;
+    open.clear();
+    IndexManifestProto.Builder manifest =
+        IndexManifestProto.newBuilder()
+            .addAllCursors(cursors.toList())
+            .setHighestGeneration(highestGeneration)
+            .setHighestTick(highestTick);
+    if (recoveredUnder != null) {
+      manifest.setRecoveredUnder(recoveredUnder.toProto());
+    }
+    Map<Long, List<RecordTable>> byGeneration =
+        tables.stream().collect(groupingBy(RecordTable::generation, TreeMap::new, toList()));
+    writeEach(byGeneration.values().iterator(), () -> publish(manifest));
+  }
+
+  private void writeEach(Iterator<List<RecordTable>> groups, Runnable then) {
+    if (!groups.hasNext()) {
+      then.run();
+      return;
+    }
+    List<RecordTable> group = groups.next();
+    runs.write(
+        group,
+        run -> {
+          tables.removeAll(group);
+          unwrittenRows -= (int) run.bounds().rows();
+          runs.add(List.of(run));
+          writeEach(groups, then);
+        });
+  }
+
+  private void publish(IndexManifestProto.Builder manifest) {
+    List<RecordRun> listed = runs.all();
+    for (RecordRun run : listed) {
+      run.file().retain();
+      manifest.addRuns(run.toProto());
+    }
+    folder.publish(
+        manifest.build(),
+        () -> {
+          published.forEach(run -> run.file().release());
+          published = listed;
+          committing = false;
+          checkRoom();
+          if (unwrittenRows >= COMMIT_ROWS) {
+            commit();
+          } else if (changed) {
+            setTimer();
+          }
+        });
+  }
+
+  @Override
+  public void find(List<Key> ids, Consumer<List<ChargeRecord>> done) {
+    runs.keepFilters();
+    reader().find(ids, reads, done);
+  }
+
+  @Override
+  public void scan(Positions floors, long from, int records, Consumer<Page> done) {
+    reader().scan(floors, from, records, done);
+  }
+
+  @Override
+  public void scanRepeated(Positions floors, long from, Consumer<Page> done) {
+    runs.keepFilters();
+    reader().scanRepeated(floors, from, done);
+  }
+
+  private IndexReader reader() {
+    return new IndexReader(folder, runs, tables);
+  }
+
+  public List<RecordRun> runs() {
+    return runs.all();
+  }
+
+  public double readsPerSecond() {
+    return runs.readsPerSecond();
+  }
+
+  public Growth growth(long keptSeconds) {
+    return runs.growth(keptSeconds);
+  }
+
+  /** How many records take up room. */
+  public long size() {
+    return unwrittenRows + runs.all().stream().mapToLong(run -> run.bounds().rows()).sum();
+  }
+
+  /** What its merges have yet to write. */
+  public long mergingBytes() {
+    return folder.promisedBytes();
+  }
+
+  public long unwrittenBytes() {
+    return (long) unwrittenRows * DISK_BYTES_PER_RECORD;
+  }
+}

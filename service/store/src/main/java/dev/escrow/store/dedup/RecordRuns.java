@@ -1,0 +1,236 @@
+package dev.escrow.store.dedup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.escrow.store.Sizing;
+import dev.escrow.store.file.FrameFile;
+import dev.escrow.store.file.IndexFolder;
+import dev.escrow.store.ids.Growth;
+import dev.escrow.store.ids.RecentRate;
+import dev.escrow.store.lsm.Filters;
+import dev.escrow.store.lsm.Page;
+import dev.escrow.store.lsm.Search;
+import dev.escrow.store.lsm.Shape;
+import dev.escrow.store.lsm.SortedFileWriter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A duplicate index's runs, their merging and their expiry.
+ *
+ * <p>Streams arrive at any pace, so merges go by size and not by time. Runs of one generation are
+ * merged once eight are of like size. A generation that has ended is merged into one run, which
+ * expires without being rewritten.
+ */
+public final class RecordRuns {
+  public static final int FAN_IN_BITS = 3;
+
+  /** Runs with fewer rows than two to this power count as being of like size. */
+  private static final int SMALL_RUN_BITS = 10;
+
+  /** Merges have fallen behind once a generation has so many runs, and lookups are slow. */
+  private static final int MAX_RUNS_PER_GENERATION = 96;
+
+  /** A merge at full speed would slow the log's syncs. This is twenty times the busiest slot. */
+  private static final long MERGE_NANOS_PER_ROW = 500;
+
+  /** An old generation that got records this recently is probably still being fetched. */
+  private static final long QUIET_NANOS = SECONDS.toNanos(60);
+
+  private static final class Generation {
+    final List<RecordRun> runs = new ArrayList<>();
+    long addedNanos;
+  }
+
+  private final IndexFolder folder;
+  private final Filters filters;
+  private final Runnable onChange;
+  private final NavigableMap<Long, Generation> generations = new TreeMap<>();
+  private final Set<RecordRun> beingMerged = new HashSet<>();
+
+  /** There is one merge of each size at a time, so a large one never holds up small ones. */
+  private final Set<Integer> mergingTiers = new HashSet<>();
+
+  private final RecentRate rate = new RecentRate();
+  private List<RecordRun> all = List.of();
+  private long forgotten = -1;
+  private boolean filtered;
+  private boolean congested;
+
+  /** It runs {@code onChange} after each merge and expiry. */
+  RecordRuns(IndexFolder folder, Filters filters, Runnable onChange) {
+    this.folder = folder;
+    this.filters = filters;
+    this.onChange = onChange;
+  }
+
+  List<RecordRun> all() {
+    return all;
+  }
+
+  boolean isCongested() {
+    return congested;
+  }
+
+  /** The pages that comparing new records at their recent rate is expected to read. */
+  double readsPerSecond() {
+    return filtered ? rate.perSecond(folder.loop().nanos()) * Search.falseMatches(all) : 0;
+  }
+
+  /** The newest generation is taken to have just begun, so its expiry is never put too early. */
+  Growth growth(long keptSeconds) {
+    List<Growth.Expiry> expiries = new ArrayList<>();
+    for (RecordRun run : all) {
+      long left = run.generation() + Sizing.INDEX_GENERATIONS - generations.lastKey();
+      expiries.add(
+          new Growth.Expiry(
+              left * keptSeconds / Sizing.INDEX_GENERATIONS, (double) run.file().size()));
+    }
+    long rows = all.stream().mapToLong(run -> run.bounds().rows()).sum();
+    double bytesPerRow =
+        expiries.stream().mapToDouble(Growth.Expiry::bytes).sum() / Math.max(1, rows);
+    return new Growth(rate.perSecond(folder.loop().nanos()) * bytesPerRow, keptSeconds, expiries);
+  }
+
+  /** From now on the runs have filters in memory. An index that only stores needs none. */
+  void keepFilters() {
+    if (!filtered) {
+      filtered = true;
+      filters.add(all);
+    }
+  }
+
+  /** Writes the tables of one generation as a run, which the caller may then {@link #add}. */
+  void write(List<RecordTable> tables, Consumer<RecordRun> done) {
+    RecordBounds bounds =
+        tables.stream().map(RecordTable::bounds).reduce(RecordBounds::and).orElseThrow();
+    List<Supplier<RecordCursor>> sources = tables.stream().map(RecordTable::snapshot).toList();
+    rate.add(bounds.rows(), folder.loop().nanos());
+    write(bounds, sources, Shape.of(bounds.rows()).planes(), 0, done);
+  }
+
+  private FrameFile write(
+      RecordBounds bounds,
+      List<Supplier<RecordCursor>> sources,
+      int planes,
+      long durationNanos,
+      Consumer<RecordRun> done) {
+    return SortedFileWriter.write(
+        folder,
+        new SortedFileWriter.Order<>(
+            RecordRun.format(folder.newRunName(bounds.generation()), bounds),
+            () -> new RecordMerge(sources.stream().map(Supplier::get).toList()),
+            filtered ? planes : 0,
+            durationNanos,
+            _ -> {}),
+        done);
+  }
+
+  void add(List<RecordRun> runs) {
+    for (RecordRun run : runs) {
+      Generation generation = generations.computeIfAbsent(run.generation(), _ -> new Generation());
+      generation.runs.add(run);
+      generation.addedNanos = folder.loop().nanos();
+    }
+    if (filtered) {
+      filters.add(runs);
+    }
+    tidy();
+  }
+
+  void forgetThrough(long generation) {
+    forgotten = generation;
+    tidy();
+  }
+
+  /** Drops what is forgotten, and starts the merges that are due. */
+  void tidy() {
+    for (Generation expired : generations.headMap(forgotten, true).values()) {
+      discard(expired, idle(expired));
+    }
+    generations.headMap(forgotten, true).values().removeIf(expired -> expired.runs.isEmpty());
+    generations.forEach(this::mergeIfDue);
+    all = generations.values().stream().flatMap(each -> each.runs.stream()).toList();
+    congested =
+        generations.values().stream().anyMatch(each -> each.runs.size() > MAX_RUNS_PER_GENERATION);
+  }
+
+  private List<RecordRun> idle(Generation generation) {
+    return generation.runs.stream().filter(run -> !beingMerged.contains(run)).toList();
+  }
+
+  private void discard(Generation generation, List<RecordRun> runs) {
+    if (!runs.isEmpty()) {
+      generation.runs.removeAll(runs);
+      filters.remove(runs);
+      runs.forEach(run -> run.file().release());
+      onChange.run();
+    }
+  }
+
+  private void mergeIfDue(long number, Generation generation) {
+    if (generation.runs.size() < 2) {
+      return;
+    }
+    // Members differ by one generation at most, so only the newest two still grow.
+    boolean hasEnded =
+        number < generations.lastKey() - 1
+            && folder.loop().nanos() - generation.addedNanos >= QUIET_NANOS;
+    List<RecordRun> idle = idle(generation);
+    if (hasEnded && idle.size() == generation.runs.size()) {
+      mergeIfPossible(generation, idle);
+      return;
+    }
+    Map<Integer, List<RecordRun>> byTier =
+        idle.stream().collect(groupingBy(RecordRuns::tierOf, TreeMap::new, toList()));
+    for (List<RecordRun> alike : byTier.values()) {
+      if (alike.size() >= 1 << FAN_IN_BITS) {
+        mergeIfPossible(generation, alike);
+      }
+    }
+  }
+
+  private static int tierOf(RecordRun run) {
+    return Math.ceilDiv(Page.widthOf(run.bounds().rows() >> SMALL_RUN_BITS), FAN_IN_BITS);
+  }
+
+  /** A merge can wait, so it leaves at least as much spare room as it takes. */
+  private void mergeIfPossible(Generation generation, List<RecordRun> inputs) {
+    int tier = inputs.stream().mapToInt(RecordRuns::tierOf).max().orElseThrow();
+    long bytes = inputs.stream().mapToLong(run -> run.file().size()).sum();
+    if (mergingTiers.contains(tier) || folder.spareBytes() / 2 <= bytes) {
+      return;
+    }
+    mergingTiers.add(tier);
+    beingMerged.addAll(inputs);
+    RecordBounds bounds =
+        inputs.stream().map(RecordRun::bounds).reduce(RecordBounds::and).orElseThrow();
+    FrameFile output =
+        write(
+            bounds,
+            inputs.stream().<Supplier<RecordCursor>>map(run -> run::cursor).toList(),
+            filters.planesAfterMerge(inputs, Shape.of(bounds.rows())),
+            bounds.rows() * MERGE_NANOS_PER_ROW,
+            merged -> {
+              mergingTiers.remove(tier);
+              inputs.forEach(beingMerged::remove);
+              folder.endMerge(merged.file());
+              discard(generation, inputs);
+              generation.runs.add(merged);
+              if (filtered) {
+                filters.add(List.of(merged));
+              }
+              tidy();
+            });
+    folder.beginMerge(output, bytes);
+  }
+}

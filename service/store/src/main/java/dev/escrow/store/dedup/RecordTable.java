@@ -1,0 +1,199 @@
+package dev.escrow.store.dedup;
+
+import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Some of a duplicate index's newest records, all of one generation, in memory. They lie in flat
+ * arrays, since they live just long enough for the garbage collector to have to copy objects.
+ */
+public final class RecordTable {
+  private static final int NUMBER_BITS = 15;
+  public static final int MAX_ROWS = 1 << NUMBER_BITS;
+
+  /** Rows are allocated in blocks, so that a table grows without copying them. */
+  private static final int BLOCK_ROWS = 128;
+
+  // A record's words.
+  private static final int ID_HIGH = 0;
+  private static final int ID_LOW = 1;
+  private static final int ACCOUNT_HIGH = 2;
+  private static final int ACCOUNT_LOW = 3;
+  private static final int UNITS = 4;
+  private static final int POSITION = 5;
+  private static final int TICK = 6;
+  private static final int KIND_AND_PAYER = 7;
+  private static final int WORDS = 8;
+
+  /** An entry of the index is this bit, 16 bits of the ID, and the row's number. */
+  private static final int USED = 1 << 31;
+
+  private final long generation;
+  private final long[][] blocks = new long[MAX_ROWS / BLOCK_ROWS][];
+  private final long[] lastByPayer = new long[Topology.MAX_SITES];
+
+  /** Probed linearly from the ID's lowest bits, since recovered records share their highest. */
+  private int[] index = new int[2 * BLOCK_ROWS];
+
+  private int size;
+  private long firstTick = Long.MAX_VALUE;
+  private long lastTick;
+
+  RecordTable(long generation) {
+    this.generation = generation;
+  }
+
+  long generation() {
+    return generation;
+  }
+
+  boolean takes(ChargeRecord record) {
+    return size < MAX_ROWS && record.generation() == generation;
+  }
+
+  RecordBounds bounds() {
+    return new RecordBounds(
+        generation, size, Positions.byPayer(payer -> lastByPayer[payer]), firstTick, lastTick);
+  }
+
+  void add(ChargeRecord record) {
+    if (size % BLOCK_ROWS == 0) {
+      blocks[size / BLOCK_ROWS] = new long[WORDS * BLOCK_ROWS];
+    }
+    long[] words = blockOf(size);
+    int at = wordOf(size);
+    words[at + ID_HIGH] = record.id().high();
+    words[at + ID_LOW] = record.id().low();
+    words[at + ACCOUNT_HIGH] = record.account().high();
+    words[at + ACCOUNT_LOW] = record.account().low();
+    words[at + UNITS] = record.units();
+    words[at + POSITION] = record.position();
+    words[at + TICK] = record.tick();
+    words[at + KIND_AND_PAYER] = (long) record.kind().ordinal() << Integer.SIZE | record.payer();
+    lastByPayer[record.payer()] = Math.max(lastByPayer[record.payer()], record.position());
+    firstTick = Math.min(firstTick, record.tick());
+    lastTick = Math.max(lastTick, record.tick());
+    if (2 * size == index.length) {
+      index = new int[4 * index.length];
+      for (int row = 0; row < size; row++) {
+        enter(row);
+      }
+    }
+    enter(size++);
+  }
+
+  private void enter(int row) {
+    long low = blockOf(row)[wordOf(row) + ID_LOW];
+    int slot = (int) low & (index.length - 1);
+    while (index[slot] != 0) {
+      slot = (slot + 1) & (index.length - 1);
+    }
+    index[slot] = tagOf(low) | row;
+  }
+
+  private static int tagOf(long low) {
+    return ((int) (low >>> Integer.SIZE) & -MAX_ROWS) | USED;
+  }
+
+  /** Adds the records of these IDs to the list. */
+  void find(List<Key> ids, List<ChargeRecord> found) {
+    int mask = index.length - 1;
+    var cursor = new Rows(new long[0]);
+    for (Key id : ids) {
+      int tag = tagOf(id.low());
+      for (int slot = (int) id.low() & mask; index[slot] != 0; slot = (slot + 1) & mask) {
+        if ((index[slot] & -MAX_ROWS) == tag) {
+          cursor.moveTo(index[slot] & (MAX_ROWS - 1));
+          if (cursor.high == id.high() && cursor.idLow() == id.low()) {
+            found.add(cursor.toRecord());
+          }
+        }
+      }
+    }
+  }
+
+  /** The records so far. Rows never change, so any thread may sort them while more are added. */
+  Supplier<RecordCursor> snapshot() {
+    int rows = size;
+    return () -> new Rows(sort(rows));
+  }
+
+  /** Sorts words that hold the top of a row's ID and its number, and then mends the rare ties. */
+  private long[] sort(int rows) {
+    long[] order = new long[rows];
+    for (int row = 0; row < rows; row++) {
+      order[row] = ((blockOf(row)[wordOf(row) + ID_HIGH] ^ Long.MIN_VALUE) & -MAX_ROWS) | row;
+    }
+    Arrays.sort(order);
+    for (int i = 1; i < rows; i++) {
+      long moving = order[i];
+      int to = i;
+      for (; to > 0 && isTiedAndBefore(moving, order[to - 1]); to--) {
+        order[to] = order[to - 1];
+      }
+      order[to] = moving;
+    }
+    return order;
+  }
+
+  private boolean isTiedAndBefore(long one, long other) {
+    if ((one ^ other) >>> NUMBER_BITS != 0) {
+      return false;
+    }
+    int order = Long.compareUnsigned(word(one, ID_HIGH), word(other, ID_HIGH));
+    return order == 0
+        ? Integer.compareUnsigned((int) word(one, ID_LOW), (int) word(other, ID_LOW)) < 0
+        : order < 0;
+  }
+
+  private long word(long sorted, int word) {
+    int row = (int) sorted & (MAX_ROWS - 1);
+    return blockOf(row)[wordOf(row) + word];
+  }
+
+  private long[] blockOf(int row) {
+    return blocks[row / BLOCK_ROWS];
+  }
+
+  private static int wordOf(int row) {
+    return WORDS * (row % BLOCK_ROWS);
+  }
+
+  private final class Rows extends RecordCursor {
+    private final long[] order;
+    private int next;
+
+    Rows(long[] order) {
+      this.order = order;
+    }
+
+    @Override
+    public boolean advance() {
+      if (next == order.length) {
+        return false;
+      }
+      moveTo((int) order[next++] & (MAX_ROWS - 1));
+      return true;
+    }
+
+    void moveTo(int row) {
+      long[] words = blockOf(row);
+      int at = wordOf(row);
+      high = words[at + ID_HIGH];
+      low = (int) words[at + ID_LOW];
+      middle = (int) (words[at + ID_LOW] >>> Integer.SIZE);
+      accountHigh = words[at + ACCOUNT_HIGH];
+      accountLow = words[at + ACCOUNT_LOW];
+      units = words[at + UNITS];
+      position = words[at + POSITION];
+      tick = words[at + TICK];
+      payer = (int) words[at + KIND_AND_PAYER];
+      kind = (int) (words[at + KIND_AND_PAYER] >>> Integer.SIZE);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.escrow.store.lsm;
+
+import java.util.Arrays;
+
+/**
+ * The part of a run's filter that is in memory. It says of most keys that the run does not hold
+ * them, and never says so of a key that the run does hold.
+ *
+ * <p>It is a homogeneous ribbon filter (Dillinger and Walzer, 2021). A key's hash selects some of
+ * 64 consecutive slots. A <em>plane</em> has one bit for each slot, chosen so that every key of the
+ * run selects an even number of ones. Any other key does so by chance, so each plane halves the
+ * false matches, at 1.1 bits a key. The planes are independent, and a node keeps in memory as many
+ * as it has room for.
+ *
+ * <p>During a merge, each key is looked up either in the inputs or in the part of the output that
+ * is written. So their filters cover only some partitions, and match no key outside those.
+ *
+ * <p>A flipped bit would hide keys, so in memory each word has a parity bit. A word that fails its
+ * parity rules out no key.
+ *
+ * @param planes by plane and then by partition, each {@linkplain #withParity with its parity}
+ */
+public record Filter(Shape shape, long[][][] planes, int firstPartition, int endPartition) {
+  /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
+  private static final double CROWDED_SHARE = 1.5e-4;
+
+  /** A filter that matches every key. */
+  static Filter empty(Shape shape) {
+    return new Filter(shape, new long[0][][], 0, shape.partitions());
+  }
+
+  /** Which of the 64 slots from its first a key selects. It always selects the first. */
+  public static long selection(long high, int low) {
+    long mixed = (high ^ (high >>> 32) ^ Integer.toUnsignedLong(low)) * 0x9e3779b97f4a7c15L;
+    return (mixed ^ (mixed >>> 32)) | 1;
+  }
+
+  /** The words of one partition's plane, followed by a parity bit for each. */
+  static long[] withParity(long[] words) {
+    long[] guarded = Arrays.copyOf(words, words.length + Math.ceilDiv(words.length, Long.SIZE));
+    for (int word = 0; word < words.length; word++) {
+      guarded[words.length + word / Long.SIZE] |= (Long.bitCount(words[word]) & 1L) << word;
+    }
+    return guarded;
+  }
+
+  /** The share of absent keys that it matches. */
+  double falseMatches() {
+    return falseMatches(planes.length) * (endPartition - firstPartition) / shape.partitions();
+  }
+
+  public static double falseMatches(int planes) {
+    return Math.scalb(1.0, -planes) + CROWDED_SHARE;
+  }
+
+  public long bytes() {
+    return planes.length
+        * shape.planeBytes()
+        / shape.partitions()
+        * (endPartition - firstPartition);
+  }
+
+  Filter firstPlanes(int count) {
+    return new Filter(shape, Arrays.copyOf(planes, count), firstPartition, endPartition);
+  }
+
+  Filter withPlane(long[][] next) {
+    long[][][] more = Arrays.copyOf(planes, planes.length + 1);
+    more[planes.length] = next;
+    return new Filter(shape, more, firstPartition, endPartition);
+  }
+
+  /** Gives up the partitions whose keys are all covered by the filter of a merge's output. */
+  public Filter beyond(Filter output) {
+    int first = (int) ((long) output.endPartition * shape.partitions() / output.shape.partitions());
+    long[][][] rest = new long[planes.length][shape.partitions()][];
+    for (int plane = 0; plane < planes.length; plane++) {
+      System.arraycopy(planes[plane], first, rest[plane], first, endPartition - first);
+    }
+    return new Filter(shape, rest, first, endPartition);
+  }
+
+  /**
+   * Writes the positions of the keys that match into {@code matching}, and returns their number.
+   * The keys are tested a plane at a time and without branches, so that their cache misses overlap.
+   */
+  public int match(long[] highs, long[] selections, int[] matching) {
+    int count = 0;
+    for (int key = 0; key < highs.length; key++) {
+      int partition = shape.partitionOf(highs[key]);
+      matching[count] = key;
+      count += partition >= firstPartition && partition < endPartition ? 1 : 0;
+    }
+    int parityAt = shape.planeWords();
+    for (int plane = 0; plane < planes.length && count > 0; plane++) {
+      long[][] partitions = planes[plane];
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        int key = matching[i];
+        long[] words = partitions[shape.partitionOf(highs[key])];
+        int slot = shape.slotOf(highs[key]);
+        int word = slot >>> 6;
+        long bits = words[word] >>> slot | words[word + 1] << 1 << ~slot;
+        int damaged = damage(words, parityAt, word) | damage(words, parityAt, word + 1);
+        matching[kept] = key;
+        kept += (~Long.bitCount(bits & selections[key]) & 1) | damaged;
+      }
+      count = kept;
+    }
+    return count;
+  }
+
+  /** 1 if the word fails its parity, and otherwise 0. */
+  private static int damage(long[] words, int parityAt, int word) {
+    return (Long.bitCount(words[word]) ^ (int) (words[parityAt + (word >>> 6)] >>> word)) & 1;
+  }
+}

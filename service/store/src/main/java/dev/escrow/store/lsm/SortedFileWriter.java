@@ -1,0 +1,185 @@
+package dev.escrow.store.lsm;
+
+import static dev.escrow.base.Invariants.check;
+
+import dev.escrow.store.file.FrameFile;
+import dev.escrow.store.file.Workspace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Writes a {@link SortedFile} in the background, in steps short enough to let other work in
+ * between.
+ */
+public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
+  /** Pacing never slows a run below a step in this time, so that small merges end promptly. */
+  private static final long MAX_PAUSE_NANOS = 50_000_000;
+
+  /**
+   * What kind of run to write.
+   *
+   * @param rows at least as many as its source has
+   */
+  public record Format<C extends KeyCursor, R extends SortedFile>(
+      String fileName,
+      long rows,
+      Supplier<Page.Writer<C>> pages,
+      BiFunction<FrameFile, List<Page.Range>, R> run) {}
+
+  /**
+   * What to write.
+   *
+   * @param residentPlanes how many planes of its filter the run starts with in memory
+   * @param durationNanos the time over which to spread the work
+   * @param onProgress is given the readable part of the run, each time that it grows by a partition
+   */
+  public record Order<C extends KeyCursor, R extends SortedFile>(
+      Format<C, R> format,
+      Supplier<C> source,
+      int residentPlanes,
+      long durationNanos,
+      Consumer<R> onProgress) {}
+
+  private final Workspace workspace;
+  private final FrameFile file;
+  private final Order<C, R> order;
+  private final Shape shape;
+  private final C source;
+  private final Page.Writer<C> page;
+  private final FilterBuilder filter;
+  private final long startNanos;
+  private final List<Page.Range> partitions = new ArrayList<>();
+  private final int[][] fences;
+  private final long[][][] planes;
+  private boolean chargesLeft;
+  private long chargesWritten;
+  private int readablePartitions;
+
+  // Of the partition that is being written.
+  private int partition;
+  private IntStream.Builder firstSlots = IntStream.builder();
+  private int planesWritten;
+
+  private SortedFileWriter(Workspace workspace, FrameFile file, Order<C, R> order) {
+    this.workspace = workspace;
+    this.file = file;
+    this.order = order;
+    shape = Shape.of(order.format.rows);
+    source = order.source.get();
+    page = order.format.pages.get();
+    filter = new FilterBuilder(shape);
+    startNanos = workspace.loop().nanos();
+    fences = new int[shape.partitions()][];
+    planes = new long[order.residentPlanes][shape.partitions()][];
+    chargesLeft = source.advance();
+    check(chargesLeft, "no run is empty");
+  }
+
+  /** Returns the file that it has begun. */
+  public static <C extends KeyCursor, R extends SortedFile> FrameFile write(
+      Workspace workspace, Order<C, R> order, Consumer<R> done) {
+    FrameFile file = workspace.createNamed(order.format.fileName);
+    workspace.compute(
+        () -> new SortedFileWriter<>(workspace, file, order), writer -> writer.step(done));
+    return file;
+  }
+
+  private void step(Consumer<R> done) {
+    workspace.compute(
+        this::addFrames,
+        complete -> {
+          if (complete) {
+            check(!chargesLeft, "a run's charges are in the order of their keys");
+            file.finish(() -> done.accept(toRun()));
+          } else {
+            file.flush(() -> flushed(done));
+          }
+        });
+  }
+
+  private void flushed(Consumer<R> done) {
+    if (partition > readablePartitions) {
+      readablePartitions = partition;
+      order.onProgress.accept(toRun());
+    }
+    workspace.after(pauseNanos(), () -> step(done));
+  }
+
+  private long pauseNanos() {
+    double progress = (double) chargesWritten / order.format.rows;
+    long elapsedNanos = workspace.loop().nanos() - startNanos;
+    return Math.clamp((long) (progress * order.durationNanos) - elapsedNanos, 0, MAX_PAUSE_NANOS);
+  }
+
+  /** Returns whether the run is complete. */
+  private boolean addFrames() {
+    while (!file.wantsFlush() && partition < shape.partitions()) {
+      if (nextChargeIsInPartition()) {
+        addPage();
+      } else if (partitions.size() == partition) {
+        addFences();
+      } else if (planesWritten < shape.planes()) {
+        addPlanes();
+      } else {
+        endPartition();
+      }
+    }
+    return partition == shape.partitions();
+  }
+
+  private boolean nextChargeIsInPartition() {
+    return chargesLeft && shape.partitionOf(source.high) == partition;
+  }
+
+  private void addPage() {
+    firstSlots.add(shape.slotOf(source.high));
+    do {
+      page.add(source);
+      filter.add(source.high, source.low);
+      chargesWritten++;
+      chargesLeft = source.advance();
+    } while (nextChargeIsInPartition() && page.hasRoom());
+    page.moveTo(file);
+  }
+
+  private void addFences() {
+    int[] slots = firstSlots.build().toArray();
+    fences[partition] = SortedFile.withChecksum(slots);
+    long position = partition == 0 ? 0 : SortedFile.startAfter(shape, partitions.getLast());
+    partitions.add(new Page.Range(position, slots.length));
+    file.add(SortedFile.payloadOf(slots));
+  }
+
+  private void addPlanes() {
+    for (long[] plane : filter.solve(planesWritten)) {
+      file.add(SortedFile.payloadOf(plane));
+      if (planesWritten < planes.length) {
+        planes[planesWritten][partition] = Filter.withParity(plane);
+      }
+      planesWritten++;
+    }
+  }
+
+  private void endPartition() {
+    if (++partition < shape.partitions()) {
+      Page.Range last = partitions.getLast();
+      long paddingBytes = SortedFile.startAfter(shape, last) - SortedFile.endOf(shape, last);
+      file.add(new byte[(int) paddingBytes - FrameFile.HEADER_BYTES]);
+      filter.clear();
+      firstSlots = IntStream.builder();
+      planesWritten = 0;
+    }
+  }
+
+  /** The partitions that are complete. Their fences and planes are shared, and never change. */
+  private R toRun() {
+    R run = order.format.run.apply(file, List.copyOf(partitions));
+    run.keep(fences);
+    run.keep(new Filter(shape, planes, 0, partition));
+    return run;
+  }
+}

@@ -1,0 +1,284 @@
+package dev.escrow.store.spool;
+
+import static dev.escrow.base.Invariants.check;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.state.LedgerStorage;
+import dev.escrow.store.file.FrameFile;
+import dev.escrow.store.file.Manifest;
+import dev.escrow.store.file.Ring;
+import dev.escrow.store.file.Workspace;
+import dev.escrow.store.spool.SpoolCache.Block;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A spool whose older records lie in blocks on disk, and whose tail is in memory. One that is
+ * trimmed promptly is all tail. A tail that outgrows its allowance is written to a new file.
+ *
+ * <p>A cut of days leaves millions of blocks in tens of thousands of files. So those files are kept
+ * closed, and each lists its own blocks.
+ */
+public final class SpillingSpool implements LedgerStorage.Spool {
+  private static final int BLOCK_BYTES = 64 << 10;
+
+  /** A tail this far ahead of the disk makes the loop wait for it, so that memory stays bounded. */
+  private static final int MAX_ALLOWANCES = 4;
+
+  /** This share of each spill stays in memory, for the readers that follow the end closely. */
+  private static final int KEPT_PER_SPILL = 8;
+
+  /** What the heap spends on an array and a reference to it. */
+  private static final int RECORD_OVERHEAD_BYTES = 24;
+
+  /**
+   * The records from {@code start} up to {@code end}, in blocks of one frame each. Their index is
+   * the frame after them, which has each one's position and number of records.
+   */
+  public record Span(FrameFile file, long indexPosition, long start, long end) {}
+
+  /** A spool at one moment. Its first span may begin before its start. */
+  public record Snapshot(int number, long start, long end, List<Span> spans, List<byte[]> tail) {
+    /** Moves one flush's worth of the tail into a span. */
+    public Snapshot withSomeTailIn(FrameFile file) {
+      List<byte[]> moved = firstRecords(tail, FrameFile.STEP_BYTES);
+      List<Span> all = new ArrayList<>(spans);
+      all.add(pack(moved, end - tail.size(), file));
+      return new Snapshot(number, start, end, all, tail.subList(moved.size(), tail.size()));
+    }
+
+    public void save(Manifest.Writer manifest) {
+      Encoder out = manifest.out();
+      out.word(number).count(start).count(spans.size());
+      for (Span span : spans) {
+        manifest.file(span.file());
+        out.count(span.indexPosition()).count(span.start()).count(span.end() - span.start());
+      }
+    }
+  }
+
+  private final int spoolNumber;
+  private final int allowanceBytes;
+  private Workspace workspace;
+  private Ring<Span> spans = new Ring<>();
+  private Ring<byte[]> tail = new Ring<>();
+  private long tailBytes;
+  private long start;
+  private long end;
+  private boolean spilling;
+
+  private SpoolCache cache;
+
+  /** The newest records that have left the tail. It is kept only for readers that cannot wait. */
+  private Block justSpilled = Block.NONE;
+
+  private boolean isReadWithoutWaiting;
+
+  public SpillingSpool(int spoolNumber, Workspace workspace, int allowanceBytes) {
+    this.spoolNumber = spoolNumber;
+    this.workspace = workspace;
+    this.allowanceBytes = allowanceBytes;
+    cache = new SpoolCache(workspace, this::spanIfOnDisk);
+  }
+
+  @Override
+  public long start() {
+    return start;
+  }
+
+  @Override
+  public long end() {
+    return end;
+  }
+
+  @Override
+  public void append(byte[] record) {
+    tail.add(record);
+    tailBytes += weight(record);
+    end++;
+    maybeSpill();
+    if (tailBytes >= maxTailBytes() && !workspace.diskRefuses()) {
+      spillInHaste();
+    }
+  }
+
+  @Override
+  public byte[] read(long number) {
+    check(number >= start && number < end, "only kept records are read");
+    return number >= tailStart()
+        ? tail.get((int) (number - tailStart()))
+        : cache.read(spanOf(number), number);
+  }
+
+  @Override
+  public byte @Nullable [] readWithoutWaiting(long number) {
+    check(number >= start && number < end, "only kept records are read");
+    isReadWithoutWaiting = true;
+    if (number >= tailStart()) {
+      return read(number);
+    }
+    return justSpilled.holds(number) ? justSpilled.get(number) : cache.readWithoutWaiting(number);
+  }
+
+  @Override
+  public void trim(long number) {
+    check(number >= start && number <= end, "a trim lies between the start and the end");
+    start = number;
+    while (!spans.isEmpty() && spans.getFirst().end() <= number) {
+      spans.removeFirst().file().release();
+    }
+    dropTailBefore(number);
+    cache.dropBefore(number);
+  }
+
+  public Snapshot snapshot() {
+    return new Snapshot(spoolNumber, start, end, List.copyOf(spans), List.copyOf(tail));
+  }
+
+  /** Empties the spool. Its files went with the workspace that it had. */
+  public void reset(Workspace fresh) {
+    workspace = fresh;
+    spans = new Ring<>();
+    tail = new Ring<>();
+    tailBytes = 0;
+    start = 0;
+    end = 0;
+    spilling = false;
+    cache = new SpoolCache(fresh, this::spanIfOnDisk);
+    justSpilled = Block.NONE;
+  }
+
+  /** Reads what {@link Snapshot#save} wrote after the spool's number. */
+  public void load(Manifest.Reader manifest) {
+    Decoder in = manifest.in();
+    start = in.count();
+    end = start;
+    for (long left = in.count(); left > 0; left--) {
+      FrameFile file = manifest.file();
+      long position = in.count();
+      long first = in.count();
+      var span = new Span(file, position, first, first + in.below(Integer.MAX_VALUE));
+      if (span.end() <= end || (spans.isEmpty() ? first > end : first != end)) {
+        throw new MalformedException("the spans of spool " + spoolNumber + " do not join up");
+      }
+      keep(span);
+      end = span.end();
+    }
+  }
+
+  private void maybeSpill() {
+    if (spilling || tailBytes < allowanceBytes) {
+      return;
+    }
+    spilling = true;
+    List<byte[]> records = firstRecords(tail, maxTailBytes());
+    long first = tailStart();
+    FrameFile file = workspace.create("spool" + spoolNumber);
+    workspace.compute(
+        () -> pack(records, first, file),
+        packed ->
+            file.finish(
+                () -> {
+                  file.close();
+                  replaceTail(packed);
+                  file.release();
+                  spilling = false;
+                  maybeSpill();
+                }));
+  }
+
+  /** Takes in all the records of the spill that it overtakes, whose file then goes unused. */
+  private void spillInHaste() {
+    FrameFile file = workspace.create("spool" + spoolNumber);
+    Span packed = pack(firstRecords(tail, maxTailBytes()), tailStart(), file);
+    if (file.finishInHaste()) {
+      replaceTail(packed);
+    }
+    file.release();
+  }
+
+  private void replaceTail(Span packed) {
+    if (packed.end() > tailStart()) {
+      keep(packed);
+      if (isReadWithoutWaiting) {
+        int spilled = (int) (packed.end() - tailStart());
+        int kept = Math.ceilDiv(spilled, KEPT_PER_SPILL);
+        justSpilled =
+            new Block(packed.end() - kept, List.copyOf(tail.subList(spilled - kept, spilled)));
+      }
+      dropTailBefore(packed.end());
+    }
+  }
+
+  private long maxTailBytes() {
+    return (long) MAX_ALLOWANCES * allowanceBytes;
+  }
+
+  private void keep(Span span) {
+    span.file().retain();
+    spans.add(span);
+  }
+
+  /** A copy of the fewest records that reach the weight, or of them all. */
+  private static List<byte[]> firstRecords(List<byte[]> records, long wantedBytes) {
+    List<byte[]> first = new ArrayList<>();
+    for (long bytes = 0; bytes < wantedBytes && first.size() < records.size(); ) {
+      first.add(records.get(first.size()));
+      bytes += weight(first.getLast());
+    }
+    return first;
+  }
+
+  private static Span pack(List<byte[]> records, long firstNumber, FrameFile file) {
+    var index = new Encoder();
+    var block = new Encoder();
+    for (int next = 0; next < records.size(); ) {
+      int first = next;
+      while (next < records.size() && block.size() < BLOCK_BYTES) {
+        block.blob(records.get(next++));
+      }
+      index.count(file.add(block.take())).count(next - first);
+    }
+    return new Span(file, file.add(index.take()), firstNumber, firstNumber + records.size());
+  }
+
+  private @Nullable Span spanIfOnDisk(long number) {
+    return number >= start && number < tailStart() ? spanOf(number) : null;
+  }
+
+  private Span spanOf(long number) {
+    int low = 0;
+    int high = spans.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (spans.get(middle).end() <= number) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return spans.get(low);
+  }
+
+  private void dropTailBefore(long number) {
+    while (tailStart() < number) {
+      tailBytes -= weight(tail.removeFirst());
+    }
+  }
+
+  private long tailStart() {
+    return end - tail.size();
+  }
+
+  /** The size of the records that are only in memory. */
+  public long unwrittenBytes() {
+    return tailBytes - (long) RECORD_OVERHEAD_BYTES * tail.size();
+  }
+
+  private static int weight(byte[] record) {
+    return record.length + RECORD_OVERHEAD_BYTES;
+  }
+}

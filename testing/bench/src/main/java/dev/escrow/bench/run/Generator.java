@@ -1,0 +1,130 @@
+package dev.escrow.bench.run;
+
+import dev.escrow.bench.cluster.Credentials;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.request.Translator;
+import dev.escrow.server.config.ClusterFile;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.load.Driver;
+import dev.escrow.workload.load.Shard;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.report.Progress;
+import dev.escrow.workload.report.Results;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One machine's share of the load: driver threads, and a client of the library for each site. */
+final class Generator implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final int POLLS_PER_LINE = 10;
+
+  /** Timeouts bound the open calls, and an open loop must never hold one back. */
+  private static final int MAX_OPEN_CALLS = 100_000_000;
+
+  private final Workload workload;
+  private final List<EscrowClient> clients;
+  private final List<Silences> silences;
+  private final List<DriverThread> threads;
+  private final Timeline timeline;
+  private final PrintStream out;
+
+  /** Starts on the opening purchases at once. */
+  Generator(
+      Workload workload,
+      ClusterFile cluster,
+      Credentials credentials,
+      Shard share,
+      Timeline timeline,
+      PrintStream out) {
+    this.workload = workload;
+    this.out = out;
+    this.timeline = timeline;
+    silences = IntStream.range(0, workload.sites()).mapToObj(Silences::new).toList();
+    clients =
+        cluster.sites().stream()
+            .map(site -> credentials.clientOf(site).maxOpenCalls(MAX_OPEN_CALLS).build())
+            .toList();
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    // These shards make up the machine's share however many threads the other machines have.
+    threads =
+        IntStream.range(0, count)
+            .mapToObj(i -> new Shard(share.index() + i * share.count(), count * share.count()))
+            .map(
+                shard ->
+                    new DriverThread(
+                        workload, shard, stewards(cluster), timeline, clients, silences))
+            .toList();
+  }
+
+  private static ToIntFunction<String> stewards(ClusterFile file) {
+    Cluster cluster = file.cluster();
+    var translator = new Translator(cluster);
+    return account -> cluster.topology().stewardOf(translator.account(account));
+  }
+
+  void awaitOpened() throws InterruptedException {
+    showProgressUntil(Driver::isOpened);
+  }
+
+  void startLoadAt(long startNanos, Instant start) {
+    threads.forEach(thread -> thread.startLoadAt(startNanos, start.toEpochMilli()));
+    DryRun.play(workload, threads.getFirst().shard(), start.toEpochMilli());
+  }
+
+  Results awaitResults() throws InterruptedException {
+    showProgressUntil(Driver::isDone);
+    return ask(Driver::results).reduce(Results::plus).orElseThrow();
+  }
+
+  /** The longest that any driver was kept from sending during load, which its waits include. */
+  Duration longestStall() {
+    return Duration.ofNanos(
+        threads.stream().mapToLong(DriverThread::longestRoundNanos).max().orElseThrow());
+  }
+
+  /** How long a site said yes to nobody, for each time that its leader failed. */
+  List<Long> failoverMillis(long loadStartNanos) {
+    return silences.stream()
+        .flatMap(site -> site.failoverMillis(timeline.eras(), loadStartNanos).stream())
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(DriverThread::close);
+    clients.forEach(EscrowClient::close);
+  }
+
+  private void showProgressUntil(Predicate<Driver> reached) throws InterruptedException {
+    Progress shown = progress();
+    String shownLine = "";
+    for (int polls = 1; !ask(reached::test).allMatch(yes -> yes); polls++) {
+      Thread.sleep(POLL);
+      if (polls % POLLS_PER_LINE == 0) {
+        Progress now = progress();
+        String line = now.line(shown);
+        if (!line.equals(shownLine)) {
+          out.println(line);
+        }
+        shownLine = line;
+        shown = now;
+      }
+    }
+  }
+
+  private Progress progress() {
+    return ask(Driver::progress).reduce(Progress::plus).orElseThrow();
+  }
+
+  private <T> Stream<T> ask(Function<Driver, T> question) {
+    return threads.stream().map(thread -> thread.ask(question));
+  }
+}

@@ -1,0 +1,50 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.escrow</groupId>
+    <artifactId>escrow</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>escrow-simulator</artifactId>
+  <description>The shipped nodes and client on simulated machines.</description>
+
+  <properties>
+    <!-- The simulated disks are in the heap, and RecoveryTest's hold over 3 GB. -->
+    <argLine>-XX:MaxRAMPercentage=40</argLine>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-workload</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-world</artifactId>
+    </dependency>
+  </dependencies>
+
+  <profiles>
+    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores.
+         Maven must then load their classes itself. -->
+    <profile>
+      <id>several-jvms</id>
+      <activation>
+        <jdk>[25,)</jdk>
+      </activation>
+      <properties>
+        <forkCount>0.1C</forkCount>
+      </properties>
+    </profile>
+  </profiles>
+</project>

@@ -1,0 +1,236 @@
+package dev.escrow.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.node.request.Submission;
+import dev.escrow.node.request.Translator;
+import dev.escrow.simulator.Procedure.Question;
+import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.model.Accounts;
+import dev.escrow.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The closing audit of a run that has lost a site. The workload's own audit does not apply, since
+ * callers cannot know which of the lost site's answers the other sites heard of.
+ *
+ * <p>It replays yeses and payments, holds each balance to {@link LossesBounded}, credits what was
+ * written off, redeems all that remains at one site, and asks for one unit more.
+ */
+final class AuditAfterFence {
+  private static final int MOST_REPLAYS = 300;
+
+  private final World world;
+  private final Dice dice;
+  private final SimulatedCluster cluster;
+  private final Histories histories;
+  private final Clients clients;
+  private final Translator translator;
+  private final LossesBounded bounds;
+  private final int lost;
+  private final String lostName;
+  private final List<Integer> survivors;
+  private final List<String> accounts;
+  private final List<Attempt> yeses = new ArrayList<>();
+  private final Map<String, Long> held = new HashMap<>();
+
+  AuditAfterFence(
+      Scenario scenario,
+      int lost,
+      World world,
+      SimulatedCluster cluster,
+      Histories histories,
+      Clients clients,
+      Translator translator) {
+    this.world = world;
+    this.cluster = cluster;
+    this.histories = histories;
+    this.clients = clients;
+    this.translator = translator;
+    this.lost = lost;
+    dice = new Dice(world.splitRandom());
+    lostName = scenario.topology().sites().get(lost);
+    survivors =
+        IntStream.range(0, scenario.workload().sites()).filter(s -> s != lost).boxed().toList();
+    var all = new Accounts(scenario.workload());
+    accounts = IntStream.range(0, all.count()).mapToObj(all::name).toList();
+    bounds = new LossesBounded(histories, scenario.foundingFile().topology(), lost);
+    histories.addReader(bounds);
+    clients.recordPayments();
+  }
+
+  /** Remembers a yes that the surviving sites must replay. */
+  void answered(Attempt attempt, Reply reply) {
+    if (reply instanceof Reply.Yes
+        && attempt.call().kind() == Call.Kind.PURCHASE
+        && attempt.site() != lost) {
+      bounds.noteYesFromSurvivor(purchaseOf(attempt.call()));
+    }
+    MintedId minted = MintedId.parse(attempt.call().id());
+    if (reply instanceof Reply.Yes
+        && attempt.call().kind() == Call.Kind.REDEEM
+        && attempt.site() != lost
+        && (minted == null || !minted.site().equals(lostName))) {
+      yeses.add(attempt);
+    }
+  }
+
+  /** Begins the audit. The load and the operator must have stopped ten seconds ago. */
+  Procedure start() {
+    for (int site : survivors) {
+      Ledger ledger = requireNonNull(histories.latest(site));
+      if (ledger.isCounting() || ledger.topology().roster().members() != members()) {
+        throw new BrokenInvariantException("the census has not ended at site " + site);
+      }
+    }
+    var steps = new Procedure(world);
+    checkBalances(steps);
+    steps.ask("the yeses are replayed", this::replays);
+    steps.ask(
+        "the payments are retried", () -> clients.payments().stream().map(this::retry).toList());
+    checkBalances(steps);
+    steps.ask("the losses are credited", this::credits);
+    steps.ask("all that remains is redeemed", this::drains);
+    steps.ask("one unit more is refused", () -> forEachAccount(this::overdraw));
+    steps.start();
+    return steps;
+  }
+
+  /** The rights are counted first, because a read may set some of them moving. */
+  private void checkBalances(Procedure steps) {
+    steps.until("nothing is in flight", this::isStill);
+    steps.then(
+        () ->
+            accounts.forEach(
+                name -> held.put(name, histories.held(translator.account(name), members()))));
+    steps.ask("the balances are read", () -> forEachAccount(this::readBalance));
+  }
+
+  private boolean isStill() {
+    for (int from : survivors) {
+      for (int to : survivors) {
+        for (Lane lane : Lane.ALL) {
+          if (!histories.hasArrived(histories.sent(from, to, lane))) return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private long held(String name) {
+    return requireNonNull(held.get(name));
+  }
+
+  private int members() {
+    return survivors.stream().mapToInt(site -> 1 << site).sum();
+  }
+
+  private List<Question> replays() {
+    return dice.someOf(yeses, Math.min(yeses.size(), MOST_REPLAYS)).stream()
+        .map(
+            yes ->
+                expect(
+                    yes.site(),
+                    yes.call(),
+                    reply -> reply instanceof Reply.Yes again && again.replayed()))
+        .toList();
+  }
+
+  /** A payment is credited or replayed, unless the fence has lost it and it is blocked. */
+  private Question retry(Call payment) {
+    Request.Purchase request = purchaseOf(payment);
+    return expect(
+        dice.oneOf(survivors),
+        payment,
+        reply ->
+            reply instanceof Reply.Yes
+                || is(reply, Code.ID_REUSED)
+                || (is(reply, Code.EXPIRED) && !bounds.mustBeRemembered(request)));
+  }
+
+  private Request.Purchase purchaseOf(Call payment) {
+    return (Request.Purchase) ((Submission.Valid) translator.prepare(payment)).request();
+  }
+
+  private Question readBalance(String name) {
+    Key key = translator.account(name);
+    return expect(
+        dice.oneOf(survivors),
+        Call.balance(name),
+        reply -> {
+          if (!(reply instanceof Reply.Balance balance)) return false;
+          bounds.check(name, key, balance.purchased(), held(name), writtenOff(name));
+          return balance.remaining() == held(name);
+        });
+  }
+
+  private long writtenOff(String name) {
+    Ledger any = requireNonNull(histories.latest(survivors.getFirst()));
+    int steward = any.topology().stewardOf(translator.account(name));
+    return requireNonNull(histories.latest(steward)).writtenOff(0).losses().stream()
+        .filter(loss -> loss.account().equals(name))
+        .mapToLong(Loss::units)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private List<Question> credits() {
+    return accounts.stream().filter(name -> writtenOff(name) > 0).map(this::credit).toList();
+  }
+
+  private Question credit(String name) {
+    long units = writtenOff(name);
+    return new Question(
+        done ->
+            cluster.order(dice.oneOf(survivors), dice, orders -> orders.credit(name, units, done)),
+        reply -> reply instanceof Reply.Yes);
+  }
+
+  private List<Question> drains() {
+    return accounts.stream()
+        .map(name -> Call.redeem(name, "audit-all", held(name) + writtenOff(name)))
+        .filter(call -> call.units() > 0)
+        .map(call -> expect(dice.oneOf(survivors), call, reply -> reply instanceof Reply.Yes))
+        .toList();
+  }
+
+  private Question overdraw(String name) {
+    Call call = Call.redeem(name, "audit-one-more", 1);
+    return expect(dice.oneOf(survivors), call, reply -> is(reply, Code.INSUFFICIENT));
+  }
+
+  private List<Question> forEachAccount(Function<String, Question> question) {
+    return accounts.stream().map(question).toList();
+  }
+
+  /** Repeats a call until it is decided, and fails the run unless the decision is right. */
+  private Question expect(int site, Call call, Predicate<Reply> isRight) {
+    return new Question(
+        done -> clients.call(site, call, done),
+        reply -> {
+          if (reply instanceof Reply.Problem problem && problem.code().unresolved()) return false;
+          if (isRight.test(reply)) return true;
+          throw new BrokenInvariantException(
+              "after the fence, %s at site %d got %s".formatted(call, site, reply));
+        });
+  }
+
+  private static boolean is(Reply reply, Code code) {
+    return reply instanceof Reply.Problem problem && problem.code() == code;
+  }
+}

@@ -1,0 +1,319 @@
+package dev.escrow.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.AdminApi;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.request.Translator;
+import dev.escrow.simulator.Operation.AddSite;
+import dev.escrow.simulator.Operation.ChangeMembers;
+import dev.escrow.simulator.Operation.LoseSite;
+import dev.escrow.simulator.Operation.Manner;
+import dev.escrow.simulator.Procedure.Question;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.world.World;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Carries out a scenario's {@link Operation}s by the steps of {@code docs/operating.md}, under its
+ * load and its faults. Edits of the cluster file follow one another, and a loss runs beside them.
+ */
+final class Operator {
+  /** Each node reads the cluster file this often. */
+  private static final long FILE_POLL_NANOS = 1_000_000_000;
+
+  private final Scenario scenario;
+  private final World world;
+  private final Dice dice;
+  private final SimulatedCluster cluster;
+  private final Histories histories;
+  private final Clients clients;
+  private final BiFunction<Fault.Action, List<NodeRef>, Runnable> hold;
+  private final List<Procedure> procedures = new ArrayList<>();
+
+  /** The nodes that are switched off, each with the action that switches it on. */
+  private final Map<NodeRef, Runnable> off = new HashMap<>();
+
+  private Cluster file;
+  private int lostSite = Topology.NOBODY;
+
+  /** {@code hold} begins a fault on the given nodes now, and returns the action that ends it. */
+  Operator(
+      Scenario scenario,
+      World world,
+      SimulatedCluster cluster,
+      Histories histories,
+      Clients clients,
+      BiFunction<Fault.Action, List<NodeRef>, Runnable> hold) {
+    this.scenario = scenario;
+    this.world = world;
+    this.cluster = cluster;
+    this.histories = histories;
+    this.clients = clients;
+    this.hold = hold;
+    dice = new Dice(world.splitRandom());
+    file = scenario.foundingFile();
+  }
+
+  void start(long loadStartNanos) {
+    sites()
+        .boxed()
+        .flatMap(site -> nodesOf(site).stream())
+        .filter(node -> !cluster.node(node).machine().isUp())
+        .forEach(node -> switchOff(node, false));
+    long loadEndNanos = loadStartNanos + Workload.nanos(scenario.workload().durationS());
+    Procedure edits = newProcedure();
+    List<Operation> inOrder =
+        scenario.operations().stream().sorted(Comparator.comparingDouble(Operation::atS)).toList();
+    for (Operation operation : inOrder) {
+      Procedure steps = operation instanceof LoseSite ? newProcedure() : edits;
+      long dueNanos = loadStartNanos + Workload.nanos(operation.atS());
+      steps.until("the operation is due", () -> world.nanos() >= dueNanos);
+      switch (operation) {
+        case ChangeMembers change -> changeMembers(change, steps, loadEndNanos);
+        case AddSite _ -> addSite(steps);
+        case LoseSite loss -> loseSite(loss, steps);
+      }
+    }
+    procedures.forEach(Procedure::start);
+  }
+
+  boolean isDone() {
+    return procedures.stream().allMatch(Procedure::isDone);
+  }
+
+  private void changeMembers(ChangeMembers change, Procedure steps, long loadEndNanos) {
+    int site = change.site();
+    List<NodeRef> nodes = nodesOf(site);
+    int before = nodes.size() - change.added();
+    List<Integer> retired = dice.someBelow(before, change.retired());
+    List<Integer> members =
+        nodes.stream().map(NodeRef::node).filter(node -> !retired.contains(node)).toList();
+    steps.then(
+        () -> {
+          file =
+              new Cluster(
+                  file.topology(),
+                  file.secret(),
+                  replace(file.listedCounts(), site, nodes.size()),
+                  replace(file.members(), site, members));
+          sites().forEach(each -> nodesOf(each).forEach(this::handOutFileSoon));
+          nodes.subList(before, nodes.size()).forEach(this::switchOn);
+        });
+    steps.pause(FILE_POLL_NANOS / 1e9);
+    steps.until("a site has its new members", () -> site == lostSite || hasMembers(site, members));
+    steps.then(
+        () -> {
+          if (site != lostSite) retired.forEach(node -> switchOff(nodes.get(node), false));
+          // The audit needs every request decided, and a late retry here would only time out.
+          world.schedule(
+              Math.max(0, loadEndNanos - world.nanos()),
+              () -> retired.forEach(node -> clients.forget(nodes.get(node))));
+        });
+  }
+
+  private void handOutFileSoon(NodeRef node) {
+    world.schedule(
+        dice.random().nextLong(FILE_POLL_NANOS), () -> cluster.node(node).setClusterFile(file));
+  }
+
+  private boolean hasMembers(int site, List<Integer> members) {
+    return members.stream()
+        .map(number -> cluster.site(site).get(number).running())
+        .allMatch(
+            running ->
+                running != null
+                    && running.node().serving()
+                    && running.node().status().progress().members().equals(Set.copyOf(members)));
+  }
+
+  /**
+   * The new site may be started too early, before every node has been restarted. Those nodes then
+   * say {@code cut_off} by design, so that is done only in runs that the workload does not judge.
+   */
+  private void addSite(Procedure steps) {
+    int joiner = scenario.workload().sites() - 1;
+    List<Procedure> restarts = IntStream.range(0, joiner).mapToObj(this::rollingRestart).toList();
+    steps.then(
+        () -> {
+          List<Integer> nodes = nodesOf(joiner).stream().map(NodeRef::node).toList();
+          file =
+              new Cluster(
+                  scenario.topology(),
+                  file.secret(),
+                  append(file.listedCounts(), nodes.size()),
+                  append(file.members(), nodes));
+          sites().forEach(site -> nodesOf(site).forEach(n -> cluster.node(n).setClusterFile(file)));
+          restarts.forEach(Procedure::start);
+        });
+    Runnable awaitRestarts =
+        () ->
+            steps.until("all have restarted", () -> restarts.stream().allMatch(Procedure::isDone));
+    if (scenario.loss().isPresent() && dice.chance(0.4)) {
+      steps.pause(dice.upTo(1));
+    } else {
+      awaitRestarts.run();
+    }
+    steps.then(() -> nodesOf(joiner).forEach(this::switchOn));
+    awaitRestarts.run();
+  }
+
+  private Procedure rollingRestart(int site) {
+    var steps = new Procedure(world);
+    for (NodeRef node : nodesOf(site)) {
+      steps.until(
+          "a site is ready for a restart",
+          () ->
+              site == lostSite
+                  || nodesOf(site).stream()
+                      .allMatch(n -> off.containsKey(n) || cluster.isReady(n)));
+      steps.then(
+          () -> {
+            if (site == lostSite || off.containsKey(node)) return;
+            switchOff(node, false);
+            world.schedule(Workload.nanos(dice.scale(0.02, 0.3)), () -> switchOn(node));
+          });
+      steps.pause(0.3);
+    }
+    return steps;
+  }
+
+  private void loseSite(LoseSite loss, Procedure steps) {
+    int site = loss.site();
+    String name = scenario.topology().sites().get(site);
+    List<Runnable> heals = new ArrayList<>();
+    steps.then(
+        () -> {
+          lostSite = site;
+          heals.add(hold.apply(new Fault.Cut(Fault.Links.around(site)), List.of()));
+          if (loss.manner() == Manner.DESTROYED) destroyLostSite();
+        });
+    steps.pause(loss.fenceAfterS());
+    boolean asMinority = file.topology().size() == 2;
+    steps.ask(
+        "the fence is taken",
+        () ->
+            List.of(
+                new Question(
+                    done -> order(anySurvivor(), orders -> orders.fence(name, asMinority, done)),
+                    reply -> reply instanceof Reply.Yes)));
+    steps.pause(loss.stopAfterS());
+    steps.then(this::resendPayments);
+    if (loss.manner() == Manner.RETURNS) {
+      steps.then(() -> heals.forEach(Runnable::run));
+      steps.until("the fenced site halts", () -> ledger(site).isFenced());
+    }
+    steps.then(this::destroyLostSite);
+    steps.pause(loss.reopenAfterS());
+    if (scenario.topology().stewards().contains(site)) reopen(site, name, steps);
+  }
+
+  /** Its callers turn to another site, as they would behind a load balancer. */
+  private void destroyLostSite() {
+    nodesOf(lostSite).forEach(node -> switchOff(node, true));
+    clients.redirect(lostSite, anySurvivor());
+  }
+
+  /** A payment system retries every purchase, whether or not it was acknowledged. */
+  private void resendPayments() {
+    clients.payments().forEach(payment -> clients.call(anySurvivor(), payment, _ -> {}));
+  }
+
+  private void reopen(int steward, String name, Procedure steps) {
+    var translator = new Translator(file);
+    List<Call> payments = new ArrayList<>();
+    int heir = file.topology().heirOf(steward);
+    steps.then(
+        () ->
+            clients.payments().stream()
+                .filter(p -> file.topology().stewardOf(translator.account(p.account())) == steward)
+                .forEach(payments::add));
+    steps.ask("the payments are compared", () -> payments.stream().map(this::block).toList());
+    steps.ask(
+        "the accounts are reopened",
+        () ->
+            List.of(
+                new Question(
+                    done -> order(heir, orders -> orders.reopen(name, done)),
+                    reply -> reply instanceof Reply.Yes)));
+    steps.then(this::resendPayments);
+  }
+
+  private Question block(Call payment) {
+    return new Question(
+        done ->
+            order(
+                anySurvivor(),
+                orders -> orders.reconcile(payment.account(), payment.id(), true, done)),
+        reply ->
+            reply instanceof Reply.Yes
+                || (reply instanceof Reply.Problem no && no.code() == Code.EXPIRED));
+  }
+
+  private void order(int site, Consumer<AdminApi> order) {
+    cluster.order(site, dice, order);
+  }
+
+  private int anySurvivor() {
+    int founders = scenario.foundingFile().topology().size();
+    return (lostSite + dice.between(1, founders - 1)) % founders;
+  }
+
+  private void switchOff(NodeRef node, boolean powerLoss) {
+    var stop = new Fault.Stop(Fault.Nodes.count(node.site(), 1), powerLoss, Fault.Disk.INTACT, 0);
+    off.computeIfAbsent(node, _ -> hold.apply(stop, List.of(node)));
+  }
+
+  /** The nodes of a lost site stay off. */
+  private void switchOn(NodeRef node) {
+    if (node.site() == lostSite && clients.isRedirected(lostSite)) return;
+    cluster.node(node).setClusterFile(file);
+    requireNonNull(off.remove(node)).run();
+  }
+
+  private Procedure newProcedure() {
+    procedures.add(new Procedure(world));
+    return procedures.getLast();
+  }
+
+  private Ledger ledger(int site) {
+    return requireNonNull(histories.latest(site));
+  }
+
+  private IntStream sites() {
+    return IntStream.range(0, scenario.workload().sites());
+  }
+
+  private List<NodeRef> nodesOf(int site) {
+    return IntStream.range(0, cluster.site(site).size())
+        .mapToObj(number -> new NodeRef(site, number))
+        .toList();
+  }
+
+  private static <T> List<T> replace(List<T> list, int position, T item) {
+    List<T> changed = new ArrayList<>(list);
+    changed.set(position, item);
+    return changed;
+  }
+
+  private static <T> List<T> append(List<T> list, T item) {
+    List<T> longer = new ArrayList<>(list);
+    longer.add(item);
+    return longer;
+  }
+}

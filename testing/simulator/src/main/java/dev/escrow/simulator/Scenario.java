@@ -1,0 +1,231 @@
+package dev.escrow.simulator;
+
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.steward.Placement;
+import dev.escrow.node.Node;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.raft.RaftLog;
+import dev.escrow.store.Store;
+import dev.escrow.workload.model.Client;
+import dev.escrow.workload.model.Target;
+import dev.escrow.workload.model.Wan;
+import dev.escrow.workload.model.Workload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Everything that decides a run.
+ *
+ * @param operations what an operator does to the cluster: see {@link Operator}
+ * @param stragglers whether some records fall behind: see {@link Stragglers}
+ * @param handOvers whether leaders hand over now and then: see {@link HandOvers}
+ * @param spareProcessors whether the machines have some, so that entries follow at once
+ * @param udpBlocked whether the network drops every datagram, as a firewall may
+ * @param machine what packets and work cost every node
+ */
+public record Scenario(
+    Workload workload,
+    Node.Settings settings,
+    List<Ambush> ambushes,
+    List<Operation> operations,
+    boolean stragglers,
+    boolean handOvers,
+    boolean spareProcessors,
+    boolean udpBlocked,
+    MachineKind machine) {
+  /** A node's default depends on its heap, and a run must not. */
+  private static final long FILTER_BYTES = 256 << 20;
+
+  /** The load goes on for this long after the last fault and after the last operation is due. */
+  private static final double OPERATING_S = 6;
+
+  /** A workload on nodes that are set up as in production. */
+  public static Scenario of(Workload workload, Placement placement) {
+    Store.Settings usual = Store.Settings.DEFAULTS;
+    var store =
+        new Store.Settings(
+            usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
+    var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
+    return new Scenario(
+        workload, settings, List.of(), List.of(), false, false, false, false, MachineKind.INSTANT);
+  }
+
+  /** A random cluster on some of the network's sites, with a random load and random faults. */
+  public static Scenario random(long seed, Wan network, Placement placement) {
+    var dice = new Dice(new SplittableRandom(seed));
+    int most = network.size();
+    int sites = dice.between(2, dice.chance(0.8) ? Math.min(5, most) : most);
+    Wan wan = network.only(dice.someOf(network.sites(), sites));
+    List<Integer> nodes = randomNodeCounts(dice, sites);
+    double durationS = dice.between(6, 16);
+    var load = new RandomLoad(dice, sites, durationS);
+    var faults = new RandomFaults(dice, nodes, topology(wan, sites).stewards(), durationS);
+    return random(seed, dice, wan, nodes, load, faults, List.of(), placement);
+  }
+
+  /** The same, while an operator changes a site's members, adds a site or fences one. */
+  public static Scenario randomWithOperations(long seed, Wan network, Placement placement) {
+    var dice = new Dice(new SplittableRandom(seed).split());
+    double faultsS = dice.between(4, 10);
+    var plan = new RandomOperations(dice, faultsS);
+    int sites = plan.listedNodes.size();
+    Wan wan = network.only(dice.someOf(network.sites(), sites));
+    var load = new RandomLoad(dice, sites, faultsS + OPERATING_S);
+    List<Integer> stewards = topology(wan, plan.founders).stewards();
+    var faults = new RandomFaults(dice, plan.fewestMembers, stewards, faultsS);
+    return random(seed, dice, wan, plan.listedNodes, load, faults, plan.operations, placement);
+  }
+
+  private static Scenario random(
+      long seed,
+      Dice dice,
+      Wan wan,
+      List<Integer> nodes,
+      RandomLoad load,
+      RandomFaults faults,
+      List<Operation> operations,
+      Placement placement) {
+    double durationS = load.durationS;
+    int timeoutMs = dice.chance(0.7) ? 1000 : 4000;
+    double backoffMs = dice.scale(20, 200);
+    List<Target> retryTo =
+        new ArrayList<>(dice.someOf(List.of(Target.values()), dice.between(1, 4)));
+    // A caller that only ever retried at one node would wait for ever once that node is retired.
+    if (!operations.isEmpty() && !retryTo.contains(Target.ANY_NODE)) retryTo.add(Target.ANY_NODE);
+    var client =
+        new Client(timeoutMs, backoffMs, retryTo, dice.chance(0.4) ? dice.scale(0.05, 1) : 0);
+    var workload =
+        new Workload(
+            "seed " + seed,
+            seed,
+            wan,
+            nodes,
+            durationS,
+            0,
+            client,
+            load.groups,
+            load.streams,
+            faults.faults,
+            1);
+    List<Ambush> ambushes =
+        IntStream.range(0, dice.chance(0.4) ? dice.between(1, 4) : 0)
+            .mapToObj(i -> Ambush.random(dice, durationS))
+            .toList();
+    return new Scenario(
+        workload,
+        crampedSettings(dice, placement),
+        ambushes,
+        operations,
+        dice.chance(0.25),
+        dice.chance(0.2),
+        dice.chance(0.1),
+        false,
+        MachineKind.INSTANT);
+  }
+
+  public Scenario withUdpBlocked(boolean blocked) {
+    return new Scenario(
+        workload,
+        settings,
+        ambushes,
+        operations,
+        stragglers,
+        handOvers,
+        spareProcessors,
+        blocked,
+        machine);
+  }
+
+  public Scenario withMachine(MachineKind kind) {
+    return new Scenario(
+        workload,
+        settings,
+        ambushes,
+        operations,
+        stragglers,
+        handOvers,
+        spareProcessors,
+        udpBlocked,
+        kind);
+  }
+
+  /** A few lines for people. */
+  public String describe() {
+    List<String> names = workload.wan().sites();
+    List<String> lines = new ArrayList<>();
+    lines.add("sites %s with %s nodes".formatted(names, workload.nodes()));
+    lines.add("stewards " + topology().stewards().stream().map(names::get).toList());
+    lines.add("%.0f s of load, %s".formatted(workload.durationS(), workload.client()));
+    workload.groups().forEach(group -> lines.add(group.count() + " accounts " + group.name()));
+    ambushes.forEach(ambush -> lines.add(ambush.toString()));
+    operations.forEach(operation -> lines.add(operation.toString()));
+    if (stragglers) lines.add("some records straggle");
+    if (handOvers) lines.add("leaders hand over");
+    if (spareProcessors) lines.add("machines have processors to spare");
+    return String.join("\n", lines);
+  }
+
+  /** Every site of the run, whether it is a founder or joins. */
+  Topology topology() {
+    Wan wan = workload.wan();
+    Topology founding = foundingFile().topology();
+    return new Topology(
+            wan.sites(), founding.stewards(), rttMillis(wan), founding.retentionSeconds())
+        .foundedBy(founding.size());
+  }
+
+  /** The cluster file before any operation. */
+  Cluster foundingFile() {
+    List<Integer> nodes = new ArrayList<>(workload.nodes());
+    for (Operation operation : operations) {
+      switch (operation) {
+        case Operation.ChangeMembers(_, int site, int added, _) ->
+            nodes.set(site, nodes.get(site) - added);
+        case Operation.AddSite _ -> nodes.removeLast();
+        case Operation.LoseSite _ -> {}
+      }
+    }
+    return Cluster.of(topology(workload.wan(), nodes.size()), "secret " + workload.seed(), nodes);
+  }
+
+  Optional<Operation.LoseSite> loss() {
+    return operations.stream()
+        .filter(Operation.LoseSite.class::isInstance)
+        .map(Operation.LoseSite.class::cast)
+        .findFirst();
+  }
+
+  private static Topology topology(Wan network, int firstSites) {
+    Wan wan = network.only(network.sites().subList(0, firstSites));
+    return Topology.withCentralStewards(
+        wan.sites(), rttMillis(wan), Topology.DEFAULT_RETENTION_SECONDS);
+  }
+
+  static int[][] rttMillis(Wan wan) {
+    return Arrays.stream(wan.rttMs())
+        .map(row -> Arrays.stream(row).mapToInt(ms -> (int) Math.ceil(ms)).toArray())
+        .toArray(int[][]::new);
+  }
+
+  private static List<Integer> randomNodeCounts(Dice dice, int sites) {
+    int large = sites <= 4 && dice.chance(0.1) ? dice.between(0, sites - 1) : -1;
+    List<Integer> usual = sites <= 6 ? List.of(1, 2, 3, 3, 3, 4, 5, 5) : List.of(1, 1, 2, 3, 3);
+    return IntStream.range(0, sites).mapToObj(s -> s == large ? 20 : dice.oneOf(usual)).toList();
+  }
+
+  /** So little room that a few seconds see the checkpoints, spills and merges of a long life. */
+  static Node.Settings crampedSettings(Dice dice, Placement placement) {
+    var log = RaftLog.Settings.DEFAULT.checkpointingEvery(1L << dice.between(14, 20));
+    var store =
+        new Store.Settings(
+            1 << dice.between(6, 11),
+            1L << dice.between(10, 20),
+            1 << dice.between(8, 16),
+            dice.chance(0.5) ? 0 : Long.MAX_VALUE);
+    return new Node.Settings(placement, log, store);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.escrow.simulator;
+
+import dev.escrow.ledger.steward.Placement;
+import dev.escrow.workload.check.Cause;
+import dev.escrow.workload.check.Findings;
+import dev.escrow.workload.model.Wan;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * Runs random scenarios, each from its seed and in one thread.
+ *
+ * <p>Any wrong answer fails a seed, and so does a late one with no {@link Cause}. Other late ones
+ * are counted by cause, since under some faults no service could be on time.
+ *
+ * @param operations whether the scenarios are those with {@link Operation}s; each seed has one
+ *     scenario with them and one without
+ */
+public record Seeds(
+    Wan network, String policy, boolean udpBlocked, MachineKind machine, boolean operations) {
+  /** In a range, one seed in so many is run twice to see that it does the same. */
+  private static final int REPEAT_ONE_IN = 16;
+
+  public enum Verdict {
+    CLEAN,
+    LATE,
+    FAILED
+  }
+
+  /** What came of one seed, and why in a line. */
+  public record Result(
+      long seed,
+      Verdict verdict,
+      String reason,
+      Map<Cause, Findings.Cases> late,
+      int electionsWithoutFault,
+      String replayCommand) {
+    public boolean wasLateBeyondLimits() {
+      return !late.keySet().stream().allMatch(Cause::isLimit);
+    }
+
+    @Override
+    public String toString() {
+      return "seed %d: %s%n  replay it: %s".formatted(seed, reason, replayCommand);
+    }
+  }
+
+  public Seeds(Wan network, String policy, boolean udpBlocked) {
+    this(network, policy, udpBlocked, MachineKind.INSTANT, false);
+  }
+
+  public Seeds withMachine(MachineKind kind) {
+    return new Seeds(network, policy, udpBlocked, kind, operations);
+  }
+
+  public Seeds withOperations() {
+    return new Seeds(network, policy, udpBlocked, machine, true);
+  }
+
+  public Scenario scenario(long seed) {
+    Placement placement = Policies.named(policy);
+    Scenario scenario =
+        operations
+            ? Scenario.randomWithOperations(seed, network, placement)
+            : Scenario.random(seed, network, placement);
+    return scenario.withUdpBlocked(udpBlocked).withMachine(machine);
+  }
+
+  /** Returns the results in order of seed. It also tells each failure at once, on any thread. */
+  public List<Result> run(long firstSeed, int count, int threads, Consumer<Result> onFailure) {
+    try (var pool = new ForkJoinPool(threads)) {
+      List<ForkJoinTask<Result>> runs =
+          LongStream.range(firstSeed, firstSeed + count)
+              .mapToObj(seed -> pool.submit(() -> run(seed, onFailure)))
+              .toList();
+      return runs.stream().map(ForkJoinTask::join).toList();
+    }
+  }
+
+  public static Verdict judge(Outcome outcome) {
+    if (outcome.passed()) return outcome.late().isEmpty() ? Verdict.CLEAN : Verdict.LATE;
+    boolean onlyLate =
+        outcome instanceof Outcome.Finished finished
+            && finished.wasOnlyLate()
+            && !finished.report().lateByCause().containsKey(Cause.NO_FAULT);
+    return onlyLate ? Verdict.LATE : Verdict.FAILED;
+  }
+
+  private Result run(long seed, Consumer<Result> onFailure) {
+    Outcome outcome = new Simulation(scenario(seed)).run();
+    Verdict verdict = judge(outcome);
+    String reason = outcome.reason();
+    if (verdict != Verdict.FAILED
+        && seed % REPEAT_ONE_IN == 0
+        && !sameCourse(outcome, new Simulation(scenario(seed)).run())) {
+      verdict = Verdict.FAILED;
+      reason = "a second run took another course";
+    }
+    int elections =
+        outcome instanceof Outcome.Finished finished
+            ? finished.report().tree().path("elections_without_fault").size()
+            : 0;
+    var result = new Result(seed, verdict, reason, outcome.late(), elections, replayCommand(seed));
+    if (verdict == Verdict.FAILED) onFailure.accept(result);
+    return result;
+  }
+
+  private static boolean sameCourse(Outcome first, Outcome second) {
+    return switch (first) {
+      case Outcome.Finished a -> second instanceof Outcome.Finished b && a.trace() == b.trace();
+      case Outcome.SurvivedFence _, Outcome.BrokeDown _ -> first.equals(second);
+    };
+  }
+
+  private String replayCommand(long seed) {
+    String command =
+        "./escrow simulate --seed "
+            + seed
+            + (operations ? " --operations" : "")
+            + (udpBlocked ? " --block-udp" : "")
+            + (machine == MachineKind.INSTANT ? "" : " --machine " + machine);
+    return policy.equals(Policies.SHIPPED) ? command : command + " --policy " + policy;
+  }
+}

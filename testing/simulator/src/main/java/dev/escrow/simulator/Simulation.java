@@ -1,0 +1,297 @@
+package dev.escrow.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.api.Reply;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.request.Translator;
+import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.faults.FaultSchedule;
+import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.workload.faults.Timeline;
+import dev.escrow.workload.load.Driver;
+import dev.escrow.workload.load.Shard;
+import dev.escrow.workload.model.Accounts;
+import dev.escrow.workload.model.Fault;
+import dev.escrow.workload.model.Workload;
+import dev.escrow.workload.report.Progress;
+import dev.escrow.workload.report.Report;
+import dev.escrow.world.World;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjDoubleConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a {@link Scenario}: the shipped nodes and clients, in one thread and virtual time. */
+public final class Simulation {
+  private static final Duration SWEEP_EVERY = Duration.ofMillis(20);
+  private static final long PROGRESS_EVERY_NANOS = 5_000_000_000L;
+  private static final long MEMBERS_POLL_NANOS = 5_000_000;
+  private static final int MAX_PROGRESS_LINES = 100;
+
+  /** No stage of a run that works takes this much longer than its load. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private static final int WATCHED_PER_GROUP = 32;
+
+  private final Scenario scenario;
+  private final Workload workload;
+  private final World world;
+  private final Translator translator;
+  private final Histories histories;
+  private final RightsConserved conservation;
+  private final RefusalsFounded refusals;
+  private final Insights insights;
+  private final SimulatedCluster cluster;
+  private final Timeline timeline;
+  private final Utilization utilization;
+  private final LeaderChanges leaderChanges;
+  private final Clients clients;
+  private final @Nullable AuditAfterFence fenceAudit;
+  private final @Nullable RefusalsAroundFence fenceRefusals;
+  private final Driver driver;
+  private final Alarm driverAlarm;
+  private final Set<String> toldExamples = new HashSet<>();
+  private BooleanSupplier isOperatorDone = () -> true;
+  private long loadStartNanos;
+
+  public Simulation(Scenario scenario) {
+    this.scenario = scenario;
+    workload = scenario.workload();
+    world = new World(workload.seed());
+    if (scenario.spareProcessors()) world.giveSpareProcessors();
+    if (scenario.udpBlocked()) world.wires().blockUdp();
+    world.setHardware(scenario.machine().hardware());
+    Cluster founding = scenario.foundingFile();
+    var layout = Cluster.of(scenario.topology(), founding.secret(), workload.nodes());
+    translator = new Translator(layout);
+    timeline = new Timeline(workload);
+    histories = new Histories(workload.sites());
+    conservation = new RightsConserved(histories);
+    insights = new Insights(workload, layout, histories, world.wires(), timeline);
+    refusals = new RefusalsFounded(world, histories);
+    histories.addReader(conservation);
+    histories.addReader(refusals);
+    histories.addReader(insights);
+    watchSomeAccounts();
+    cluster =
+        new SimulatedCluster(
+            world, workload.wan(), founding, workload.nodes(), scenario.settings(), histories);
+    utilization = new Utilization(world, cluster, workload);
+    leaderChanges = new LeaderChanges(scenario, timeline);
+    for (SimulatedNode node : cluster.nodes()) {
+      node.onLead(term -> leaderChanges.noteLeader(node.machine().id(), term, world.nanos()));
+    }
+    histories.addReader(new SyncedByMajority(cluster, scenario.operations()));
+    var deadlines = new DeadlinesKept(translator);
+    if (workload.faults().stream().noneMatch(fault -> fault.action() instanceof Fault.Clock)) {
+      histories.addReader(deadlines);
+    }
+    clients = new Clients(world, workload, cluster, deadlines, this::ended);
+    // A site that has yet to join cannot take opening purchases.
+    if (founding.topology().size() < workload.sites()) clients.redirect(workload.sites() - 1, 0);
+    fenceAudit =
+        scenario
+            .loss()
+            .map(
+                loss ->
+                    new AuditAfterFence(
+                        scenario, loss.site(), world, cluster, histories, clients, translator))
+            .orElse(null);
+    fenceRefusals =
+        scenario
+            .loss()
+            .map(
+                loss ->
+                    new RefusalsAroundFence(
+                        timeline, translator, this::loadNanos, workload.sites(), loss.site()))
+            .orElse(null);
+    if (fenceRefusals != null) histories.addReader(fenceRefusals);
+    driver = new Driver(workload, Shard.WHOLE, timeline, clients);
+    driverAlarm = new Alarm(world, driver::nextDueNanos, driver::advance);
+  }
+
+  public Outcome run() {
+    return run(line -> {});
+  }
+
+  /** Tells how far it has got every so often, and what went wrong: a run may take an hour. */
+  public Outcome run(Consumer<String> progress) {
+    tell(progress, Progress.START);
+    try {
+      cluster.start();
+      runUntil(cluster::isAllReady, "start");
+      driverAlarm.set();
+      runUntil(driver::isOpened, "open its accounts");
+      startLoadAt(world.nanos() + Driver.QUIET_NANOS);
+      if (fenceAudit != null) return finishAfterFence(fenceAudit);
+      runUntil(() -> driver.isDone() && isOperatorDone.getAsBoolean(), "finish");
+    } catch (RuntimeException e) {
+      return new Outcome.BrokeDown(e, loadNanos() / 1e9, timeline.events());
+    }
+    var report = new Report(workload, driver.results(), timeline, insights);
+    leaderChanges.describe(report.tree(), loadStartNanos);
+    if (isCharged()) utilization.describe(report.tree().putObject("utilization"));
+    return new Outcome.Finished(report, world.trace());
+  }
+
+  private long loadNanos() {
+    return world.nanos() - loadStartNanos;
+  }
+
+  private boolean isCharged() {
+    return scenario.machine() != MachineKind.INSTANT;
+  }
+
+  private Outcome finishAfterFence(AuditAfterFence audit) {
+    long loadEndNanos = loadStartNanos + Workload.nanos(workload.durationS());
+    runUntil(() -> world.nanos() >= loadEndNanos, "end its load");
+    driverAlarm.cancel();
+    runUntil(isOperatorDone, "finish its operations");
+    long auditNanos = world.nanos() + Driver.QUIET_NANOS;
+    runUntil(() -> world.nanos() >= auditNanos, "settle");
+    requireNonNull(fenceRefusals).checkFinality();
+    runUntil(audit.start()::isDone, "finish its audit");
+    return new Outcome.SurvivedFence(timeline.events(), driver.lateByCause(), world.trace());
+  }
+
+  private void tell(Consumer<String> progress, Progress earlier) {
+    world.schedule(
+        Math.max(PROGRESS_EVERY_NANOS, Workload.nanos(workload.durationS()) / MAX_PROGRESS_LINES),
+        () -> {
+          Progress now = driver.progress();
+          progress.accept(now.line(earlier));
+          driver.examplesOfViolations().stream().filter(toldExamples::add).forEach(progress);
+          tell(progress, now);
+        });
+  }
+
+  private void startLoadAt(long startNanos) {
+    loadStartNanos = startNanos;
+    clients.endRedirects();
+    long waitNanos = startNanos - world.nanos();
+    driver.startLoadAt(startNanos, World.EPOCH_MILLIS + startNanos / 1_000_000);
+    driverAlarm.set();
+
+    var faults = new FaultSchedule(workload, cluster, timeline, startNanos);
+    var faultAlarm =
+        new Alarm(
+            world,
+            faults::nextDueNanos,
+            now -> {
+              faults.advance(now);
+              insights.noteCuts();
+            });
+    faultAlarm.set();
+
+    ObjDoubleConsumer<Fault.Action> strike =
+        (action, forS) -> {
+          faults.strike(action, forS, world.nanos());
+          faultAlarm.set();
+        };
+    if (!scenario.operations().isEmpty()) startOperator(faults, faultAlarm);
+    if (scenario.stragglers()) {
+      histories.addReader(new Stragglers(world, workload, startNanos, strike));
+    }
+    if (scenario.handOvers()) HandOvers.schedule(world, cluster, workload, waitNanos);
+    var ambushes = new Ambushes(world, workload.wan(), strike);
+    histories.addReader(ambushes);
+    for (Ambush ambush : scenario.ambushes()) {
+      world.schedule(waitNanos + Workload.nanos(ambush.afterS()), () -> ambushes.arm(ambush));
+    }
+
+    world.schedule(waitNanos + Workload.nanos(workload.durationS()), ambushes::disarmAll);
+
+    if (isCharged()) utilization.startAt(startNanos);
+    world.schedule(waitNanos, insights::open);
+    world.schedule(
+        waitNanos + Workload.nanos(workload.durationS()) + Driver.QUIET_NANOS, insights::close);
+  }
+
+  private void startOperator(FaultSchedule faults, Alarm faultAlarm) {
+    BiFunction<Fault.Action, List<NodeRef>, Runnable> hold =
+        (action, nodes) -> {
+          LongConsumer end = faults.hold(action, nodes, world.nanos());
+          faultAlarm.set();
+          return () -> {
+            end.accept(world.nanos());
+            faultAlarm.set();
+          };
+        };
+    var operator = new Operator(scenario, world, cluster, histories, clients, hold);
+    operator.start(loadStartNanos);
+    isOperatorDone = operator::isDone;
+    Runnable noteChange =
+        () -> {
+          faults.noteMembersChanged(world.nanos());
+          faultAlarm.set();
+        };
+    for (Operation operation : scenario.operations()) {
+      if (operation instanceof Operation.ChangeMembers change) {
+        watchMembers(change.site(), cluster.committedMembers(change.site()), noteChange);
+      } else if (operation instanceof Operation.LoseSite loss) {
+        watchCensus(loss.site(), noteChange);
+      }
+    }
+  }
+
+  /** The fault schedule reads the members whenever it acts. This reports changes in between. */
+  private void watchMembers(int site, Set<Integer> known, Runnable noteChange) {
+    world.schedule(
+        MEMBERS_POLL_NANOS,
+        () -> {
+          Set<Integer> members = cluster.committedMembers(site);
+          if (!members.equals(known)) noteChange.run();
+          watchMembers(site, members, noteChange);
+        });
+  }
+
+  private void watchCensus(int lost, Runnable noteChange) {
+    if (requireNonNull(fenceRefusals).hasCensusEnded()) {
+      cluster.giveUp(lost);
+      noteChange.run();
+    } else {
+      world.schedule(MEMBERS_POLL_NANOS, () -> watchCensus(lost, noteChange));
+    }
+  }
+
+  private void runUntil(BooleanSupplier done, String task) {
+    long limitNanos = world.nanos() + Workload.nanos(workload.durationS()) + PATIENCE.toNanos();
+    while (!done.getAsBoolean()) {
+      if (world.nanos() > limitNanos) throw new BrokenInvariantException("it did not " + task);
+      world.runFor(SWEEP_EVERY);
+      conservation.sweep();
+    }
+  }
+
+  private void ended(Attempt attempt, long sentNanos, @Nullable Reply reply) {
+    insights.noteNeeds(attempt, world.nanos() - sentNanos, reply);
+    if (reply == null) {
+      driver.timedOut(attempt, world.nanos());
+    } else {
+      insights.answered(attempt, world.nanos() - sentNanos, reply);
+      if (fenceAudit != null) fenceAudit.answered(attempt, reply);
+      driver.answered(attempt, reply, world.nanos());
+    }
+    if (fenceRefusals != null) fenceRefusals.ended(attempt, world.nanos() - sentNanos);
+    driverAlarm.set();
+  }
+
+  private void watchSomeAccounts() {
+    var accounts = new Accounts(workload);
+    for (int group = 0; group < workload.groups().size(); group++) {
+      int watched = Math.min(WATCHED_PER_GROUP, workload.groups().get(group).count());
+      for (int i = 0; i < watched; i++) {
+        String name = accounts.name(accounts.firstOf(group) + i);
+        conservation.watch(translator.account(name), name);
+        refusals.watch(translator.account(name));
+      }
+    }
+  }
+}

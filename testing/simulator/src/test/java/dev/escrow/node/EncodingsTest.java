@@ -1,0 +1,194 @@
+package dev.escrow.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.raft.RaftLog;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Pins how the messages between nodes are written, which {@link Formats} cannot see. Each decoder
+ * reads the same pseudorandom inputs in every build, and all that it makes of them has a checksum.
+ */
+class EncodingsTest {
+  private static final int INPUTS = 30_000;
+  private static final int INPUT_BYTES = 160;
+  private static final int RARE_MESSAGES_KIND = 27;
+
+  private final StringBuilder description = new StringBuilder();
+  private final Set<Class<?>> seen = new HashSet<>();
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, bd58598b",
+    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, a2e7c5ab",
+    "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.VERSION, baf98caa",
+    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, 5e2cebd8",
+    "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.VERSION, c9289ad5",
+    "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, 2e635094",
+    "raft.model.Content, raft.model.Content, read, Wire.VERSION, 6b095e62",
+    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, 2c376c4a",
+    "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
+    "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
+    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, fff8afd7",
+    "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, 78749a27",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, ba09512a",
+    "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",
+    "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, Formats.VERSION, bf421848",
+  })
+  @Tag("long")
+  void anEncodingChangesOnlyWithItsVersion(
+      String message, String owner, String method, String version, String pinned)
+      throws ReflectiveOperationException {
+    Method decoder =
+        Stream.of(Class.forName("dev.escrow." + owner).getDeclaredMethods())
+            .filter(each -> each.getName().equals(method))
+            .findAny()
+            .orElseThrow();
+    decoder.setAccessible(true);
+    var random = new Random(1);
+    var checksum = new CRC32C();
+    // The ledger has so many kinds of message that the rarest need more.
+    int inputs = owner.equals("ledger.channel.MessageCodec") ? 5 * INPUTS : INPUTS;
+    for (int input = 0; input < inputs; input++) {
+      description.setLength(0);
+      describe(decode(decoder, input(owner, random)));
+      checksum.update(description.toString().getBytes(UTF_8));
+    }
+
+    assertThat(seen)
+        .as("the kinds read")
+        .containsAll(kindsOf(Class.forName("dev.escrow." + message)));
+    for (Class<?> type : seen) {
+      assertThat(type.getMethod("toString").getDeclaringClass())
+          .as("what describes %s", type)
+          .isNotEqualTo(Object.class);
+    }
+    assertThat(Long.toHexString(checksum.getValue()))
+        .as("Unless only a name has changed, raise %s before you pin the new checksum", version)
+        .isEqualTo(pinned);
+  }
+
+  /** Most bytes are small, or few inputs would be valid. */
+  private static byte[] input(String owner, Random random) {
+    byte[] bytes = new byte[INPUT_BYTES];
+    int[] bounds = {2, 2, 2, 2, 2, 4, 16, 32, 64, 256};
+    for (int at = 0; at < bytes.length; at++) {
+      bytes[at] = (byte) random.nextInt(bounds[random.nextInt(bounds.length)]);
+    }
+    switch (owner) {
+      case "ledger.context.Entry", "node.wire.Packet$Envelope" ->
+          bytes[0] = ProtocolVersion.VERSION;
+      case "raft.wire.Wire" -> {
+        bytes[0] = (byte) RaftLog.MESSAGE_FORMAT;
+        bytes[1] = (byte) random.nextInt(32);
+      }
+      case "ledger.channel.MessageCodec" -> {
+        bytes[0] = (byte) random.nextInt(128);
+        bytes[1 + 16] = (byte) random.nextInt(16); // After an account, a kind's own tag.
+        if (random.nextInt(8) == 0) {
+          return rareMessage(random);
+        }
+      }
+      default -> {}
+    }
+    return bytes;
+  }
+
+  /** Few random bytes are valid Protocol Buffers, so this has two fields that are well formed. */
+  private static byte[] rareMessage(Random random) {
+    int form = random.nextInt(4);
+    Encoder out = new Encoder().tag(form << 5 | RARE_MESSAGES_KIND);
+    if (random.nextBoolean()) {
+      out.word(1).word(2); // An account.
+    }
+    Encoder fields = new Encoder().tag(1 << 3).count(random.nextInt(16));
+    fields.tag(2 << 3 | 2).blob(input("", random));
+    return out.count(random.nextInt(64)).blob(fields.take()).take();
+  }
+
+  /** The messages that it gives before the input proves to be malformed, if it does. */
+  private static List<Object> decode(Method decoder, byte[] bytes)
+      throws ReflectiveOperationException {
+    List<Object> messages = new ArrayList<>();
+    List<Object> arguments = new ArrayList<>();
+    for (Class<?> type : decoder.getParameterTypes()) {
+      if (type == Decoder.class) {
+        arguments.add(new Decoder(bytes));
+      } else if (type == Consumer.class) {
+        arguments.add((Consumer<Object>) messages::add);
+      } else {
+        arguments.add(type == int.class ? Topology.MAX_SITES : bytes);
+      }
+    }
+    try {
+      messages.add(decoder.invoke(null, arguments.toArray()));
+    } catch (InvocationTargetException e) {
+      if (!(e.getCause() instanceof MalformedException)) {
+        throw e;
+      }
+    }
+    return messages;
+  }
+
+  /** Fields go by their names, so that two of one type cannot change places unnoticed. */
+  private void describe(@Nullable Object value) throws ReflectiveOperationException {
+    description.append('(');
+    switch (value) {
+      case null -> {}
+      case byte[] bytes -> description.append(HexFormat.of().formatHex(bytes));
+      case int[][] table -> description.append(Arrays.deepToString(table));
+      case Optional<?> optional -> describe(optional.orElse(null));
+      case List<?> items -> {
+        for (Object item : items) {
+          describe(item);
+        }
+      }
+      case Record record -> {
+        seen.add(record.getClass());
+        description.append(record.getClass().getSimpleName());
+        RecordComponent[] fields = record.getClass().getRecordComponents();
+        Arrays.sort(fields, comparing(RecordComponent::getName));
+        for (RecordComponent field : fields) {
+          field.getAccessor().setAccessible(true);
+          description.append(field.getName());
+          describe(field.getAccessor().invoke(record));
+        }
+      }
+      default -> {
+        seen.add(value.getClass());
+        description.append(value);
+      }
+    }
+    description.append(')');
+  }
+
+  private static List<Class<?>> kindsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(kind -> kindsOf(kind).stream()).toList()
+        : List.of(type);
+  }
+}
