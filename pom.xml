@@ -27,6 +27,7 @@
     <module>testing/workload</module>
     <module>testing/simulator</module>
     <module>testing/bench</module>
+    <module>testing/documents</module>
     <module>cli</module>
   </modules>
 

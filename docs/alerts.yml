@@ -1,5 +1,5 @@
 # Example Prometheus rules. They expect every node's /metrics to be scraped under job="escrow", with
-# a `site` label on each target.
+# a `site` label on each target. docs/runbook.md has a section for each.
 groups:
   - name: escrow-page
     rules:

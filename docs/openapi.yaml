@@ -578,7 +578,7 @@ components:
       scheme: bearer
       bearerFormat: JWT
       description: >-
-        From `./escrow token issue`, or from your own issuer as operating.md describes. The role
+        From `./escrow token issue`, or from your own issuer as security.md describes. The role
         `admin` may do everything.
 
   parameters:

@@ -1,6 +1,6 @@
 # `peak` was late after the fixes, and once did not finish
 
-**How it showed.** In [the comparison of `d763660c` with `07b9ba7`](../BENCHMARKS.md#what-the-fixes-for-correctness-cost), two runs had 7,455 and 11,923 late answers, and a third was stopped after 600 s. Its output was not kept.
+**How it showed.** In [the comparison of `d763660c` with `07b9ba7`](past-benchmarks.md#what-the-fixes-for-correctness-cost), two runs had 7,455 and 11,923 late answers, and a third was stopped after 600 s. Its output was not kept.
 
 **The late answers are open.** They come in the first three seconds of load on cold nodes. The run that did not finish most likely filled its disk. We found no lasting collapse, and no work that grows with the square of the load.
 
@@ -55,5 +55,5 @@ Short cuts did leave some idle connections with a slow-start threshold of two se
 
 ## Stalls under steady load
 
-In [the latest comparison](../BENCHMARKS.md#what-the-fixes-for-correctness-cost), all three runs of `79e5c438` had late answers from 106 s on, and one had 711,687. That is not traced, and no test in the build shows it.
+In [the latest comparison](past-benchmarks.md#what-the-fixes-for-correctness-cost), all three runs of `79e5c438` had late answers from 106 s on, and one had 711,687. That is not traced, and no test in the build shows it.
 That they all began at that time suggests periodic work, such as a merge of the store. [A smaller share for the backlog](bug-late-behind-a-backlog.md) came just before that commit, and could lengthen such a stall.

@@ -126,7 +126,7 @@ Neither had made any late before, so it was not kept. A limit on that wait would
 **Test.** `SurvivorsKnowledgeTest.soTheyDoWhereOnlySitesThatJoinedLaterAreLeft` failed before, both just after the joins and an hour later.
 
 **Cost.** A join's census carries one more message for each account, of about 50 bytes. The checkpoint has changed.
-A new site still does not know the earlier purchases' own IDs, so [the guide](../docs/operating.md#reopening-a-lost-stewards-accounts) has the operator compare `purchased` before settling one.
+A new site still does not know the earlier purchases' own IDs, so [the guide](../docs/losing-a-site.md#reopening-a-lost-stewards-accounts) has the operator compare `purchased` before settling one.
 That is open (`andAnEarlierPurchaseStillReplaysThere`, expected to fail). The store cannot list its IDs, so a cure needs a list of them at each site for 30 days, like the one for redemptions. It was not tried.
 
 **A bug in that fix.** An independent tester found that a new site was told of both charges of a duplicate, and not of its return, so only 800 of 900 unspent units were written off. The totals left out the void payments while bequests were queued, as they are in any large census.

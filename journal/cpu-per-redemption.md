@@ -178,7 +178,7 @@ it took 38 to 50 against 29 to 38. We suspect its more frequent checkpoints (`f3
 
 ## Against the targets
 
-[BENCHMARKS.md](../BENCHMARKS.md) has the figures beside the peers'. They depend on the neighbours more than on any change of ours: in one
+[past-benchmarks.md](past-benchmarks.md) has the figures beside the peers'. They depend on the neighbours more than on any change of ours: in one
 hour, on the same cores, we saw 178,000 and 634,000 a second, and PostgreSQL 441,000 and 559,000.
 
 - At `7b6ff76`, with 200 million IDs kept, in a heap of 2.4 GiB, a site did 503,000 a second, against 509,000 with 17 million. On the way there it

@@ -1,7 +1,7 @@
 # 36 nodes on one machine
 
 **The problem.** Neither `faults` nor `churn` had passed on real processes, and we had only guessed why. So a probed build logged every slow attempt's stages at each node, every
-commit, sync and pause, and for each stall of a thread how long it ran and how long it waited for a core. [The runs](../BENCHMARKS.md#every-workload-on-real-processes) had 11 cores, on which nodes use only the quick compiler.
+commit, sync and pause, and for each stall of a thread how long it ran and how long it waited for a core. [The runs](past-benchmarks.md#every-workload-on-real-processes) had 11 cores, on which nodes use only the quick compiler.
 Other work kept the other cores more or less busy, which changed the speed of ours by a quarter or more. Each figure is one run.
 
 ## What the traces showed

@@ -72,6 +72,6 @@ went from 35, 118 and 233 ms at 100,000 a second to 25, 67 and 90. What remains 
 
 ## Where it stands
 
-[BENCHMARKS.md](../BENCHMARKS.md) has the figures. One site of 60 now carries 200,000 a second, at which its leader sends 39 MB a second and a relay 76. At 300,000 every size collapses.
+[past-benchmarks.md](past-benchmarks.md) has the figures. One site of 60 now carries 200,000 a second, at which its leader sends 39 MB a second and a relay 76. At 300,000 every size collapses.
 
 **Twelve sites cost a leader a third of its core before any call does.** It was half, and under faults it led to [a storm of elections](election-storm.md), where the cures are.

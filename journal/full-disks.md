@@ -4,7 +4,7 @@
 
 **Decision.** Each node tells its leader how much disk it has free, as one of five levels (`DiskSpace`). The site acts on the best level that a working majority has.
 It first turns away callers' new IDs, then leaves other sites' IDs with their senders, and at last commits only entries that advance its clock.
-All of that happens above the reserve at which a node takes no entries. [The operator's view](../docs/operating.md#when-disks-fill).
+All of that happens above the reserve at which a node takes no entries. [The operator's view](../docs/sizing.md#when-disks-fill).
 
 **The problem.** There was only the reserve. Replicas hold the same data, so equal disks reach it together, and then nothing could be committed.
 IDs are forgotten by the ledger's clock, which advances only with entries, and their files are freed only by the next checkpoint. Both had stopped.

@@ -148,7 +148,7 @@ Every change to a test, a check or a fault injector since `1834556` was read by 
 
 | Change | As strict? | Now |
 |---|---|---|
-| `a04787d`: on a crowded machine, `bench` has restarted nodes yield, and gives nodes a larger nursery | **No.** It followed a failed run, and slower restarts meant more excused calls | The yielding is undone (`ac0248f`). The nursery and `nice` stay, so [figures are not like for like](../BENCHMARKS.md) |
+| `a04787d`: on a crowded machine, `bench` has restarted nodes yield, and gives nodes a larger nursery | **No.** It followed a failed run, and slower restarts meant more excused calls | The yielding is undone (`ac0248f`). The nursery and `nice` stay, so [figures are not like for like](past-benchmarks.md) |
 | `7ceedff`: an attempt at a faulty node does not start a fetch's 500 ms | Yes, at every sound node. The old rule was wrong, as the contract excuses that attempt | Behind a slow disk the clock starts one attempt later |
 | `ddb9c48`: the new `CrowdedFaults` puts no step in delay within 50 ms of a heal | No older test is looser, but it was narrowed after 4 of 12,000 failed. Nothing can tell those from no heal | A stated limit |
 | `612a6f2`: a test of patience with leaders uses pauses, not overwork | Not the same case. It followed a change of design, and both are from this round | Unchanged |

@@ -63,7 +63,7 @@ The flight recordings of the small runs came out empty, so there is no profile o
 
 ## With the fixes
 
-Three runs of `18bfd6fb` took turns with the release, on 32 quiet cores. [BENCHMARKS.md](../BENCHMARKS.md#the-peak-on-the-present-ledger) has each. None had a wrong answer or anything unsettled.
+Three runs of `18bfd6fb` took turns with the release, on 32 quiet cores. [The past benchmarks](past-benchmarks.md#the-first-peak-on-the-rebuilt-ledger) have each. None had a wrong answer or anything unsettled.
 p99.9 was 237, 166 and 155 ms, against 391, 1,432 and 236. Late answers were 532,508, 151,824 and 305,113, against 47,674, 141,848 and 10,024.
 
 Two costs are not traced. About 98% or more of the new ledger's late answers come in the first 12 s, and a guess is that the training run does not warm the index's code. Another 1,086 to 3,394 come after 145 s, at the end of the load or in the closing audit, where the release has none.

@@ -9,7 +9,7 @@ or at a review that traffic brings on. Odds start from who bought and from where
 [The comparison](../docs/placement/README.md) has the rivals, four more shapes of demand, and where ours loses: mostly in units moved, which cost no more bytes than few.
 
 ## Figures, in the simulator at full scale
-With 3 nodes a site, and every counter zero. [The commits](../BENCHMARKS.md#the-simulator).
+With 3 nodes a site, and every counter zero. [The commits](past-benchmarks.md#the-simulator).
 
 | Workload | Figure | Goal | Reached |
 |---|---|---|---|

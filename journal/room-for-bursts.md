@@ -30,4 +30,4 @@ The audit had late answers in a run from which the host took 344 CPU s, and with
 **Kept refusals.** In `faults`, some retries in a partition found no refusal waiting. One had come back 6.6 s later by way of another site, so refusals were kept
 for 12 s, not 5, and [now for a minute](after-an-outage.md). They are also kept after 50 ms in the ledger, not 130, since slow commits use up a caller's patience. The retries that were still late [had another cause](crowded-machine.md).
 
-**What is left.** The first quarter second of `peak`, and [restarts and the audit on few cores](crowded-machine.md): see [the runs](../BENCHMARKS.md#every-workload-on-real-processes).
+**What is left.** The first quarter second of `peak`, and [restarts and the audit on few cores](crowded-machine.md): see [the runs](past-benchmarks.md#every-workload-on-real-processes).

@@ -1,7 +1,7 @@
 # The workload files at full scale, in the simulator
 
 `peak`, `hot-drain` and `partition-2h` were each to pass with 3 nodes a site in under 10 minutes. **`hot-drain` is in time, `peak` only just and only alone, and `partition-2h` takes over twice as long.**
-Its last run also had [seven late answers](backlog-after-a-cut.md). [BENCHMARKS.md](../BENCHMARKS.md#the-simulator) has the runs. Most shared four cores of a machine at a load average of 20 to 60.
+Its last run also had [seven late answers](backlog-after-a-cut.md). [past-benchmarks.md](past-benchmarks.md#the-simulator) has the runs. Most shared four cores of a machine at a load average of 20 to 60.
 The same code ran a tenth to a half slower on one core, or in one minute, than in another, so **they prove no gain from any change below.**
 
 | Run | Live heap, at most | Earlier | Latest |

@@ -1,7 +1,7 @@
 # Slack on small machines
 
 **Status.** The work is not finished. On two-core nodes `peak` now has under 10 late answers per million, but its waits miss their targets. On one-core nodes it collapses,
-and `faults` is no better than before. This entry gathers the whole-cluster runs, and what they say to try next. [BENCHMARKS.md](../BENCHMARKS.md#small-machines-and-faults) has the targets.
+and `faults` is no better than before. This entry gathers the whole-cluster runs, and what they say to try next. [past-benchmarks.md](past-benchmarks.md#small-machines-and-faults) has the targets.
 
 ## What has been built
 | Decision | Entry |

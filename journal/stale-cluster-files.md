@@ -34,4 +34,4 @@ that the file does not know. A retired node is named in every current file, so i
 A report is also sent to a peer whose key is refused, since a restored node may hold a key that has been revoked since. At first only a retired peer was told, and the others never found out.
 
 **Tests.** `OldImagesIT` restores two real founders, of which one is retired, once beside the four newer nodes and once while those are down. `PeerNetworkTest` covers the path through another site.
-The simulator has no cluster files and no handshakes, so its seeds do not cover this. [The operating guide](../docs/operating.md#machine-images) lists what cannot be caught.
+The simulator has no cluster files and no handshakes, so its seeds do not cover this. [The operating guide](../docs/recovery.md#machine-images) lists what cannot be caught.

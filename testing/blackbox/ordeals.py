@@ -295,7 +295,7 @@ class Ordeals(Nemesis):
         self.revive(dead, "restart")
         self.await_ready(dead + [dict(do="down", site=site, node=nodes[0], why="one_dead_one_restarted", leader=False, start=now())])
 
-    # The operator's work, as docs/operating.md has it.
+    # The operator's work, as the pages in docs/ have it.
 
     def all_nodes(self):
         nodes = [(site, node) for site in self.sites for node in self.demo.members(site)]

@@ -1,4 +1,4 @@
-"""Loses a site for good, and does what docs/operating.md tells its operator to do, while the load runs."""
+"""Loses a site for good, and does what docs/losing-a-site.md tells its operator to do, while the load runs."""
 
 import json
 import math

@@ -29,7 +29,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What the doors and the reloaded files promise when they are deployed as in operating.md. */
+/** What the doors and the reloaded files promise when they are deployed as in installing.md. */
 class ExposedListenersTest {
   @TempDir Path folder;
 

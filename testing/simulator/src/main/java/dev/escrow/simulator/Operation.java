@@ -1,6 +1,6 @@
 package dev.escrow.simulator;
 
-/** A change that an operator makes to a running cluster, as {@code docs/operating.md} describes. */
+/** A change that an operator makes to a running cluster, as the pages in {@code docs} describe. */
 public sealed interface Operation {
   /** When it begins, in seconds from the start of load. */
   double atS();

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Carries out a scenario's {@link Operation}s by the steps of {@code docs/operating.md}, under its
+ * Carries out a scenario's {@link Operation}s by the steps of the manual in {@code docs}, under its
  * load and its faults. Edits of the cluster file follow one another, and a loss runs beside them.
  */
 final class Operator {

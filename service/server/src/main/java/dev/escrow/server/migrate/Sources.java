@@ -123,7 +123,7 @@ final class Sources {
         LogHead head = headOf(report);
         if (head.forksFrom(best)) {
           throw new SetupException(
-              "%s and %s have different histories; see Backups in docs/operating.md"
+              "%s and %s have different histories; see docs/recovery.md#backups"
                   .formatted(report.getNode(), source.getNode()));
         }
         boolean votes = best.voters().contains(file.find(report.getNode()).number());

@@ -1,0 +1,305 @@
+# The journal
+
+Each entry records one decision or one bug: the problem, the options with their numbers, what was chosen, and what failed. An entry describes the code of its time, so its class names and paths may be old.
+[The architecture](../ARCHITECTURE.md) and [the protocol](../docs/protocol.md) describe the code as it is.
+
+## Ten entries to read first
+
+1. [Rebuilding the ledger](rebuilding-the-ledger.md): why no rule of the ledger reads a clock, and which entry has each rule.
+2. [Cumulative totals](cumulative-totals.md): how a steward's books survive repeated news, and the loss of the steward.
+3. [Read barriers](read-barriers.md): what it takes to prove a balance too small.
+4. [The duplicate index](duplicate-index.md): how one ID that two sites charged is found outside their logs.
+5. [Gathering rights](gathering-rights.md): how a request collects a whole balance in three hops.
+6. [Where rights wait](placement.md): the policy that keeps nearly every redemption local.
+7. [Telling a cut from a hiccup](cut-or-hiccup.md): when a site may say that it is partitioned.
+8. [Voting after a restart](voting-after-restart.md): Raft on disks that may come back old or empty.
+9. [A day of request IDs](a-day-of-ids.md): ten billion IDs on one node.
+10. [What reviews found](what-reviews-found.md): the bugs that 10,000 random seeds had missed, and why.
+
+## The index
+
+*Stands* means that the code still follows the decision. A *record* reports measurements or a review, and decides nothing. A bug is *fixed in part* while [the known issues](../docs/known-issues.md) list what is left of it.
+Give each new entry a row here, and change the row of any entry that it supersedes. A test fails if an entry has none.
+
+### The ledger: books, rights and refusals
+
+| Entry | Status |
+|---|---|
+| [Rebuilding the ledger](rebuilding-the-ledger.md) | Stands |
+| [Keeping books from cumulative totals](cumulative-totals.md) | Stands |
+| [`insufficient` waits for a read barrier](read-barriers.md) | Stands |
+| [Gathering rights within 500 ms](gathering-rights.md) | Stands |
+| [Refusing the loser of a race](racers.md) | Partly superseded by [cumulative-totals](cumulative-totals.md) and [read-barriers](read-barriers.md) |
+| [A grant is a plain transfer, but an ID should rarely get two](duplicate-grants.md) | Stands |
+| [A request for too much leaves the rights where they are](oversized-requests.md) | Stands |
+| [Where rights wait](placement.md) | Stands |
+| [An exact balance while duplicates come and go](balances-amid-voids.md) | Stands |
+| [Copying sales and books](copying-sales-and-books.md) | Stands |
+| [How an account's numbers are kept](account-rows.md) | Stands |
+| [Bounding what one account can cost the others](hostile-tenants.md) | Stands |
+| [Reviews of waiting lines](reviews-of-waiting-lines.md) | Stands |
+| [A far site's refusal during a partition](far-refusals.md) | Stands |
+| [What the first full test run found in the new ledger](regressions-of-the-new-ledger.md) | A record |
+| Bug: [A complete balance said what was not so](bug-complete-balances.md) | Partly superseded by [balances-amid-voids](balances-amid-voids.md) |
+| Bug: [A balance was incomplete although every site was in reach](bug-incomplete-while-connected.md) | Superseded by [balances-amid-voids](balances-amid-voids.md) |
+| Bug: [`cut_off` although the sites in reach held enough](bug-cut-off-with-enough-in-reach.md) | Fixed in part |
+| Bug: [A far site's refusal can miss the first retry](bug-far-refusal-without-a-steward.md) | Open |
+| Bug: [A held grant was taken for the replay of a smaller charge](bug-held-grant-replayed.md) | Partly superseded by [cumulative-totals](cumulative-totals.md) |
+| Bug: [A kept `cut_off` was repeated after a top-up](bug-kept-refusal-after-a-top-up.md) | Fixed |
+| Bug: [A lagging witness makes purchases late](bug-lagging-witness.md) | Fixed |
+| Bug: [An idle site swept up to ten minutes late](bug-late-sweep.md) | Fixed |
+| Bug: [Minted purchases passed the most that an account may buy](bug-most-units.md) | Fixed as far as is possible |
+| Bug: [A connected site had no verdict while its steward was partitioned](bug-partitioned-steward.md) | Fixed in part |
+| Bug: [A busy account got no refusal while sites fell silent in turn](bug-refusal-amid-silences.md) | Superseded by [read-barriers](read-barriers.md) |
+| Bug: [Two refusals that rested on a grant which was then withdrawn](bug-refusals-on-undone-grants.md) | Fixed |
+| Bug: [An ID that was resubmitted with other units was told `cut_off` with enough in reach](bug-resubmitted-behind-a-hidden-grant.md) | Partly superseded by [cumulative-totals](cumulative-totals.md) |
+| Bug: [A steward that woke from a suspension said `insufficient`](bug-suspended-steward.md) | Superseded by [read-barriers](read-barriers.md) |
+| Bug: [A steward said `insufficient` before it had noticed a cut](bug-unaware-steward.md) | Superseded by [read-barriers](read-barriers.md) |
+
+### Request IDs and duplicates
+
+| Entry | Status |
+|---|---|
+| [The rules for request IDs](request-ids.md) | Partly superseded by [generations](generations.md) and [duplicate-index](duplicate-index.md) |
+| [Own IDs expire by generations](generations.md) | Stands |
+| [A payer's records and streams](charge-streams.md) | Stands |
+| [Carrying charge streams outside the log](carrying-charge-streams.md) | Stands |
+| [Comparing IDs outside the log](duplicate-index.md) | Stands |
+| [Which nodes hold the duplicate index](choosing-index-replicas.md) | Stands |
+| [A refusal waits for the IDs of a cut](backlog-after-a-cut.md) | Partly superseded by [carrying-charge-streams](carrying-charge-streams.md) |
+| Bug: [`cut_off` for units that a duplicate's return would cover](bug-cut-off-behind-a-duplicate.md) | Partly superseded by [duplicate-index](duplicate-index.md) |
+| Bug: [Wrong clocks made fresh IDs `expired`](bug-ids-from-the-future.md) | Fixed as far as is possible |
+| Bug: [A charged ID was told `insufficient`](bug-insufficient-for-a-reused-id.md) | Superseded by [read-barriers](read-barriers.md) |
+| Bug: [A retry whose report came late was paid for twice](bug-late-duplicates.md) | Superseded by [generations](generations.md) |
+| Bug: [In a cut, a lookup stated the smaller of an ID's two charges](bug-lookup-of-the-smaller-charge.md) | Fixed |
+| Bug: [An own ID outlived its period](bug-own-ids-outlived-their-period.md) | Superseded by [generations](generations.md) |
+| Bug: [Shortening the retention period in a cut made fresh IDs look old](bug-period-shortened-in-a-cut.md) | Superseded by [generations](generations.md) |
+| Bug: [After a busy cut, an account takes over 10 s to settle](bug-settling-after-a-cut.md) | Partly superseded by [carrying-charge-streams](carrying-charge-streams.md) |
+
+### Retries and final refusals
+
+| Entry | Status |
+|---|---|
+| [Only the caller itself revives an overtaken attempt](only-the-caller-revives.md) | Stands |
+| [Making a refusal final](final-refusals.md) | Partly superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+| [Sending an attempt twice](sending-twice.md) | Stands |
+| [How long a call waits during a partition](waiting-for-a-decision.md) | Stands |
+| [When may the client library retry?](client-deadlines.md) | Stands |
+| Bug: [Calls that a proxy held, and a 404 that promised too much](bug-calls-held-by-a-proxy.md) | Fixed |
+| Bug: [A call that was lost inside a site was never sent again](bug-calls-lost-in-a-site.md) | Fixed |
+| Bug: [An ID was charged after its caller had hung up and been refused](bug-charged-after-hanging-up.md) | Partly superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+| Bug: [A caller that had closed its TLS session was taken to be waiting](bug-close-notify-ignored.md) | Partly superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+| Bug: [The library's call for a far site was late after a lookup or a refusal of its ID](bug-far-call-after-a-lookup.md) | Fixed |
+| Bug: [`Prefer: wait=60` ended after half a minute](bug-long-waits-ended-early.md) | Superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+| Bug: [A caller whose close was lost was taken to be waiting](bug-lost-hang-up.md) | Superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+| Bug: [The only call for an ID said `replayed: true`](bug-only-attempt-replayed.md) | Fixed |
+| Bug: [A call was told that it replayed its own copy](bug-own-copy-replayed.md) | Fixed |
+| Bug: [A refusal was not final across a change of leader](bug-refusal-across-leaders.md) | Fixed |
+| Bug: [A refused ID was charged after a clock had been slewed](bug-slewed-clocks.md) | Fixed |
+| Bug: [A stale attempt was late, or never charged](bug-stale-forward.md) | Fixed in part |
+| Bug: [A call that waited in a suspended machine was charged after its refusal](bug-suspended-machines.md) | Partly superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+| Bug: [A stream's timeout was measured on the wrong clock](bug-timeout-on-another-clock.md) | Superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+
+### Losing and adding sites
+
+| Entry | Status |
+|---|---|
+| [One procedure for fences and joins](reconfiguration.md) | Stands |
+| [Write-offs from totals](write-offs-from-totals.md) | Stands |
+| [Recounting a lost site's spending](recounting-a-lost-site.md) | Stands |
+| [Suspending a lost steward's purchases](suspending-purchases.md) | Stands |
+| [Losing a site, and adding one](losing-a-site.md) | Partly superseded by [reconfiguration](reconfiguration.md) |
+| [A census in a cut, and a join that invented a purchase](census-in-a-cut.md) | Superseded by [reconfiguration](reconfiguration.md) |
+| Bug: [What only a lost site knew](bug-what-only-a-lost-site-knew.md) | No fix is possible |
+| Bug: [A fence made a 404 or a refusal untrue](bug-answers-after-a-fence.md) | Fixed |
+| Bug: [A fence stalled the surviving sites, and could fill their disks for good](bug-census-stall.md) | Superseded by [reconfiguration](reconfiguration.md) |
+| Bug: [An operator's credit did not outlive its steward](bug-credits-of-a-lost-steward.md) | Partly superseded by [write-offs-from-totals](write-offs-from-totals.md) |
+| Bug: [After two losses, a duplicate was returned twice](bug-duplicate-returned-twice.md) | Superseded by [duplicate-index](duplicate-index.md) and [cumulative-totals](cumulative-totals.md) |
+| Bug: [A duplicate from before a steward's fence was written off](bug-duplicates-before-a-fence.md) | Superseded by [duplicate-index](duplicate-index.md) and [cumulative-totals](cumulative-totals.md) |
+| Bug: [Replicas took `founders` from their own files](bug-founders-from-the-file.md) | Fixed in part |
+| Bug: [After a steward's fence, a charged ID counted as new](bug-ids-after-a-stewards-fence.md) | Superseded by [carrying-charge-streams](carrying-charge-streams.md) and [duplicate-index](duplicate-index.md) |
+| Bug: [Own IDs were lost with two sites](bug-ids-lost-with-two-sites.md) | Superseded by [carrying-charge-streams](carrying-charge-streams.md) |
+| Bug: [A new heir was not told of its steward's earlier IDs](bug-ids-untold-to-a-new-heir.md) | Superseded by [carrying-charge-streams](carrying-charge-streams.md) |
+| Bug: [A recount that came a day late returned a duplicate a second time](bug-late-recount.md) | Superseded by [generations](generations.md) and [duplicate-index](duplicate-index.md) |
+| Bug: [A lone founder's lost books were reported as no loss](bug-lone-founders-books.md) | Partly superseded by [reconfiguration](reconfiguration.md) |
+| Bug: [A node that missed its restart for a new site answered wrongly](bug-missed-restart-for-a-new-site.md) | Fixed |
+| Bug: [A purchase that a new site had acknowledged was lost with its steward](bug-purchase-through-a-new-site.md) | Fixed |
+| Bug: [A lost site took acknowledged purchases with it](bug-purchases-of-a-lost-site.md) | Partly superseded by [copying-sales-and-books](copying-sales-and-books.md) |
+| Bug: [Cuts that recurred faster than a census kept it from ever ending](bug-recurring-cuts.md) | Superseded by [reconfiguration](reconfiguration.md) |
+| Bug: [After the period was shortened to minutes, a fence listed duplicates and did not return them](bug-refund-after-a-shortened-period.md) | Superseded by [generations](generations.md) |
+| Bug: [A fence wrote off units that had been spent](bug-write-off-of-spent-units.md) | Partly superseded by [write-offs-from-totals](write-offs-from-totals.md) |
+
+### A site's log and its members
+
+| Entry | Status |
+|---|---|
+| [MicroRaft, driven from outside](replication-library.md) | Stands |
+| ["A majority of its site's nodes" is more than half of them, synced](true-majority.md) | Stands |
+| [Voting after a restart](voting-after-restart.md) | Stands |
+| [Starting a site without some of its nodes](absent-nodes.md) | Stands |
+| [The log on disk, and catching up outside Raft](catch-up.md) | Stands |
+| [Failover, catching up, going back in time, and idling](failover.md) | Stands |
+| [Handing over](handing-over.md) | Stands |
+| [Elections that no fault explains](busy-leaders.md) | Stands |
+| [A storm of elections](election-storm.md) | Stands |
+| [Getting entries to a large site](fan-out.md) | Stands |
+| [Replicas compare digests, and a majority decides](comparing-replicas.md) | Stands |
+| [Nodes that come back with an old cluster file](stale-cluster-files.md) | Stands |
+| [Telling a restore from a loss of power](restore-or-power-loss.md) | Stands |
+| [When most of a site's disks are slow](slow-disks.md) | Stands |
+| Bug: [A few broken links stopped a site whose majority was well](bug-broken-links-in-a-site.md) | Fixed |
+| Bug: [A newcomer that started early stopped its site, and the alarm advised emptying every node](bug-early-newcomer-stops-a-site.md) | Fixed |
+| Bug: [A site started with most of its data folders empty](bug-emptied-majority.md) | Fixed |
+| Bug: [A forked log displaced the true disks](bug-forked-log.md) | Fixed in part |
+| Bug: [A departed node in one of a site's last two positions killed every leader](bug-last-node-positions.md) | Fixed |
+| Bug: [A node that had made room for a copy counted as a damaged disk](bug-making-room-counted-as-damage.md) | Fixed |
+| Bug: [A site whose newest disks were put back stayed cut off](bug-newest-disks-put-back.md) | Fixed |
+| Bug: [A site waited for the one node with the newest log, whose disk was full](bug-newest-log-on-a-full-disk.md) | Fixed |
+| Bug: [Machines that were restored from old images spent their site's rights again](bug-old-images-overspend.md) | Fixed in part |
+| Bug: [A replaced machine came back, and voted beside its replacement](bug-replaced-machine-returns.md) | Fixed as far as is possible |
+| Bug: [Replacing several nodes could shrink a site to one disk](bug-replacing-nodes-shrinks-a-site.md) | Fixed |
+| Bug: [After a change of the retention period, a restarted node halted](bug-replay-under-an-edited-file.md) | Fixed |
+| Bug: [A leader that was to be removed kept winning the lead back](bug-retired-leader-wins-again.md) | Fixed |
+| Bug: [Two intact nodes of three wait for the third: no fix is possible](bug-two-intact-nodes-of-three-wait.md) | No fix is possible |
+| Bug: [A site waited for a node that had left, for newcomers, or for a node that refused its leader](bug-waiting-for-retired-and-new-nodes.md) | Fixed |
+
+### The store and its disks
+
+| Entry | Status |
+|---|---|
+| [Storing a day of request IDs](a-day-of-ids.md) | Stands |
+| [The duplicate index's files](duplicate-index-files.md) | Stands |
+| [Checkpoints, spools and damage in the store](store-checkpoints.md) | Stands |
+| [A site whose disks fill gives up work in steps](full-disks.md) | Partly superseded by [bug-full-index](bug-full-index.md) |
+| [Where request IDs are kept](request-id-store.md) | Superseded by [a-day-of-ids](a-day-of-ids.md) |
+| [Routed slices](routed-slices.md) | Not shipped |
+| Bug: [A damaged frame length made a node allocate gigabytes](bug-damaged-length.md) | Fixed |
+| Bug: [A full index stopped its site](bug-full-index.md) | Fixed in part |
+| Bug: [A steward that other sites had filled did not recover by itself](bug-full-steward-stops.md) | Partly superseded by [bug-full-index](bug-full-index.md) |
+| Bug: [A long cut exhausted the file handles, and stalled every checkpoint](bug-long-backlog.md) | Fixed |
+| Bug: [A merge could take a node below its reserve](bug-merge-room.md) | Fixed |
+| Bug: [After a burst and a quiet night, nodes ran out of heap at every start](bug-quiet-restart.md) | Fixed |
+| Bug: [Damage that nobody read lay unseen](bug-unread-rot.md) | Fixed |
+| Bug: [Followers repeated a leader's wrong stored ID](bug-wrong-stored-ids.md) | Fixed |
+
+### The links between sites
+
+| Entry | Status |
+|---|---|
+| [Telling a cut from a hiccup](cut-or-hiccup.md) | Partly superseded by [one-datagram-per-link](one-datagram-per-link.md) |
+| [One datagram per link](one-datagram-per-link.md) | Stands |
+| [When only some packets pass](when-only-some-packets-pass.md) | Stands |
+| [A way round a stalled connection](round-a-stall.md) | Mostly superseded by [one-datagram-per-link](one-datagram-per-link.md) |
+| Bug: [Without UDP, a cut gets no verdict for 10 s](bug-cut-without-udp.md) | Open |
+| Bug: [Sites that a third connected called each other cut](bug-detours-that-were-not-seen.md) | Fixed |
+| Bug: [Clocks that had drifted delayed a cut's verdict](bug-drifting-clocks.md) | Fixed |
+| Bug: [Starved nodes raised false alarms about UDP](bug-false-alarms-about-udp.md) | Fixed |
+| Bug: [A link that passed only some packets stopped its stream](bug-half-open-links.md) | Fixed |
+| Bug: [Light packet loss kept far calls undecided](bug-light-loss.md) | Fixed |
+| Bug: [A few nodes' faults cut a whole site off](bug-sites-judged-by-a-few-nodes.md) | Fixed |
+| Bug: [Slowness was taken for a cut](bug-slowness-taken-for-a-cut.md) | Fixed as far as is possible |
+| Bug: [A former leader that woke lifted its site's cut](bug-woken-leader-lifts-a-cut.md) | Fixed in part |
+| Bug: [A connected site said `cut_off` amid overlapping faults](bug-wrong-refusal-amid-faults.md) | Fixed |
+
+### Speed and overload
+
+| Entry | Status |
+|---|---|
+| [CPU per redemption](cpu-per-redemption.md) | Stands |
+| [Pacing a site](pacing-a-site.md) | Stands |
+| [Keeping a busy site's nodes at work](busy-site.md) | Stands |
+| [Cold starts](cold-starts.md) | Stands |
+| [Overload: the sender holds the excess](overload.md) | Stands |
+| [Fresh calls go first](fresh-calls-first.md) | Stands |
+| [Room for bursts](room-for-bursts.md) | Partly superseded by [pacing-a-site](pacing-a-site.md) |
+| [Recovering on one core](one-core.md) | Stands |
+| [The first seconds after an outage](after-an-outage.md) | Stands |
+| [Slack on small machines](slack-on-small-machines.md) | A record |
+| [36 nodes on one machine](crowded-machine.md) | A record |
+| [The last late answers of `faults` and `churn`](late-on-one-machine.md) | A record |
+| [The peak on the new ledger](peak-on-the-new-ledger.md) | A record |
+| [Past benchmarks](past-benchmarks.md) | A record |
+| Bug: [A fresh call was taken for a retry, and waited behind the backlog](bug-fresh-call-taken-for-a-retry.md) | Fixed |
+| Bug: [A fresh call was late while a slow leader drained its backlog](bug-late-behind-a-backlog.md) | Fixed |
+| Bug: [`peak` was late after the fixes, and once did not finish](bug-peak-after-the-fixes.md) | Open |
+| Bug: [A moment's overload of a steward stalled every site for good](bug-steward-collapse.md) | Fixed in part |
+
+### HTTP, gRPC and the client library
+
+| Entry | Status |
+|---|---|
+| [Sockets: the doors, and the links between nodes](front-door.md) | Stands |
+| [Batching in the client library](client-batching.md) | Stands |
+| [Checking the doors against the RFCs](http-and-jwt-rules.md) | Stands |
+| [A proxy changed the ID in a lookup](ids-in-paths.md) | Stands |
+| [Restarts and refusals behind a load balancer](behind-proxies.md) | Stands |
+| Bug: [The library's first attempt could never reach a far site in time](bug-far-first-attempts.md) | Fixed |
+| Bug: [A caller that had finished sending lost answers](bug-half-closed-pipelines.md) | Fixed |
+| Bug: [The library could not dial an IPv6 address](bug-ipv6-addresses.md) | Fixed |
+| Bug: [A huge timeout made the library throw](bug-library-huge-timeout.md) | Fixed |
+| Bug: [An idle node turned a client away for good once its round trip had grown](bug-longer-route.md) | Fixed |
+| Bug: [The library held its calls for a second when only its own route to the leader was lost](bug-lost-route-to-the-leader.md) | Fixed |
+| Bug: [One null stranded other threads' calls](bug-nulls-in-the-library.md) | Fixed |
+| Bug: [The library let one faulty node speak for its site](bug-one-node-spoke-for-its-site.md) | Fixed |
+| Bug: [Calls that kept failing used up a client's retries](bug-retries-used-up.md) | Fixed |
+| Bug: [A stream's last word said "not charged" of calls that might be](bug-stream-ended-with-open-calls.md) | Fixed |
+
+### Security
+
+| Entry | Status |
+|---|---|
+| [Tokens, certificates, and whom a node believes](security.md) | Stands |
+| Bug: [A fenced or retired machine kept its power](bug-dismissed-machines.md) | Fixed |
+| Bug: [One token could take a node's memory or all of its streams, even after its revocation](bug-one-token-takes-all.md) | Fixed |
+| Bug: [A revoked token still spent, when two were revoked at once](bug-revocations-at-once.md) | Fixed |
+| Bug: [Slips that gave a secret away, or kept a leaked one good](bug-secrets-and-slips.md) | Fixed |
+| Bug: [A caller with no token could kill a node, or lock others out](bug-strangers-hold-too-much.md) | Fixed in part |
+| Bug: [A call that asked to wait could be charged a minute after its token was revoked](bug-waiting-past-a-token.md) | Fixed |
+
+### Installing and operating
+
+| Entry | Status |
+|---|---|
+| [Converting the previous release's data](migration.md) | Stands |
+| [Nodes on restricted machines](restricted-machines.md) | Stands |
+| [The console](console.md) | Stands |
+| [Auditing an account that is in use](auditing-under-load.md) | Stands |
+| Bug: [After a renewal, the operator's commands could not reach a node until it restarted](bug-commands-after-a-renewal.md) | Fixed |
+| Bug: [The operator's commands skipped members that the file retires](bug-commands-skipped-retired-members.md) | Fixed |
+| Bug: [The console showed stale rights once a site had been added](bug-console-after-a-join.md) | Fixed |
+| Bug: [`fence` was refused if the first site was in a minority](bug-fence-asks-a-minority.md) | Fixed |
+| Bug: [`fence` accepted a site whose nodes were running but not ready](bug-fence-of-a-waiting-site.md) | Fixed |
+| Bug: [Nodes of different builds gave a call the answer to another kind of call](bug-mixed-builds.md) | Fixed |
+| Bug: [A node began to work on a data folder of another release](bug-older-data-folders.md) | Fixed |
+| Bug: [Three slips that the commands for a lost site let through](bug-slips-after-a-loss.md) | Fixed |
+| Bug: [Procedures that went wrong when followed as written](bug-slips-in-the-procedures.md) | Fixed |
+| Bug: [`fence`, `credit` and `reopen` reported a stale replica as the truth](bug-stale-losses.md) | Fixed |
+| Bug: [What came with time, or with an unusual name](bug-time-and-typos.md) | Fixed |
+
+### Testing
+
+| Entry | Status |
+|---|---|
+| [The simulator, and what it found](simulator.md) | Stands |
+| [An exact oracle over real ledgers](exact-oracle.md) | Stands |
+| [Checking every answer without keeping the history](checking-as-it-runs.md) | Stands |
+| [Reading the checks](reading-the-checks.md) | Stands |
+| [Would the simulator notice a bug?](planted-bugs.md) | Stands |
+| [Planting the model's bugs in the ledger](planted-bugs-of-the-model.md) | Stands |
+| [Charging for packets and work in the simulator](charging-for-work.md) | Stands |
+| [The workload files at full scale, in the simulator](simulating-at-full-scale.md) | A record |
+| [Fences, joins and changes of members in the random seeds](operations-in-the-seeds.md) | Partly superseded by [reconfiguration](reconfiguration.md) and [write-offs-from-totals](write-offs-from-totals.md) |
+| [Random games on large sites](large-sites-game.md) | Stands |
+| [Late answers under random faults](late-answers.md) | Stands |
+| [Which late answers the network forces](lookalikes.md) | Stands |
+| [Injecting delays and faults into real processes](injecting-faults.md) | Stands |
+| [Tests give their nodes ports below the ephemeral range](ports-in-tests.md) | Stands |
+| [The independent check](independent-check.md) | A record |
+| [The independent checks before the new ledger](checks-before-the-new-ledger.md) | A record |
+| [What the independent check found in the new ledger](checking-the-new-ledger.md) | A record |
+| [A second reading of the tests that the new ledger changed](reading-the-changed-tests.md) | A record |
+| [What reviews found that the seeds did not](what-reviews-found.md) | A record |
+| Bug: [The simulator took a held grant for lost rights](bug-held-grants-taken-for-lost.md) | Fixed |
+| Bug: [Some right answers are late near faults](bug-late-near-faults.md) | Fixed in part |
+| Bug: [Tests and checks that had been loosened](bug-loosened-tests.md) | Fixed in part |
+| Bug: [Late answers from six seeds and three real runs](bug-traced-late-answers.md) | Fixed in part |
