@@ -42,7 +42,7 @@ final class RefusalBugs {
               "ledger/holder/Holdings",
               "site.streams.sendTogether(granter, List.of(takeReport(account, row), confirm));",
               "site.send(granter, takeReport(account, row));"
-                  + " site.streams.send(granter, Lane.BULK, confirm);",
+                  + " site.streams.send(granter, dev.escrow.ledger.model.Lane.BULK, confirm);",
               ORACLE),
           new Bug(
               "ceiling-omits-lost-net",

@@ -1,0 +1,102 @@
+package dev.escrow.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds the service's packages in one order, in which each uses only those after it. */
+class PackagesTest {
+  private static final String ROOT = "dev.escrow.";
+
+  private static final List<String> ORDER =
+      Stream.of(
+              module("server", "grpc http ingress migrate peer security machine config"),
+              module("node", "front leader status wan dedup detector wire request config"),
+              module("store", "dedup ids lsm spool file"),
+              module("raft", "replication election consensus recovery snapshot wal wire model"),
+              module(
+                  "ledger",
+                  "placement read membership purchase holder ids steward context channel dedup"
+                      + " state model"),
+              List.of("host", "base"))
+          .flatMap(List::stream)
+          .toList();
+
+  /** The references that still point the wrong way. Remove these; never add one. */
+  private static final Set<String> BACKWARD =
+      Set.of(
+          "AccountAliases > Holdings",
+          "AskBatch > Barriers",
+          "Checkpoints > RaftLog",
+          "ClaimQueue > Barriers",
+          "Claims > Barriers",
+          "Headroom > Losses",
+          "IndexFolder > RecordRun",
+          "Message > Book",
+          "Message > Table",
+          "Packet > Pipe",
+          "Purchases > Losses",
+          "Vouching > Leadership");
+
+  private static final JavaClasses SERVICE =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(
+              location -> !location.contains("/proto/") && !location.contains("/api/"))
+          .importPackages("dev.escrow");
+
+  @Test
+  void eachPackageUsesOnlyThoseAfterIt() {
+    assertThat(
+            SERVICE.stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(PackagesTest::isBackward)
+                .map(it -> nameOf(it.getOriginClass()) + " > " + nameOf(it.getTargetClass()))
+                .distinct())
+        .containsExactlyInAnyOrderElementsOf(BACKWARD);
+  }
+
+  @Test
+  void eachPackageHasAPlaceInTheOrder() {
+    assertThat(SERVICE.stream().map(PackagesTest::packageOf).distinct())
+        .containsExactlyInAnyOrderElementsOf(ORDER);
+  }
+
+  @Test
+  void eachPackageStatesItsInvariant() {
+    for (String name : ORDER) {
+      Path sources = Path.of("..", name.split("\\.", -1)[0], "src/main/java/dev/escrow");
+      assertThat(sources.resolve(name.replace('.', '/')).resolve("package-info.java"))
+          .content()
+          .contains("Invariant");
+    }
+  }
+
+  private static List<String> module(String name, String packages) {
+    return Stream.concat(Stream.of(name), Stream.of(packages.split(" ")).map(it -> name + "." + it))
+        .toList();
+  }
+
+  private static boolean isBackward(Dependency dependency) {
+    int target = ORDER.indexOf(packageOf(dependency.getTargetClass()));
+    return target >= 0 && target < ORDER.indexOf(packageOf(dependency.getOriginClass()));
+  }
+
+  private static String packageOf(JavaClass type) {
+    return type.getPackageName().replace(ROOT, "");
+  }
+
+  /** A nested class counts as the one that holds it. */
+  private static String nameOf(JavaClass type) {
+    return type.getBaseComponentType().getName().replaceAll(".*\\.|\\$.*", "");
+  }
+}
