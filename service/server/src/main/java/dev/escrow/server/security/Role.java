@@ -1,26 +1,34 @@
 package dev.escrow.server.security;
 
-import dev.escrow.api.Call;
+import dev.escrow.api.Call.Kind;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
-/** What a token lets its bearer do. */
+/**
+ * What a token lets its bearer do. Each role lists its calls, so a new kind of call is forbidden to
+ * all but {@link #ADMIN} until it is listed.
+ */
 public enum Role {
   /** Includes lookups, which a redeemer needs to settle an attempt that got no answer. */
-  REDEEM,
-  PURCHASE,
-  READ,
-  ADMIN;
+  REDEEM(Kind.REDEEM, Kind.LOOKUP),
+  PURCHASE(Kind.PURCHASE),
+  READ(Kind.LOOKUP, Kind.BALANCE, Kind.LOCAL_BALANCE),
+  ADMIN(Kind.values());
+
+  @SuppressWarnings("ImmutableEnumChecker") // It never changes.
+  private final Set<Kind> allowed;
+
+  Role(Kind... allowed) {
+    this.allowed = EnumSet.copyOf(List.of(allowed));
+  }
 
   public String text() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  boolean allows(Call.Kind kind) {
-    return switch (this) {
-      case REDEEM -> kind == Call.Kind.REDEEM || kind == Call.Kind.LOOKUP;
-      case PURCHASE -> kind == Call.Kind.PURCHASE;
-      case READ -> kind != Call.Kind.REDEEM && kind != Call.Kind.PURCHASE;
-      case ADMIN -> true;
-    };
+  boolean allows(Kind kind) {
+    return allowed.contains(kind);
   }
 }
