@@ -328,6 +328,9 @@
           <fork>true</fork>
           <failOnWarning>true</failOnWarning>
           <compilerArgs>
+            <!-- Each compiler runs for seconds, too briefly to repay its own optimisation. -->
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
             <arg>--should-stop=ifError=FLOW</arg>
