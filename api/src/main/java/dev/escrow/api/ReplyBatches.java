@@ -43,6 +43,11 @@ public final class ReplyBatches {
       }
     }
 
+    /** Precedes the reply to a call that waited for another site. */
+    public void markWaitedOnWan(long tag) {
+      batch.addWanTags(tag);
+    }
+
     public void add(Question question) {
       batch.addQuestions(question);
     }

@@ -38,6 +38,9 @@ final class BenchIT {
     assertThat(report.path("counts").path("cut_off").asLong()).isPositive();
     assertThat(report.path("wan_bytes_per_request").asDouble()).isPositive();
     assertThat(report.path("transfers_per_1000").asDouble()).isPositive();
+    assertThat(report.path("wan_wait_share").asDouble()).isStrictlyBetween(0.0, 1.0);
+    assertThat(report.at("/wait_ms/wan/p50").asDouble())
+        .isGreaterThan(report.at("/wait_ms/local/p50").asDouble());
     assertThat(report.path("cpu_s_per_million").asDouble()).isPositive();
   }
 }

@@ -246,6 +246,15 @@ public final class EscrowClient implements AutoCloseable {
     }
 
     @Override
+    public void waitedOnWan() {
+      try {
+        listener.waitedOnWan();
+      } catch (RuntimeException failure) {
+        ClientThread.report(failure);
+      }
+    }
+
+    @Override
     public void answered(int node, Reply reply) {
       inbox.finish();
       try {

@@ -186,6 +186,9 @@ final class GrpcConnector implements Connector {
       accepted = true;
       call.request(1);
       listener.hint(ReplyBatches.hint(batch));
+      for (int i = 0; i < batch.getWanTagsCount(); i++) {
+        listener.waitedOnWan(batch.getWanTags(i));
+      }
       ReplyBatches.read(batch, listener::reply);
       batch.getQuestionsList().forEach(listener::question);
     }

@@ -10,6 +10,9 @@ public interface AttemptListener {
   /** The reply may be the node's own {@code unavailable} or {@code overloaded}. */
   void answered(int node, Reply reply);
 
+  /** Comes before {@link #answered} if the node had to wait for another site. */
+  default void waitedOnWan() {}
+
   void unanswered(int node, Silence why);
 
   /** Why no reply came. */

@@ -35,6 +35,9 @@ public interface Connector {
     /** Comes when the stream opens, before each run of replies, and for each empty batch. */
     void hint(NodeHint hint);
 
+    /** Precedes the reply to a call that waited for another site. */
+    default void waitedOnWan(long tag) {}
+
     void reply(long tag, Reply reply);
 
     /** The node asks whether a call is still awaited. */

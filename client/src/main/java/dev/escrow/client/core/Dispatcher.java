@@ -326,6 +326,14 @@ public final class Dispatcher {
     }
 
     @Override
+    public void waitedOnWan(Link link, long tag) {
+      Attempt attempt = open.find(tag);
+      if (attempt != null && attempt.link == link) {
+        attempt.listener.waitedOnWan();
+      }
+    }
+
+    @Override
     public void replied(Link link, long tag, Reply reply) {
       Attempt attempt = open.find(tag);
       if (attempt != null && attempt.link == link) {

@@ -33,6 +33,8 @@ final class Link {
   interface Events {
     void changed();
 
+    void waitedOnWan(Link link, long tag);
+
     void replied(Link link, long tag, Reply reply);
 
     /** Whether the attempt with this tag is still open at that node. */
@@ -303,6 +305,13 @@ final class Link {
       reopenDelayNanos = MIN_REOPEN_NANOS;
       if (changed) {
         events.changed();
+      }
+    }
+
+    @Override
+    public void waitedOnWan(long tag) {
+      if (stream == this) {
+        events.waitedOnWan(Link.this, tag);
       }
     }
 

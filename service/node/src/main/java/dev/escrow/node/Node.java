@@ -636,6 +636,9 @@ public final class Node {
   private record Replying(Caller caller, Node node) implements Attempt.Origin {
     @Override
     public void answer(Attempt attempt, Answer answer) {
+      if (attempt.needsAnotherSite() && node.ledger.topology().size() > 1) {
+        caller.waitedOnWan(attempt.tag);
+      }
       caller.reply(attempt.tag, node.reply(attempt, answer));
     }
 

@@ -8,6 +8,9 @@ public interface Caller {
   /** Each call gets exactly one reply, though not in order. */
   void reply(long tag, Reply reply);
 
+  /** Precedes the reply to a call that waited for another site. */
+  default void waitedOnWan(long tag) {}
+
   /** Follows each run of replies, so that they can leave together. */
   void flush();
 

@@ -256,6 +256,11 @@ final class Exchange implements StreamObserver<CallBatch>, Ingress.Listener {
   }
 
   @Override
+  public void waitedOnWan(long tag) {
+    replies.markWaitedOnWan(tag);
+  }
+
+  @Override
   public void flush() {
     if (replies.size() > 0) {
       send();

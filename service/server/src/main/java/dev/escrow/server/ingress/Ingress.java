@@ -85,6 +85,9 @@ public final class Ingress {
   public interface Listener {
     void reply(long tag, Reply reply);
 
+    /** See {@link Caller#waitedOnWan}. */
+    default void waitedOnWan(long tag) {}
+
     /** Follows each run of replies. */
     void flush();
 
@@ -409,6 +412,12 @@ public final class Ingress {
     private final class Outbox implements Caller {
       private IntArrayList answered = new IntArrayList();
       private List<Reply> replies = new ArrayList<>();
+      private final IntArrayList waitedOnWan = new IntArrayList();
+
+      @Override
+      public void waitedOnWan(long ticket) {
+        waitedOnWan.add((int) ticket);
+      }
 
       @Override
       public void reply(long ticket, Reply reply) {
@@ -434,6 +443,11 @@ public final class Ingress {
 
       @Override
       public void flush() {
+        if (!waitedOnWan.isEmpty()) {
+          IntArrayList marked = waitedOnWan.clone();
+          waitedOnWan.clear();
+          thread.execute(() -> marked.forEach(ticket -> listener.waitedOnWan(tickets.tag(ticket))));
+        }
         if (!replies.isEmpty()) {
           IntArrayList theirTickets = answered;
           List<Reply> batch = replies;

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +118,11 @@ public final class Bench {
   private record Strike(int site, long nanos) {}
 
   private record Measured(
-      Results results, Costs costs, Duration longestStall, List<Long> failoverMillis) {}
+      Results results,
+      Costs costs,
+      Duration opening,
+      Duration longestStall,
+      List<Long> failoverMillis) {}
 
   private Measured load(
       ClusterFile cluster,
@@ -129,7 +134,9 @@ public final class Bench {
       Supplier<Map<String, Double>> fromOutside)
       throws InterruptedException {
     try (var generator = new Generator(workload, cluster, credentials, shard, timeline, out)) {
+      Instant began = Instant.now();
       generator.awaitOpened();
+      Duration opening = Duration.between(began, Instant.now());
       Instant earliest = Instant.now().plus(QUIET);
       Instant start = agreedStart == null ? earliest : agreedStart;
       if (start.isBefore(earliest)) {
@@ -156,6 +163,7 @@ public final class Bench {
         return new Measured(
             results,
             Costs.of(duringLoad.join(), untilAudit.join()),
+            opening,
             generator.longestStall(),
             generator.failoverMillis(startNanos));
       }
@@ -168,6 +176,7 @@ public final class Bench {
         shard,
         found.results,
         found.costs.byMetric(),
+        found.opening.toMillis(),
         found.longestStall.toMillis(),
         found.failoverMillis,
         timeline.events(),
@@ -251,10 +260,13 @@ public final class Bench {
   private static Map<String, Double> meter(LocalCluster cluster) {
     long cpuMillis =
         cluster.nodes().stream().map(NodeProcess::cpu).mapToLong(Duration::toMillis).sum();
-    return Map.of(
-        Costs.CPU_SECONDS,
-        cpuMillis / 1e3,
-        Costs.WAN_BYTES,
-        (double) cluster.injector().wanBytes());
+    Map<String, Double> totals = new HashMap<>();
+    totals.put(Costs.CPU_SECONDS, cpuMillis / 1e3);
+    totals.put(Costs.WAN_BYTES, (double) cluster.injector().wanBytes());
+    long diskBytes = cluster.nodes().stream().mapToLong(NodeProcess::writtenBytes).sum();
+    if (diskBytes > 0) {
+      totals.put(Costs.DISK_BYTES, (double) diskBytes);
+    }
+    return totals;
   }
 }

@@ -9,17 +9,23 @@ import org.jspecify.annotations.Nullable;
 /** What a run cost the whole cluster. Nodes do not know the workload's groups. */
 record Costs(Map<String, Double> byMetric) implements Figures {
   static final String CPU_SECONDS = "process_cpu_seconds_total";
+  static final String DISK_BYTES = "disk_written_bytes_total";
   static final String WAN_BYTES = "escrow_wan_sent_bytes_total";
   private static final String TRANSFERS = "escrow_transfers_total";
   private static final String MOVED_UNITS = "escrow_moved_units_total";
-  private static final String WAN_WAITS = "escrow_wan_waits_total";
 
   /** Reports of the load still cross the network after it has ended, so those count longer. */
   static Costs of(Map<String, Double> duringLoad, Map<String, Double> untilAudit) {
     Map<String, Double> costs = new HashMap<>(untilAudit);
-    costs.keySet().retainAll(List.of(CPU_SECONDS, WAN_BYTES, TRANSFERS, MOVED_UNITS, WAN_WAITS));
+    costs.keySet().retainAll(List.of(CPU_SECONDS, WAN_BYTES, DISK_BYTES, TRANSFERS, MOVED_UNITS));
     costs.computeIfPresent(CPU_SECONDS, (name, _) -> duringLoad.get(name));
+    costs.computeIfPresent(DISK_BYTES, (name, _) -> duringLoad.get(name));
     return new Costs(costs);
+  }
+
+  @Override
+  public boolean marksWanWaits() {
+    return true;
   }
 
   @Override
@@ -42,8 +48,9 @@ record Costs(Map<String, Double> byMetric) implements Figures {
     return byMetric.get(CPU_SECONDS);
   }
 
-  @Nullable Long wanWaits() {
-    return count(WAN_WAITS, OVERALL);
+  @Override
+  public @Nullable Long diskBytes() {
+    return count(DISK_BYTES, OVERALL);
   }
 
   private @Nullable Long count(String metric, int group) {

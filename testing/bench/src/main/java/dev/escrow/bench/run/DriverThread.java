@@ -130,9 +130,15 @@ final class DriverThread implements AutoCloseable {
     private final Attempt attempt;
     private int node;
     private @Nullable Reply reply;
+    private boolean waitedOnWan;
 
     Ending(Attempt attempt) {
       this.attempt = attempt;
+    }
+
+    @Override
+    public void waitedOnWan() {
+      waitedOnWan = true;
     }
 
     @Override
@@ -157,6 +163,9 @@ final class DriverThread implements AutoCloseable {
     @Override
     public void run() {
       attempt.sentTo(node);
+      if (waitedOnWan) {
+        attempt.markWaitedOnWan();
+      }
       if (reply == null) {
         driver.timedOut(attempt, System.nanoTime());
       } else {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  *
  * @param run tells apart runs whose outcomes must not be merged
  * @param costs the whole cluster's, by metric; every machine measures the same
+ * @param openingMillis how long the opening purchases took
  * @param failoverMillis how long a site said yes to nobody, for each failure of a leader
  * @param mishaps nodes that crashed and faults that did not take, either of which fails the run
  * @param notes how this run differs from what the workload describes
@@ -29,6 +30,7 @@ public record Outcome(
     Shard shard,
     Results results,
     Map<String, Double> costs,
+    long openingMillis,
     long longestStallMillis,
     List<Long> failoverMillis,
     List<String> timeline,
@@ -67,6 +69,7 @@ public record Outcome(
         Shard.WHOLE,
         parts.stream().map(Outcome::results).reduce(Results::plus).orElseThrow(),
         first.costs,
+        parts.stream().mapToLong(Outcome::openingMillis).max().orElseThrow(),
         parts.stream().mapToLong(Outcome::longestStallMillis).max().orElseThrow(),
         first.failoverMillis,
         first.timeline,
@@ -85,10 +88,7 @@ public record Outcome(
     var cluster = new Costs(shard.equals(Shard.WHOLE) ? costs : Map.of());
     var report = new Report(workload, results, new Timeline(workload), cluster);
     ObjectNode json = report.tree().put("passed", passed());
-    Long wanWaits = cluster.wanWaits();
-    if (wanWaits != null) {
-      json.put("wan_wait_share", wanWaits / Math.max(1, json.path("requests").asDouble()));
-    }
+    json.put("opening_s", openingMillis / 1e3);
     json.put("longest_driver_stall_ms", longestStallMillis);
     if (!failoverMillis.isEmpty()) {
       List<Long> sorted = failoverMillis.stream().sorted().toList();

@@ -129,7 +129,9 @@ public final class Driver {
         meter.total(Count.REQUESTS),
         meter.total(Count.YESES),
         meter.total(Count.REFUSALS),
+        meter.waitedOnWan(),
         meter.takeSlowestNanos() / 1e6,
+        meter.takeSlowestLocalNanos() / 1e6,
         run.checker().violations());
   }
 

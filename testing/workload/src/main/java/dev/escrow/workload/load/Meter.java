@@ -26,12 +26,15 @@ final class Meter {
   private final Waits[] yesWaits;
   private final Waits[] noWaits;
   private final Waits[] localWaits;
+  private final Waits[] wanWaits;
 
   /** Only a workload that cuts links is compared with the ideal. */
   private final @Nullable CentralCounter ideal;
 
   private long opened;
+  private long waitedOnWan;
   private long slowestNanos;
+  private long slowestLocalNanos;
 
   Meter(Workload workload, int accounts, Shard shard, Timeline timeline) {
     this.timeline = timeline;
@@ -45,6 +48,8 @@ final class Meter {
     Arrays.setAll(noWaits, group -> new Waits());
     localWaits = new Waits[groups];
     Arrays.setAll(localWaits, group -> new Waits());
+    wanWaits = new Waits[groups];
+    Arrays.setAll(wanWaits, group -> new Waits());
     boolean cuts = workload.faults().stream().anyMatch(f -> f.action() instanceof Fault.Cut);
     ideal = cuts ? new CentralCounter(accounts, shard.count()) : null;
   }
@@ -92,15 +97,18 @@ final class Meter {
   void answered(Job job, boolean yes, long nowNanos) {
     long waitNanos = nowNanos - job.dueNanos;
     slowestNanos = Math.max(slowestNanos, waitNanos);
+    if (job.waitedOnWan) {
+      waitedOnWan++;
+    } else {
+      slowestLocalNanos = Math.max(slowestLocalNanos, waitNanos);
+    }
     add(job, yes ? Count.YESES : Count.REFUSALS, true);
     add(job, Count.YESES_IN_CUTS, yes && job.dueInCut);
     add(job, Count.ANSWERED_UNDER_LOAD, nowNanos >= warmupNanos && nowNanos < durationNanos);
     if (job.dueNanos >= warmupNanos) {
       (yes ? yesWaits : noWaits)[job.group()].record(waitNanos);
       add(job, yes ? Count.WAN_YESES : Count.WAN_REFUSALS, job.waitedOnWan);
-      if (!job.waitedOnWan) {
-        localWaits[job.group()].record(waitNanos);
-      }
+      (job.waitedOnWan ? wanWaits : localWaits)[job.group()].record(waitNanos);
     }
   }
 
@@ -119,12 +127,25 @@ final class Meter {
     return slowest;
   }
 
+  /** The same among the answers that waited for no other site. */
+  long takeSlowestLocalNanos() {
+    long slowest = slowestLocalNanos;
+    slowestLocalNanos = 0;
+    return slowest;
+  }
+
+  /** How many answers have waited for another site, those of the warm-up included. */
+  long waitedOnWan() {
+    return waitedOnWan;
+  }
+
   Tally tally(int group, Findings findings) {
     Map<Count, Long> named = new EnumMap<>(Count.class);
     for (Count count : Count.values()) {
       named.put(count, counts[group][count.ordinal()]);
     }
-    return new Tally(named, yesWaits[group], noWaits[group], localWaits[group], findings);
+    return new Tally(
+        named, yesWaits[group], noWaits[group], localWaits[group], wanWaits[group], findings);
   }
 
   private void add(Job job, Count count, boolean happened) {

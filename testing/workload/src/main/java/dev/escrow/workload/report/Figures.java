@@ -40,6 +40,11 @@ public interface Figures {
     return null;
   }
 
+  /** What all nodes wrote to their disks. */
+  default @Nullable Long diskBytes() {
+    return null;
+  }
+
   /** Summed over all nodes. */
   default @Nullable Double cpuSeconds() {
     return null;

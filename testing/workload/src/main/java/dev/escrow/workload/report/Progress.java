@@ -14,9 +14,11 @@ public record Progress(
     long requests,
     long yeses,
     long refusals,
+    long waitedOnWan,
     double slowestMs,
+    double slowestLocalMs,
     long violations) {
-  public static final Progress START = new Progress(Stage.OPENING, 0, 0, 0, 0, 0, 0, 0);
+  public static final Progress START = new Progress(Stage.OPENING, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   public enum Stage {
     OPENING,
@@ -33,7 +35,9 @@ public record Progress(
         requests + other.requests,
         yeses + other.yeses,
         refusals + other.refusals,
+        waitedOnWan + other.waitedOnWan,
         Math.max(slowestMs, other.slowestMs),
+        Math.max(slowestLocalMs, other.slowestLocalMs),
         violations + other.violations);
   }
 
@@ -47,14 +51,16 @@ public record Progress(
     long answers = yeses + refusals - earlier.yeses - earlier.refusals;
     return String.format(
         Locale.ROOT,
-        "%s %6.1f s  %,9.0f/s  yes %,d  no %,d  waiting %,d  slowest %,.0f ms  violations %,d",
+        "%s %6.1f s  %,9.0f/s  yes %,d  no %,d  waiting %,d  via WAN %.2f%%  slowest %,.0f ms (local %,.0f)  violations %,d",
         stage.name().toLowerCase(Locale.ROOT),
         timeS,
         seconds > 0 ? answers / seconds : 0,
         yeses,
         refusals,
         requests - yeses - refusals,
+        100.0 * (waitedOnWan - earlier.waitedOnWan) / Math.max(1, answers),
         slowestMs,
+        slowestLocalMs,
         violations);
   }
 }

@@ -110,6 +110,7 @@ public final class Report {
     boolean marked = figures.marksWanWaits();
     if (marked) {
       percentiles(waits.putObject("local"), tally.localWaits());
+      percentiles(waits.putObject("wan"), tally.wanWaits());
     }
     long wanYeses = tally.count(Count.WAN_YESES);
     long wanWaits = wanYeses + tally.count(Count.WAN_REFUSALS);
@@ -128,6 +129,8 @@ public final class Report {
         ratio(figures.needlessCutOffs(group), tally.count(Count.CUT_OFF)));
     Double cpuSeconds = group == Figures.OVERALL ? figures.cpuSeconds() : null;
     json.put("cpu_s_per_million", ratio(cpuSeconds, requests / 1e6));
+    Long diskBytes = group == Figures.OVERALL ? figures.diskBytes() : null;
+    json.put("disk_bytes_per_request", ratio(diskBytes, requests));
 
     ObjectNode counts = json.putObject("counts");
     for (Count count : Count.values()) {

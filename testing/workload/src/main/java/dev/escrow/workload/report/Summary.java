@@ -23,7 +23,9 @@ final class Summary {
           "served_vs_ideal",
           "stranded_share",
           "needless_cut_off_share",
-          "cpu_s_per_million");
+          "cpu_s_per_million",
+          "disk_bytes_per_request",
+          "opening_s");
 
   private Summary() {}
 
@@ -41,6 +43,7 @@ final class Summary {
     JsonNode local = report.path("wait_ms").path("local");
     if (!local.isMissingNode()) {
       row(out, "no WAN wait", MissingNode.getInstance(), local);
+      row(out, "WAN wait", MissingNode.getInstance(), report.path("wait_ms").path("wan"));
     }
     utilization(out, report.path("utilization"));
     report

@@ -9,9 +9,15 @@ import java.util.Map;
  * What was measured and found for some accounts. Waits run from the due time.
  *
  * @param localWaits those of the yeses and refusals that were not marked as waiting on the WAN
+ * @param wanWaits those of the others
  */
 public record Tally(
-    Map<Count, Long> counts, Waits yesWaits, Waits noWaits, Waits localWaits, Findings findings) {
+    Map<Count, Long> counts,
+    Waits yesWaits,
+    Waits noWaits,
+    Waits localWaits,
+    Waits wanWaits,
+    Findings findings) {
   public long count(Count count) {
     return counts.getOrDefault(count, 0L);
   }
@@ -30,6 +36,7 @@ public record Tally(
         yesWaits.plus(other.yesWaits),
         noWaits.plus(other.noWaits),
         localWaits.plus(other.localWaits),
+        wanWaits.plus(other.wanWaits),
         findings.plus(other.findings));
   }
 }
