@@ -20,8 +20,8 @@ Until then it answers a credit with `unavailable`.
 
 A repeat waits for a witness too, since the first yes may have come from a steward that was alone, or may not have come at all. For the same reason `./escrow credit` sends a credit again that is already listed.
 
-**Tests.** All of `CreditsTest`, `LeasesTest.andWaitsUntilTheLeaseIsGivenUp`, `WaitingInAPartitionTest.aKeptRefusalIsNotRepeatedRightAfterAnOperatorsCredit`,
-`MostUnitsTest.norDoesACreditThatRacesWithAPurchase` and `CreditCommandTest.aCreditThatIsListedAlreadyIsStillConfirmed` fail without it.
+**Tests.** All of `CreditsTest`, `LeasesTest.aCreditWaitsUntilTheLeaseIsGivenUp`, `WaitingInAPartitionTest.aKeptRefusalIsNotRepeatedRightAfterAnOperatorsCredit`,
+`MostUnitsTest.aCreditThatRacesWithAPurchaseStaysWithinTheMost` and `CreditCommandTest.aCreditThatIsListedAlreadyIsStillConfirmed` fail without it.
 The simulator's `RightsConserved` now counts a credit in the entry that brings it, as it does a purchase, since the yes comes later.
 
 **What it cost.** A credit takes a round trip to the two nearest sites, and a message to every site, each of which keeps a row for the account. It is turned away while the steward's disks are full.

@@ -9,6 +9,6 @@
 **The test** is `DriftingClocksTest`. **What it cost:** a delay that grows more slowly than that is not seen as lag.
 
 **Drift still added up** at a follower for as long as a real lag of 60 ms or more lasted. So each beacon now says how much longer than usual its sender's round trips take, which costs a byte or two.
-A lag that has exceeded that for 2 s is cut down to it. `DriftingClocksTest.andAfterTheyHaveDriftedWhileALinkWasSlow` failed before.
+A lag that has exceeded that for 2 s is cut down to it. `DriftingClocksTest.aCutIsDeclaredInTimeAfterClocksHaveDriftedWhileALinkWasSlow` failed before.
 
 **An independent attempt to break it** made the test's clocks drift ten times as fast for a tenth of the time. It fails without the fix and passes with it.

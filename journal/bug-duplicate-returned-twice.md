@@ -26,7 +26,7 @@ The first rule applied for ever after a cluster's first fence, so from then on n
 **The fix.** Each `Read` names the sites that its steward has fenced, and a first steward sends one to every member when it hears of a fence. That one covers all that those sites were ever told, so they no longer count against a refund (`Returns.coversNewsTo`).
 This is only for the accounts of which the lost site was the first steward. An heir's census can leave a refund in its own pool, with no `Read`.
 
-**The tests** are `WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteWasFencedEarlier`, which failed before, and `.butNotOneThatItHadLentToThatSite`. That one and `ReturnsAfterSeveralLossesTest.norIfTheStewardIsLostLater` both find rights made if the `Read` leaves its cursors out, the game in 1 of 3,000 seeds.
+**The tests** are `WithheldChargesTest.aDuplicateThatTheStewardNeverReadReturnsThoughAnotherSiteWasFencedEarlier`, which failed before, and `.butNotOneThatItHadLentToThatSite`. That one and `ReturnsAfterSeveralLossesTest.noDuplicateIsReturnedTwiceIfTheStewardIsLostLater` both find rights made if the `Read` leaves its cursors out, the game in 1 of 3,000 seeds.
 The cost is one message from each steward to each member at a fence, and a byte or two in each `Read`.
 
 **A review** then found a way to make units where this meets [a postponed report](bug-late-duplicates.md#time-that-both-sites-lost). One from a site that had been fenced could be booked after a strict site's later charge of the same ID.
@@ -51,7 +51,7 @@ With enough units, the retry was paid for again.
 **The fix.** Each `Voided` names the payment that counts, and now dates it. The heir keeps that as a keeper would, so it can speak for the lost payer (`Keepers.onVoided`). This adds no new way to a refund, since the heir might have been sent the same copy by the payer.
 
 **The tests** are `KeepersTest.theRetryOfASurvivorsVoidPaymentIsNotToldInsufficient` and `.andARetryThatAThirdSitePaysForIsReturned`, which both failed before.
-`ReturnsAfterSeveralLossesTest.norIfTheStewardIsLostLater` loses payers ahead of the steward, and ends by retrying all that the survivors had charged. It failed before too.
+`ReturnsAfterSeveralLossesTest.noDuplicateIsReturnedTwiceIfTheStewardIsLostLater` loses payers ahead of the steward, and ends by retrying all that the survivors had charged. It failed before too.
 
 **The cost.** For each duplicate, `Voided` takes up to four more bytes, and the heir looks one key up and may store one copy.
 

@@ -39,7 +39,7 @@ but the first charge's recount overtook the reply, and only listed it. Now the h
 **Fix.** A steward no longer keeps a duplicate's units. It lends them at once to the payer whose report came second, behind a `Read`, which says how far it has read every lane (`Returns`). So it can spend them only after a survivor has logged that message.
 After a fence the members tell each other the furthest `Read`, ahead of their markers. A charge beyond that has given the lost steward nothing to spend, and pays for a refund as a withheld one does. An heir passes its own returns on in the same way.
 
-**Tests.** `AdmittedLedgerLimitsTest.soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss` was expected to fail, and passes unchanged. `WithheldChargesTest` tries each subset of the reports and loans that can have arrived, and the loss of the payer that got the loan.
+**Tests.** `AdmittedLedgerLimitsTest.anIdThatTwoSurvivorsChargeBeforeTheyNoticeTheLossIsPaidForOnce` was expected to fail, and passes unchanged. `WithheldChargesTest` tries each subset of the reports and loans that can have arrived, and the loss of the payer that got the loan.
 
 **Cost.** A request that only a returned duplicate can cover waits for a recall from that payer, which is one more round trip unless it overlaps with another recall. Each duplicate costs a loan, and each record of reports that holds one a `Read` of up to about 100 bytes.
 

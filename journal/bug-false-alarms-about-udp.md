@@ -6,7 +6,7 @@
 
 **Fix.** The sign must now last while neither leader stands still for 200 ms, which this one sees by its ticks, and in the other by the times in its packets (`Symptom`). An alarm that has been raised stays until the sign goes. The alarm about long datagrams has the same rule.
 
-**Test.** `BlockedConnectionTest.norDoThoseThatAreDroppedForAsLongAsANodeIsStarved` starves either end for 20 s, and failed before. It was not run on real processes.
+**Test.** `BlockedConnectionTest.datagramsThatAreDroppedWhileANodeIsStarvedRaiseNoAlarm` starves either end for 20 s, and failed before. It was not run on real processes.
 
 **Cost.** A port that really is closed is reported only once both leaders have run steadily for 5 s.
 

@@ -6,7 +6,7 @@
 
 **The fix.** The [first attempt of a call that another site may have to decide](bug-far-first-attempts.md) now gets 800 ms.
 
-**The test** is `FarPurchasesTest.soIsItsRedemptionForAFarSiteJustAfterALookup`, which failed before.
+**The test** is `FarPurchasesTest.theLibrarysRedemptionForAFarSiteIsInTimeJustAfterALookup`, which failed before.
 
 **The cost.** If such an attempt is lost, its retry leaves after 800 ms instead of 500.
 

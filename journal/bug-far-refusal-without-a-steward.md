@@ -8,4 +8,4 @@ Then 3 pairs of 12 needed a second: gru and sin either way, and jnb asking for g
 **The likely cause** is travel. Without the steward, the deciding site must ask all the sites in reach before it may refuse. So the call crosses the world, the question and its replies do, and then the refusal does: four trips of about 170 ms between gru and sin.
 
 **It is open,** and no fix has been tried. The forwarding site could offer its own rights with the call, which would save two of those trips when it is the farthest lender.
-`WaitingInAPartitionTest.andReachesTheFirstRetryThoughTheStewardIsCutOff` is expected to fail.
+`WaitingInAPartitionTest.aFarSitesRefusalReachesTheFirstRetryThoughTheStewardIsCutOff` is expected to fail.

@@ -14,4 +14,4 @@ The site that gets the order decides by the same rules as before. With `--as-min
 **An independent attempt to break it** used five real sites. Two dead sites were fenced at different sites while a cut moved under load, and the books were exact. Two live ones were fenced likewise, halted at the heal, and nothing was overspent.
 It found that a site which still reaches the one to be fenced is heeded only if the file lists it before the first site with a majority. Otherwise a serving site that the command cannot reach was fenced, in 2 runs of 2, as the earlier code would have done there too.
 
-**That is fixed.** A site that still reaches the target now gets the order before any other, wherever it is listed, and refuses it. `FenceInACutTest.evenIfThatMinorityIsListedLast` failed before. It costs nothing.
+**That is fixed.** A site that still reaches the target now gets the order before any other, wherever it is listed, and refuses it. `FenceInACutTest.noFenceIsOrderedWhileAMinorityThatIsListedLastStillReachesTheSite` failed before. It costs nothing.

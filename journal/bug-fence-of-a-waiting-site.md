@@ -7,7 +7,7 @@
 
 **The fix.** It refuses if any of the site's nodes answers at all.
 
-**The test** is `FenceCommandTest.norIsOneWhoseNodeAnswersButIsNotReady`.
+**The test** is `FenceCommandTest.aSiteWhoseNodeAnswersButIsNotReadyIsNotTakenForStopped`.
 
 **The cost.** The last nodes of a site that has lost its majority must be stopped before its fence, as the guide has always said. The command asks a dead site's nodes once more, which takes up to 4 s.
 

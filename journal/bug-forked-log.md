@@ -39,5 +39,5 @@ The cost is about 15 bytes in each checkpoint for each leader that the site has 
 
 ## Answers that were lost
 
-A node used to follow a leader unasked once it had waited half a second. If both branches had the same term where the true log ended, it then appended the fork's entries. A review suspected that, and `ForksTest.norDoesItAppendTheForksEntries` showed it.
+A node used to follow a leader unasked once it had waited half a second. If both branches had the same term where the true log ended, it then appended the fork's entries. A review suspected that, and `ForksTest.theTrueDiskDoesNotAppendAForksEntries` showed it.
 The node now needs an answer, from the leader or from a follower in its term that has committed at least as much as the node. The cost is that a restarted node which no such node can answer does not follow the log meanwhile; it could not have voted anyway.

@@ -28,7 +28,7 @@ Another founder's word is not enough, since two sites that are added with the sa
 **That wait is open.** It cannot be spared as long as a file may be wrong and nothing shows that, though the last paragraph has a design that would. Take a site that has never heard from the steward or from any site that was surely there at the start. It may be a founder that was cut off from its first moment.
 Or it may have been added later with a file that calls it a founder, to a cluster that knows nothing of it. It has the same file, disks and messages in both cases, so it does the same. In the second, the steward sees every site that it knows of in reach,
 and must refuse what exceeds the balance that it knows. So a yes to a purchase would make that refusal wrong, and a wrong answer is worse than a wait. An operator's word would only be a second copy of the file's claim.
-`SlipsInAddingASiteTest.soDoesOneThatIsCutOffFromItsFirstStart` shows the wait, and is expected to fail.
+`SlipsInAddingASiteTest.aTrueFounderThatIsCutOffFromItsFirstStartSells` shows the wait, and is expected to fail.
 
 **An independent attempt to break it** found nothing. On real processes, founders that were cut off before any call sold in the cut. A new site with a wrong file was only read.
 By reading, the changed stories keep their assertions, and the sale that `.aNewSiteRestartsOnceItsFoundersAreFilledIn` had expected was the bug itself.

@@ -38,7 +38,7 @@ On 72 MiB it ran past its reserve at the heal, took no more entries, and so forg
 
 **The fix.** They now count, like the output of a merge that is under way (`Store.promisedBytes`).
 
-**The test** is `TightDisksTest.andFromOneThatIsLargerThanThatDisksRoom`, in which the steward stayed below its reserve for good without the fix. With it, eight more backlogs of 500,000 to 900,000 IDs were all taken in, on disks of 68 to 80 MiB.
+**The test** is `TightDisksTest.aStewardOnAVerySmallDiskRecoversFromABacklogThatIsLargerThanItsRoom`, in which the steward stayed below its reserve for good without the fix. With it, eight more backlogs of 500,000 to 900,000 IDs were all taken in, on disks of 68 to 80 MiB.
 A checkpoint can still dip into the reserve for a while.
 
 **Rerun.** On real processes, the steward on 72 MiB took its backlog in over several periods, and had its totals after about seven minutes. A first run was stopped after four, while it was still doing so.

@@ -28,7 +28,7 @@ and a connected steward that was lost meanwhile took them with it. New IDs now p
 **A witness for IDs.** At first only the heir was told of the steward's own IDs, so those of a time when the heir was cut off were lost with the steward, though other sites had been in reach.
 While the heir is not up, they now go to the nearest site that is as well. So do those that lie unconfirmed in the outbox for a site that has fallen silent, and the backlog of a time alone.
 The witness stores them and answers inquiries from them. It does not pass them on, so the heir's backlog stays paced.
-`SurvivorsKnowledgeTest.soIsOneThatItChargedWhileOnlyItsHeirWasCutOff` and the three tests after it fail without that.
+`SurvivorsKnowledgeTest.anIdThatALostStewardChargedWhileOnlyItsHeirWasCutOffIsPaidForOnce` and the three tests after it fail without that.
 It costs the witness what the heir pays, for as long as the heir is away, and every member a second lookup for each inquiry. It was not run on real processes.
 
 **What remains.**

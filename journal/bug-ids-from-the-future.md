@@ -33,6 +33,6 @@ By reading, it found no fault in the store's merges, and could not refute the se
 Each has a test that is expected to fail.
 - Under a period shorter than a caller's clock is slow, its fresh ID is byte for byte one that a right clock minted before the period, which must be `expired`. The same holds if most sites' clocks are fast
   (`RetentionTest.aCallersSlowClockChangesNoYes…`). We tried to refute that by keeping IDs for two hours, and accepting an old one that was never charged. But the contract calls any minted ID `expired` that is too old, charged or not, and `testing/blackbox/spot one_odd_retention` relies on it.
-- **IDs that had expired by every clock before the clocks went back** (`IdFromTheFutureTest.andOneAtTheTimeOfAnIdThatHadExpiredByThemAll`). Until then, the sites see exactly what they would if their clocks were right, so any design with bounded disks comes to forget such IDs.
+- **IDs that had expired by every clock before the clocks went back** (`IdFromTheFutureTest.aFreshIdIsServedAtTheTimeOfOneThatHadExpiredByEveryClock`). Until then, the sites see exactly what they would if their clocks were right, so any design with bounded disks comes to forget such IDs.
   Two histories that charged different IDs then leave the same state. When the time comes again, an ID that is a retry in one is fresh in the other, and gets the same answer in both. A yes would charge the retry twice, so the fresh one is refused.
   The same holds for IDs that full disks had no room to spare.

@@ -62,7 +62,7 @@ But 5 of 248 retries after a top-up were told `cut_off`, all in runs where one o
 An independent tester topped up about a second into a plain cut. Three seconds later the retry of a request that the cut had interrupted was still told `cut_off`, for 20 of 180 accounts.
 Its refusal was dated at the end of the round of borrowing, though it rested on replies from earlier in that round. So a top-up in between was in neither.
 
-It is now dated from the attempt's beginning, like any other (`Borrowing.Withdrawn`). `RefusalsTest.unlessATopUpCameWhileItsRoundWasOpen` failed before. The checkpoint has changed, and such a retry can need one more round.
+It is now dated from the attempt's beginning, like any other (`Borrowing.Withdrawn`). `RefusalsTest.theRetryOfAnAskThatACutEndedIsNotRefusedIfATopUpCameWhileItsRoundWasOpen` failed before. The checkpoint has changed, and such a retry can need one more round.
 
 **An independent attempt to break it** reran the first case on real processes, where none of 180 retries was told `cut_off`. Beyond that it only read the change, and found nothing.
 

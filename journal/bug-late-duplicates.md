@@ -101,7 +101,7 @@ After all of these changes, `testing/blackbox/spot duplicate_across_a_long_cut r
 | An heir forgot that its own payment was void before a late retry came, and returned the wrong amount | It goes by that note's date | `aLateRetryCostsTheLargestAmount…` |
 | A site that woke, paid and reported before its next date had that payment dated before its suspension, so a retry was paid twice | A payment that no date follows may be as new as its report | `soItIsIfThatSiteReportsBefore…` |
 
-`LateFencesInAnyOrderTest.soDoesEveryLaterUseOfAnId` holds such games to the unit, and failed before. None of this was run on real processes.
+`LateFencesInAnyOrderTest.everyLaterUseOfAnIdCostsOnce` holds such games to the unit, and failed before. None of this was run on real processes.
 
 **What it cost.** `Paid` and `Voided` are up to five bytes longer. An heir keeps a second record for each of its steward's duplicates, and a note of the date for each of the steward's own IDs that comes over a seventh of the period late.
 
@@ -144,7 +144,7 @@ And if a payer comes back with its clock slow by the outage, charges, and is res
 
 **The fix.** A charge that the outbox has withheld is recounted from the outbox alone, by the date before it (`Census.useInOutbox`). The heir books it however old it is, since the lost steward cannot have made it void.
 
-**Tests.** `LateDuplicatesTest.soItIsThoughItsPayersDisksFilledMeanwhile` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest` now fills the survivors' disks too. It costs one more number for each lane in a checkpoint.
+**Tests.** `LateDuplicatesTest.aDuplicateIsListedAtALateFenceThoughItsPayersDisksFilledMeanwhile` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest` now fills the survivors' disks too. It costs one more number for each lane in a checkpoint.
 
 **That fix at first did nothing on real nodes,** as an independent tester found. A node blanks the outbox's records that name no ID on record before they enter the log, and the core's test harness skipped that step.
 The rule is now the census's own (`Census.abridge`), the node and the harness both call it, and it keeps withheld charges and the dates among them. A later use of the ID by the same payer also hid the forgotten one, and no longer does.
@@ -207,7 +207,7 @@ In a cluster of two that retry was paid for twice though both wall clocks had ru
 **The fix.** While some member has not answered a ping, a steward *postpones* a report whose verdict that member's clock could change (`Postponements`). That is one which seems over a period away from another site's payment, if its payer was out of touch or an outage between the two is in doubt.
 It counts as still on its way, and is booked by its own date once every member has answered or is fenced. So no verdict is ever taken back, and all other reports pass it. Its payer keeps it for a census, and a census waits for it.
 
-**Tests.** `LateDuplicatesTest.orAMinuteLater` and `evenIfNoThirdSiteIsThenInReach` were expected to fail, and pass unchanged. `UnseenTimeInAnyOrderTest` plays such cuts, and then heals them or loses any one site.
+**Tests.** `LateDuplicatesTest.aRetryAfterTwoSuspensionsIsPaidForOnceThoughAThirdSitesHealIsNoticedAMinuteLater` and `evenIfNoThirdSiteIsThenInReach` were expected to fail, and pass unchanged. `UnseenTimeInAnyOrderTest` plays such cuts, and then heals them or loses any one site.
 It also showed that a payment must wait though it seems near a use of another amount. None of this was run on real processes.
 
 **What it cost.** If an ID is used again at another site in a long cut, and a further site is still out of reach at the heal, the report waits for that site or its fence, even if nobody lost any time.
@@ -239,7 +239,7 @@ With equal amounts and a lost steward, 62 of 2,000 games of `ReusedIdsInAnyOrder
 **The fix.** A site tells of its equal payments in order, each with its *rank*. If the heir has booked fewer than that, one is missing (`Payments.isOneMore`). A repeat then finds the count full, so none is booked twice.
 Two records had hidden payments in the same way. A payer's record now keeps the second on its own clock when it is set aside, and `Voided` gives that second for the payment that counts too.
 
-**Tests.** `LateDuplicatesTest.soItIsThoughThatPayerWasSuspendedBetweenItsUses` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest.alsoIfAllAmountsAreEqualAndTheStewardIsLost` failed before.
+**Tests.** `LateDuplicatesTest.soItIsThoughThatPayerWasSuspendedBetweenItsUses` was expected to fail, and passes unchanged. `ReusedIdsInAnyOrderTest.expiredIdsCostAgainThoughAllAmountsAreEqualAndTheStewardIsLost` failed before.
 Two of its 2,000 games still failed, as they did before: for the reasons of the next two sections. None of this was run on real processes.
 
 **What it cost.** `Voided` is up to five bytes longer, and a site keeps one more record for each of its own uses that it sets aside. Ranked payments take the urgent lane. A site that tells of over 31 uses of one ID ranks none.

@@ -13,7 +13,7 @@ A far refusal still takes four hops if an own ID was paid for on that very accou
 We have not shown that they have the same causes as the real ones.
 
 Three of those six have since stopped showing it, and we did not trace why. In seeds 62 and 66 a partitioned site is over 150 ms from the steward, so a retry can only be refused in time by a [kept refusal](bug-kept-refusal-after-a-top-up.md).
-Each top-up ends that, though its units are spent again before the retry comes. `LateAfterFaultsTest.soDoesOneAfterATopUpThatHasBeenSpent` shows this alone, and is expected to fail.
+Each top-up ends that, though its units are spent again before the retry comes. `LateAfterFaultsTest.inAPartitionARetryGetsAFarStewardsRefusalAfterATopUpThatHasBeenSpent` shows this alone, and is expected to fail.
 The site could ask again as it hears of the top-up; that has not been built. In seed 100 a request that was sent just after its steward went down is told `unavailable` at once on a later retry, as a [racer](racers.md) would be. We did not trace it further.
 
 ## A handover taken for a suspension

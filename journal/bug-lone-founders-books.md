@@ -9,6 +9,6 @@
 
 **The fix.** It counts only the founders. A lone founder has no such heir, so its books count as lost until it has sent the added site `Restated`, at the end of the census. The commands then say that they are gone.
 
-**Test.** `FenceTest.soAreALoneFoundersIfItIsLostWhileASiteJoins` fails without it. The fix cost nothing.
+**Test.** `FenceTest.theBooksOfALoneFounderThatIsLostWhileASiteJoinsAreSaidToBeLost` fails without it. The fix cost nothing.
 
 **An independent attempt to break it** reran the first case on real processes, where `./escrow fence` listed the founder's books as lost. Reading the change found nothing more.

@@ -54,7 +54,7 @@ Of the rest we read a few. They were retries that still found no verdict 500 ms 
 `LateAfterFaultsTest.noAnswerIsLateDuringOperationsForAnUnexplainedReason` is expected to fail for them.
 
 `./escrow simulate --seed S --operations` has also failed for the seeds 7000001, 7410021 and 8840169, on late answers. In the first and the last, some have no fault near them. None is traced, and the second has since passed.
-Any change of timing can make one pass by chance, so `LateSeedsTest.norDuringOperations` fails if any of them has a late answer, and is expected to fail.
+Any change of timing can make one pass by chance, so `LateSeedsTest.noAnswerIsLateDuringOperations` fails if any of them has a late answer, and is expected to fail.
 
 ## The tests that later fixes changed
 

@@ -36,7 +36,7 @@ The argument below holds for a caller that gives up before its verdict is due. I
 
 ## A yes that comes too late
 A node now refuses that charge. A leader takes no yes for a stale attempt that is over 500 ms old, plus its way to another site and the delay that has been added to that. It answers `unavailable`, and the retry is decided afresh (`StaleAttempts`).
-A caller who has sent `Prefer: wait` is exempt, since it is owed its verdict for that long. `FinalRefusalsTest.norIsOneBehindAProxyThatANodeHasHeldUntilItsVerdictWasOverdue` failed before.
+A caller who has sent `Prefer: wait` is exempt, since it is owed its verdict for that long. `FinalRefusalsTest.aProxiedAttemptThatANodeHeldUntilItsVerdictWasOverdueIsNotCharged` failed before.
 The cost is a retry for a caller who really has waited so long, if its ID was refused or looked up meanwhile, or if it has waited for over 3 s at a site that refuses others. The regression under a slew is [fixed too](bug-slewed-clocks.md#the-rest-of-it).
 
 ## Holes in that limit
@@ -64,7 +64,7 @@ Over that link the library's plain far call took 1.25 s too, with no lookup. Tha
 A caller may give up, before its verdict is due, while a proxy keeps its connection to the node open. Or it may keep its own socket open, with nothing said, or with only a TLS `close_notify` that the network has lost. The probe is then answered for a caller that has gone.
 The nodes receive just what they would if that caller were still waiting, and somebody else had looked its ID up. The contract requires a verdict in that case, and no charge in this one, so no design keeps both promises.
 One could keep the second alone, at the price of the first option above. The client library waits out its attempts' deadlines, so it has no such limit.
-`FinalRefusalsTest.norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone` shows it, and is expected to fail.
+`FinalRefusalsTest.anAttemptWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGoneIsNotCharged` shows it, and is expected to fail.
 
 **An independent attempt to break it** (the yes that comes too late), on real processes, with a connection that stayed open. A call that a follower had held for 0.9 s was no longer charged after a 404, in 4 rounds. It was in 4 of 4 while 400 ms was added to a link between two other sites.
 One with `Prefer: wait=1` was charged after a 404 at 2.35 s, in 3 of 3 pauses and 3 of 3 suspensions. The latter is a regression, from 0 of 3. And with 200 ms added each way, an honest far call that followed a lookup was `unavailable` in 4 of 4, where it had got a late yes.

@@ -18,7 +18,7 @@
 
 **The cause.** The node took itself for in step, since it still led or had just read old heartbeats.
 
-**The fix.** A node says `invalid` only after a read that it has sent through the log and applied itself (`Barriers`). `SlipsInAddingASiteTest.norDoesOneThatWasPausedWhileTheSiteJoined` failed before for a leader. Its case for a follower passed before too, though real processes showed that one.
+**The fix.** A node says `invalid` only after a read that it has sent through the log and applied itself (`Barriers`). `SlipsInAddingASiteTest.aNodeThatWasPausedWhileASiteJoinedCallsNoChargedIdInvalid` failed before for a leader. Its case for a follower passed before too, though real processes showed that one.
 
 **The cost.** An ID for a site that does not exist takes a commit, and up to 2 s to be told `unavailable` at a node that has just lost its majority.
 
@@ -32,7 +32,7 @@ Followers answered all of 5,205 calls for a site that does not exist with `inval
 **The cause.** The members had admitted both without the first one's word, so neither its file nor its log named the second.
 
 **The fix.** A node says `invalid` only if it has a name for every site that may have joined, and at a new site only once that site's census has ended (`Ledger.rulesOutSitesBeyond`).
-Both cases of `SlipsInAddingASiteTest.norDoesANewSiteWhoseFileLacksTheNext` failed before. It was not run on real processes.
+Both cases of `SlipsInAddingASiteTest.aNewSiteWhoseFileLacksTheNextCallsNoChargedIdInvalid` failed before. It was not run on real processes.
 
 **The cost.** An ID for a site that does not exist is told `unavailable` at a site that is still joining, or whose files all lack a site that another has listed or given up, until they name it.
 

@@ -15,7 +15,7 @@ The answers go by way of the steward, behind their senders' own sales, so they b
 Ours first went by its own sales alone, and passed the limit. It now sells only its share, and answers `unavailable` beyond that, or for an account that is known to be large.
 `MostUnitsTest.purchasesOnBothSidesOfACut…` fails without that, and `aHugePurchaseIsDecidedInACut` is expected to fail.
 
-**An independent attempt to break it** found that a site which was added later sold its share to a full account, since nobody had told it that the account was large (`MostUnitsTest.norDoesItAtASiteThatWasAddedLater`).
+**An independent attempt to break it** found that a site which was added later sold its share to a full account, since nobody had told it that the account was large (`MostUnitsTest.aFullAccountBuysNothingMoreAtASiteThatWasAddedLater`).
 So a member's first messages to a new site name every large account that it knows, a thousand to an entry (`Large`). That site holds each purchase until it has heard from the account's steward, and has had the last of its list.
 `norDoesItAtASiteThatIsStillJoining`, `norWhileThatSiteIsStillBeingToldOfManyLargeAccounts` and the game `soDoThoseAmidCutsAndJoins` fail without that.
 At first the purchases that had been held were then told `overloaded`, since the new site's lanes were still long (`./escrow simulate --operations --block-udp --seed 24`, and 100). They now wait for that too.

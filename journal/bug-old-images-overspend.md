@@ -64,7 +64,7 @@ No cure leaves the first start as it was. An image that was taken before the fir
 So a design can tell them apart only by something that it waits for: an operator, or another site, which a cluster of one site lacks and which may be empty images too. A date in the file would do only while clocks are right.
 
 A site with no entries now waits for `escrow confirm-nodes`, which no image holds. A script that makes a cluster afresh, as the demo does, can pass `--found` to its nodes instead.
-`OldImagesTest.norDoTheFoundersStartItFromImagesThatHoldNoData` and `VouchingTest.noOtherSitesWordFoundsASiteAgain` failed before, and `FoundingIT` gives the command on real processes.
+`OldImagesTest.theFoundersDoNotStartASiteFromImagesThatHoldNoData` and `VouchingTest.noOtherSitesWordFoundsASiteAgain` failed before, and `FoundingIT` gives the command on real processes.
 
 The cost is one command for each new site. An image whose start-up scripts pass `--found` still founds a second site. A site therefore still refuses a list of which its founders are a minority, so that this also takes a retired machine.
 
@@ -85,7 +85,7 @@ Of three sites, both others must. Of two, only the one that is first in the file
 whether the asker lost power as they were cut off, or lived on, fenced them, grew and went back to images. A large edit also waits for up to 4 s after a fence, and after a restart of the leader in a cluster that has a fenced site.
 
 **What cannot be cured.** `--as-minority` is an operator's word that most sites are gone. If they run on, they see just what they see when the minority has lost power, and so do its old images.
-A design that refuses these images refuses every site that loses power, however well connected (`VouchingTest.norOnThatOfAMajorityThatAMinorityHasFenced`).
+A design that refuses these images refuses every site that loses power, however well connected (`VouchingTest.oldImagesDoNotStartOnTheWordOfAMajorityThatAMinorityHasFenced`).
 
 The lease trusts that a machine is not suspended with both of its clocks.
 
@@ -95,7 +95,7 @@ An independent tester overspent twice more on real processes, by 297 units each 
 
 **A confirmation never lapsed.** An operator confirmed a site that had a dead node, gave up, and fenced it. When that node was switched on, the site started on the old word, dated its lease from the start, and vouched for old images.
 A node now takes an operator's word for 3 s, by whichever of its clocks has run further, for its own roll call. The command repeats the word while it waits.
-`VouchingTest.norOnThatOfOneWhoseNodesWereConfirmedBeforeItsFence` and `OldImagesTest.anOperatorsWordDoesNotStartItLongAfterwards` failed before.
+`VouchingTest.oldImagesDoNotStartOnTheWordOfASiteThatWasConfirmedBeforeItsFence` and `OldImagesTest.anOperatorsWordDoesNotStartItLongAfterwards` failed before.
 
 **Two ordinary fences left a fenced majority.** One of three sites fenced a second just as it lost the third, which never heard of that. It was then a majority of the two that were left, and fenced the third as well.
 A further fence now waits until the earlier ones are [agreed](#fences-at-once), as the sites' census markers show.
@@ -149,7 +149,7 @@ It read the changed test as no less strict: it keeps its three assertions and ad
 ### A wait while a site is listed
 
 **Open.** While a fourth site is listed and has not joined, a lease takes a majority of three sites and of four. Of four, half is a majority only with the first site. So if that one loses power, the other two cannot vouch for it, and it waits for `confirm-nodes`.
-`SlipsInAddingASiteTest.soDoesTheFirst` shows that, and is expected to fail.
+`SlipsInAddingASiteTest.theFirstOfThreeSitesStartsAfterALossOfPowerWhileAFourthIsOnlyListed` shows that, and is expected to fail.
 
 **An attempt that failed.** Since an ordinary fence now needs a majority of the shorter roster too, we let a site that has not logged the join go by that roster alone. The test then passed, but `FenceTest.aSiteThatHasMissedAJoinIsNoSecondMajority` failed:
 after a fence with `--as-minority` by one of two sites and a newcomer, the fenced site was still a quorum by itself, and so could vouch for old images. A wait that one command ends is the lesser harm, so we took the change back. It is not shown that every design must wait.
@@ -158,7 +158,7 @@ after a fence with `--as-minority` by one of two sites and a newcomer, the fence
 
 A review found that an operator's word also gave the confirmed site a lease, so that one site could start all the others. A word that reached a fenced site, because it was held up, left running or given by mistake,
 therefore let that site vouch for old images. A challenge that the command echoes would have cured only the delay. The word now gives no lease, and starts only the site that it names.
-`VouchingTest.norIfTheConfirmationArrivesAfterTheFence` failed before.
+`VouchingTest.oldImagesDoNotStartOnTheWordOfASiteWhoseConfirmationArrivesAfterItsFence` failed before.
 
 **The cost.** When every site has lost power, the operator must confirm a majority of them, and not just one. `confirm-nodes` now takes several sites, so that is still one command.
 `whenEverySiteLosesPowerOneCommandStartsThemAll` asked for the very lease that was unsafe, so it has become `whenEverySiteLosesPowerConfirmingMostOfThemStartsThemAll`, with the same time limit.
@@ -179,7 +179,7 @@ An independent tester found that the operator's word proved only that the newest
 
 The log now records with each goal how many nodes the file lists, retired ones included. The operator's word counts only once every node beyond the best log's figure has answered the roll call, or has been declared lost.
 The command also sends the retired nodes' names, so a node whose file is an old one with the same members refuses it.
-`OldImagesTest.norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList` failed before. Its harness had told every log that 64 nodes were listed, and now tells it the true number.
+`OldImagesTest.anOperatorsWordDoesNotStartOldImagesDuringAnEditThatGoesBackToTheirList` failed before. Its harness had told every log that 64 nodes were listed, and now tells it the true number.
 
 The cost is one more number in goals, checkpoints and answers to a roll call, and an entry when a node is listed and retired at once. If that happens during an outage that needs the command, the node must be started or declared lost.
 
@@ -193,7 +193,7 @@ A site's entry in the file now has a list `returned`, which only grows, and the 
 Otherwise the site ignores the edit, and an alarm says what to write. The operator's word carries the list's length, and counts only once every node in the part that the best log lacks has answered or been declared lost.
 So a return is now treated just like an addition. It also keeps a leader with an older file from taking a retired node back.
 
-`OldImagesTest.norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack` failed before. Its harness now records each return, as the guide asks, and `MembershipTest.aNodeThatHasLeftComesBackOnlyOnceTheListRecordsThat` shows what happens otherwise.
+`OldImagesTest.oldImagesDoNotStartThoughTheEditsSinceHaveOnlyTakenRetiredNodesBack` failed before. Its harness now records each return, as the guide asks, and `MembershipTest.aNodeThatHasLeftComesBackOnlyOnceTheListRecordsThat` shows what happens otherwise.
 The cost is that step for the operator, and one more number in goals, checkpoints and answers to a roll call.
 
 A rule that a retired name never returns would have been simpler, but a site has only 64 names, so one that had shrunk from 60 nodes could never have grown again.

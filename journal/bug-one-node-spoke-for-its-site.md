@@ -8,11 +8,11 @@ It now dials all the nodes, and gives up only if most of them object, or if the 
 The cost is that a wrong token is reported a round trip later, or up to 3 s later if half of the nodes or more are silent.
 
 **The same node still spoke for its site as an outage ended**, in 20 of 48 calls of a later independent test, because the other nodes' failures from the outage still counted.
-A failure now counts only if its stream was opened after the node began to object. `DispatcherTest.norDoesItAsAnOutageEnds` failed before.
+A failure now counts only if its stream was opened after the node began to object. `DispatcherTest.oneNodeThatLacksTheKeyDoesNotSpeakForItsSiteAsAnOutageEnds` failed before.
 The cost is that, while half of the nodes or more are down, a wrong token is first reported only after they have been dialled again: up to about a second later, or 3 s more if they are silent.
 
 **It could still do so for half a second after the others were back,** as a review found, if it had objected all through their outage. Their last failures were then newer than its first objection.
-A failure now counts against a call only if its stream was also opened after that call began. `DispatcherTest.norJustAfterTheOthersHaveComeBack` failed before.
+A failure now counts against a call only if its stream was also opened after that call began. `DispatcherTest.oneNodeThatLacksTheKeyDoesNotSpeakForItsSiteJustAfterTheOthersReturn` failed before.
 So while half of the nodes or more are down, each call with a wrong token waits for them to be dialled again, and one with a shorter timeout is `unavailable`.
 
 **A follower that had just lost its link to the leader** held calls for 2.3 s, at a site of nine nodes. The follower still said that it was ready, so each retry went back to it.

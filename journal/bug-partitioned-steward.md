@@ -31,7 +31,7 @@ The refusal is passed on only if the bound is less than what was lacking. Otherw
 
 **An option that lost** was to compare the far sites' sums of gifts in two rounds. A gift, or its report, that is slower than both rounds would still be missed.
 
-**The tests** are `BorrowingTest.soDoesOneBesideAnotherSitesHopelessErrand`, which failed before, and `.inAnyOrderAnErrandIsRefusedOnlyForTooMuch`, which plays 3,000 random orders with one lagging link, and fails without the comparison of lanes.
+**The tests** are `BorrowingTest.anErrandBesideAnotherSitesHopelessOneGathersAllThatIsInReach`, which failed before, and `.inAnyOrderAnErrandIsRefusedOnlyForTooMuch`, which plays 3,000 random orders with one lagging link, and fails without the comparison of lanes.
 
 **The cost.** An errand's round waits for every site in reach, not only for the missed ones. An entry that says `cut_off` to another site sends it a few bytes more for each site, and a `Gift` is a few bytes longer.
 

@@ -97,7 +97,7 @@ against none before the fix, because any reply, however old, ends a witness's be
 
 **Fix.** A purchase now waits for two witnesses in a burst too. And where three hops take too long, only a purchase that was forwarded that way makes do with one; before, every purchase of that seller did.
 
-**Tests.** `SurvivorsKnowledgeTest.thatHoldsInABurstToo` and the test after it fail without the fix.
+**Tests.** `SurvivorsKnowledgeTest.purchasesInABurstGetTheirYesesOnceTwoOtherSitesHaveThem` and the test after it fail without the fix.
 
 **Cost.** A flood of purchases takes about a fifth more work for each, which `HostileTenantTest` allows now that short numbers are encoded and decoded in fewer steps. Its yeses wait for the second nearest site. No format changed. It was not run on real processes.
 
@@ -123,7 +123,7 @@ Neither had made any late before, so it was not kept. A limit on that wait would
 
 **Fix.** In a join's census each steward sends the new site every account's name and totals (`Estates.introduce`). The census ends only when they have arrived.
 
-**Test.** `SurvivorsKnowledgeTest.soTheyDoWhereOnlySitesThatJoinedLaterAreLeft` failed before, both just after the joins and an hour later.
+**Test.** `SurvivorsKnowledgeTest.purchasesSurviveWhereOnlySitesThatJoinedLaterAreLeft` failed before, both just after the joins and an hour later.
 
 **Cost.** A join's census carries one more message for each account, of about 50 bytes. The checkpoint has changed.
 A new site still does not know the earlier purchases' own IDs, so [the guide](../docs/losing-a-site.md#reopening-a-lost-stewards-accounts) has the operator compare `purchased` before settling one.

@@ -16,7 +16,7 @@ So the steward then asks every site where the account's IDs end in its bulk lane
 
 **An attempt that failed.** We first did without the audit, and required that the pool had held everything at the snapshot and that the ceiling had not risen since. That was right, but an account that was being topped up never met it.
 
-**Tests.** `SilencesInTurnTest.soIsOneForAnAccountThatIsBeingSpent`, `andThoughItsIdIsTheCallersOwn` and `soIsOneForAnAccountThatIsBeingToppedUp` fail without the fix.
+**Tests.** `SilencesInTurnTest.aRequestForAnAccountThatIsBeingSpentIsRefusedOnceEachSiteHasBeenHeard`, `andThoughItsIdIsTheCallersOwn` and `soIsOneForAnAccountThatIsBeingToppedUp` fail without the fix.
 `SilencesInAnyOrderTest` looks for wrong refusals, and now also sends IDs again with other units. It was not run on real processes.
 
 **What it cost.** A column of each book, two kinds of message, and a change of the ledger's rules and checkpoint. Such a refusal waits until every site has been heard up to twice, and once more for an audit.

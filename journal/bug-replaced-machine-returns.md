@@ -47,7 +47,7 @@ A review found that its replacement on an empty disk founded a second site, besi
 
 A replacement with a copy of the data cannot be kept from serving beside the first machine, by any design. Let the first be cut off as the copy starts. It sees just what it sees in any cut, so it must spend its rights.
 The copy, the other sites and the operator see just what they would if the machine had lost power and its disk had been moved, so the copy must start, at the latest on the operator's word. Both then spend the same rights.
-A lease would only stop the first, against the promise that a cut-off site serves. `OldImagesTest.norDoesACopyOfItServeBesideIt` shows it, and is expected to fail.
+A lease would only stop the first, against the promise that a cut-off site serves. `OldImagesTest.aCopyOfASitesOnlyNodeDoesNotServeBesideIt` shows it, and is expected to fail.
 Other sites also vouch for a copy while they still hear the first machine. Refusing that would only put off the copy's start until the first is cut off or restarts, and is not built.
 
 **An independent attempt to break it** only read the cure for an empty disk and the argument about a copy, and refuted neither.

@@ -7,7 +7,7 @@ Before the first entry, the last was that of the node's own cluster file. So the
 
 **The fix.** The first entry sets the figure (`Clocks.advance`).
 
-**The test** is `DigestTest.soDoesOneThatReplaysTheLogUnderAFileWithAnotherPeriod`, which failed before for a shorter period and for a longer one.
+**The test** is `DigestTest.aReplicaThatReplaysTheLogUnderAFileWithAnotherPeriodAgrees`, which failed before for a shorter period and for a longer one.
 
 **What it cost.** Nothing.
 

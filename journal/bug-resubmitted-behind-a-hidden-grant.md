@@ -27,5 +27,5 @@ The first case now holds there, in 37 accounts of 37. The changed test is as str
 **It found a wrong `insufficient` that this fix brought in.** No other payment of the ID covers a grant that has been set aside. If a site shares that grant at the heal and asks for the rest of the balance within a round trip, both can count against it.
 That happened to 3 of 420 accounts on real processes, and to none of 240 without a rival. It happened in 8 of 10,857 games, and in none of 14,207 before the fix.
 
-**That is open** (`HiddenGrantsTest.norOnAGrantThatWasSetAsideAndAnotherSitesCharge`, expected to fail). Its cure would be one more refund, and refunds have caused overspending before, so it was not tried.
+**That is open** (`HiddenGrantsTest.noRefusalRestsOnAGrantThatWasSetAsideAndAnotherSitesCharge`, expected to fail). Its cure would be one more refund, and refunds have caused overspending before, so it was not tried.
 The fix is kept, since the old wrong answer took only two amounts, came every time, and lasted for the whole cut.

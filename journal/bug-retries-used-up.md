@@ -8,7 +8,7 @@ An independent attempt to break [the retry budget](bug-steward-collapse.md#an-in
 **The fix** (`RetryBudget.isFree`). A call's first two retries need no token if a node answered the last attempt with `unavailable`, and the site has given any verdict in the last second.
 The budget is there to protect a site that is short of capacity, and such a site says `overloaded`, or does not answer, or decides nothing. Those retries are paid for as before, and so are those of an account that already has 16 waiting.
 
-**Tests.** `RetryBudgetTest.norWhenMostCallsFail` fails without the fix, and `aSiteThatFailsMostCallsGetsBoundedRetries` bounds its cost. It was not run on real processes.
+**Tests.** `RetryBudgetTest.failingAccountsHoldUpNoOthersRetryWhenMostCallsFail` fails without the fix, and `aSiteThatFailsMostCallsGetsBoundedRetries` bounds its cost. It was not run on real processes.
 
 **What it cost.** A site that gives some verdicts, and tells the calls of many accounts `unavailable`, now gets up to three attempts for each of those.
 A client that gets no verdict at all, or whose failing calls are all one account's, is still held to the budget. To it, that looks just like the overload that the budget is for.

@@ -25,9 +25,9 @@ The changed test is looser, though the old bound cannot be kept with slewed cloc
 ## The rest of it
 | What showed | Fix | Test, which failed before |
 |---|---|---|
-| A call between sites was charged after a 404, as above | The call says [which entries its sender had seen](bug-suspended-machines.md#order-in-place-of-clocks), which no slew can change | `DriftingClocksTest.norIsOneFromAPausedSiteToOneWhoseClockIsSlewed` |
+| A call between sites was charged after a 404, as above | The call says [which entries its sender had seen](bug-suspended-machines.md#order-in-place-of-clocks), which no slew can change | `DriftingClocksTest.aForwardFromAPausedSiteToASlewedOneIsNotChargedAfterARefusal` |
 | A call with `Prefer: wait` was decided 3 to 4 s after a heal. The slew since its first try passed for a suspension, so every try was given up without a probe | Such a call's caller is always asked | `DriftingClocksTest.aCallThatAwaitsADecisionGetsItSoonAfterAHealThoughAClockIsSlewed` |
-| A review found that an attempt could enter the log after its deadline, since its timeout runs on the nodes' clocks | The library takes a sixth off what is left of the caller's timeout. Two clocks that are slewed apart differ by 2 in 13, and one margin covers all hops, since each clock counts only its own part. A leader also allows for the age of its reading of the far clock | `DispatcherTest.norWhileOneIsBeingSlewed` |
+| A review found that an attempt could enter the log after its deadline, since its timeout runs on the nodes' clocks | The library takes a sixth off what is left of the caller's timeout. Two clocks that are slewed apart differ by 2 in 13, and one margin covers all hops, since each clock counts only its own part. A leader also allows for the age of its reading of the far clock | `DispatcherTest.noAttemptEntersAfterItsDeadlineWhileAClockIsBeingSlewed` |
 | Short timeouts failed on idle streams | The library first asks for a new reading, if the last one's lag would take half of the attempt's time | `DispatcherTest.aShortTimeoutIsEnoughOnAnIdleStream` |
 
 On real processes, with the slew, none of 30 IDs was then charged after its 404, and the waiting calls were decided 0.3 to 0.4 s after the heal.

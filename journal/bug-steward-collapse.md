@@ -80,8 +80,8 @@ If the book's time is left out, `SilencesInTurnTest.aCeilingThatFellForAnUnheard
 | Fault | Fix | Test |
 |---|---|---|
 | The new rule was only for empty accounts, and not for inherited ones or the census of a join | It holds for any book that stands still, and [now for any other](bug-refusal-amid-silences.md) | `SilencesInTurnTest.soIs…` |
-| With one unit in the pool that no claim could use, the steward walked the whole line again | A line knows its smallest claim | `HostileTenantTest.norDoesThatOfAnAccountWithTooFewUnitsForAnyClaim` |
-| The budget starved calls that could succeed. In a partition a fifth of a client's calls may need a site that is cut off. Their retries took every token, and a call that needed two retries at a healthy site got only one | A verdict at a first attempt earns a spare token, for a quarter of a second. Those pay only for the first two retries of calls whose accounts have few waiting | `RetryBudgetTest.norDoManyAccountsWhoseCallsFailAtASiteThatIsWell` |
+| With one unit in the pool that no claim could use, the steward walked the whole line again | A line knows its smallest claim | `HostileTenantTest.aLongLineOfUnpayableClaimsCostsNoMoreThanAShortOne` |
+| The budget starved calls that could succeed. In a partition a fifth of a client's calls may need a site that is cut off. Their retries took every token, and a call that needed two retries at a healthy site got only one | A verdict at a first attempt earns a spare token, for a quarter of a second. Those pay only for the first two retries of calls whose accounts have few waiting | `RetryBudgetTest.manyAccountsWhoseCallsFailAtAHealthySiteHoldUpNoOthersRetry` |
 | A call that had waited for the budget stayed in memory until its deadline, however far off | It is kept for 10 s at most after its end | `RetryBudgetTest.aDecidedCallIsNotKeptUntilItsDeadline` |
 | Starved nodes raised alarms about UDP and the MTU, which mostly cleared within some seconds | The first must last for 5 s, and the second for 10 s. A longer starvation [no longer raises them](bug-false-alarms-about-udp.md) | `BlockedConnectionTest.datagramsThatAreDroppedForSomeSecondsRaiseNoAlarm` |
 

@@ -28,7 +28,7 @@ Long headers, empty frames and unknown fields held no more than about their room
 `ConnectionLimitTest.strangersOnManyAddressesDoNotEvictAKnownCallersHandshakes` failed before. The cost is that memory, and that a former caller's address keeps its favour until it is forgotten.
 
 **What no design can cure.** Until a connection from a new address has shown its token, a stranger's can send exactly the same bytes. A node has room for only so many, so under a large enough flood it must close or refuse some that it cannot tell from the caller's.
-`ConnectionLimitTest.norTheFirstFromANewAddress` shows it, and is expected to fail. One connection that gets through makes the address known.
+`ConnectionLimitTest.strangersDoNotEvictTheFirstHandshakeFromANewAddress` shows it, and is expected to fail. One connection that gets through makes the address known.
 
 **An independent attempt to break it** (strangers on many addresses). On a real node with TLS, 2,040 strangers on as many addresses each held a connection with up to 12,000 bytes of a handshake, and every caller from a new address was served. A flood that keeps coming was not tried.
 By reasoning only, the argument is too wide. It holds where a node must keep state for a caller before the token can come, as with a stock TLS client. But plain HTTP can have its token in its first segment, and the library could put a proof of it in its TLS hello, bound to the time and used once.

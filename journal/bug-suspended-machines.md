@@ -3,7 +3,7 @@
 **Partly superseded** by [asking only the caller](only-the-caller-revives.md): an overdue call is no longer charged after a change of leader.
 
 **How it shows.** A machine is suspended, or its hypervisor stops it together with its monotonic clock, while it holds a call that it has not passed on. The caller gives up, is refused by another node, and tops up.
-The machine wakes and the call is charged. It was found by reading, and `FinalRefusalsTest.norIsOneThatWaitedAtASuspendedMachine` showed it in the simulator. It was not run on real machines.
+The machine wakes and the call is charged. It was found by reading, and `FinalRefusalsTest.anAttemptThatWaitedAtASuspendedMachineIsNotChargedAfterARefusal` showed it in the simulator. It was not run on real machines.
 
 **Cause.** [A call is dated](bug-charged-after-hanging-up.md) by its node's monotonic clock, and the date is moved to the leader's clock by a reading of that. If the reading is taken after the suspension, the call looks new,
 and so does its deadline. That is so at a follower that has forwarded nothing for 10 s, and by our reading after a change of leader. A paused process is safe, since its clock runs on.
@@ -53,7 +53,7 @@ Dating every call by the last entry seen, and not by the first unseen, would mak
 
 **Fix.** A caller dates no call over 200 ms beyond the last reading that it has got, and a node counts only the entries that it had seen 200 ms before such a date (`Intake.addDated`). It had seen those before it sent that reading, so before the call was made.
 
-**Tests.** `FinalRefusalsTest.norIfItsCallerDatedItAfterTheMomentAtWhichTheNodeWakes` and `DispatcherTest.aCallIsDatedLittleBeyondTheLastReadingOfANodeThatWasSuspended` failed before. The tester's case for a follower then charged nothing in six rounds on real processes.
+**Tests.** `FinalRefusalsTest.aSuspendedAttemptIsNotChargedThoughItIsDatedAfterItsNodeWakes` and `DispatcherTest.aCallIsDatedLittleBeyondTheLastReadingOfANodeThatWasSuspended` failed before. The tester's case for a follower then charged nothing in six rounds on real processes.
 
 **Cost.** A dated retry is stale for 200 ms longer after its refusal, and then waits for one ping before it is charged. An attempt at a node that has been silent for over 250 ms has less time to enter the log.
 
@@ -69,7 +69,7 @@ The leader counts the other site's entries that it had heard of by then. A call 
 
 A suspension must still be noticed, so that an overdue call behind a proxy is not charged. Within a term a follower now judges that by its last 32 readings, which span under a second, and not by the entries of a quiet log.
 
-**Tests.** `FinalRefusalsTest.norIsAFarCallAtAQuietSitesSuspendedFollower` and `.norIsAnOverdueOneBehindAProxyThere`, and `DriftingClocksTest.norIsAFarOneAtASuspendedFollowerWhoseClockIsSlewed`, failed before.
+**Tests.** `FinalRefusalsTest.aFarCallAtAQuietSitesSuspendedFollowerIsNotChargedAfterARefusal` and `.norIsAnOverdueOneBehindAProxyThere`, and `DriftingClocksTest.aFarCallAtASuspendedFollowerWithASlewedClockIsNotChargedAfterARefusal`, failed before.
 On real processes the tester's cases then charged nothing: in four rounds at the quiet site, and in three with the library and a slew.
 
 **Cost.** Each of the log's appends is eight bytes longer, and a forwarded call is one byte longer, or nine on a far call's way to its own leader. The log's messages, the peers' messages and the briefing have new versions.
@@ -77,7 +77,7 @@ A far retry through a follower is stale for up to a heartbeat's 25 ms longer tha
 
 ## A deadline at a follower
 A deadline is on the clock that stood still, so a library's attempt could enter the log long after it. A follower now brings such a deadline forward by the time that its leader's clock shows it to have missed since the reading by which the caller set it (`LeaderReadings.deadlineOf`).
-That was not safe while its readings were a quiet log's entries, between which a slew looks like a suspension. `FinalRefusalsTest.norAfterOneThatPassedWhileAFollowerWasSuspended` failed before.
+That was not safe while its readings were a quiet log's entries, between which a slew looks like a suspension. `FinalRefusalsTest.anAttemptDoesNotEnterAfterADeadlineThatPassedWhileAFollowerWasSuspended` failed before.
 
 **Cost.** A library's attempt that is made within 200 ms of a follower's waking can be `unavailable`, and is retried. So can one at a follower whose heartbeats have all come late for most of a second.
 
@@ -103,7 +103,7 @@ By reading, the test's caller had to hang up, since both of the node's clocks st
 
 ## An overdue call across a change of leader
 **How it shows.** This is the open bug that the independent tester found above. A follower is suspended with a call in its socket, a lookup says 404, and the leader changes. A proxy keeps the connection open, and the call is charged when the follower wakes.
-That breaks P28. `FinalRefusalsTest.norIfItsLeaderDiesDuringTheSuspension` shows it after 5 s without a majority, and is expected to fail.
+That breaks P28. `FinalRefusalsTest.aSuspendedFollowersCallIsNotChargedThoughItsLeaderDiesDuringTheSuspension` shows it after 5 s without a majority, and is expected to fail.
 
 **Cause.** The call is rightly stale, and the proxy says that its caller waits. The follower has no reading of the new leader's clock from before the call, so only the ledger's clock can show that the call is overdue (`OtherClock.backdate`, `Leader.isOverdue`).
 That clock loses the time for which the site was idle or had no leader.

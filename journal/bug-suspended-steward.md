@@ -10,7 +10,7 @@ For 20 to 140 ms after waking, the steward called those units `insufficient`, in
 **The fix.** Each entry already carries the wall clock. Once that has gained 100 ms on the ledger's clock, at once or in steps, the steward catches up as after any absence (`Clocks.takeSuspension`).
 The time does not count as lost, so a wall clock that is merely wrong changes no date.
 
-**The test** is `UnawareStewardTest.norDoesOneThatWakesFromASuspension`. Its three cases failed before.
+**The test** is `UnawareStewardTest.aStewardThatWakesFromASuspensionRefusesNoBoughtUnits`. Its three cases failed before.
 
 **What it cost.** After a wall clock's step forward, or a handover to a node whose clock is ahead, refusals wait for one round trip to every site. The ledger's rules and its checkpoint have changed.
 

@@ -40,7 +40,7 @@ Beacons could have carried it too, but a node that has just started, or one of s
 
 **The cause.** In a cut, all but a seller's first sale to an account are [held back as one total](bug-settling-after-a-cut.md). Such a sale awaits no steward, so it skipped the wait for one that may not have noticed the cut.
 
-**The fix.** News is held back only for a site that has had time to notice (`Deferrals.applyTo`). `UnawareStewardTest.norIfTheSellerHasSoldToThatAccountBefore` failed before.
+**The fix.** News is held back only for a site that has had time to notice (`Deferrals.applyTo`). `UnawareStewardTest.noBoughtUnitsAreRefusedThoughTheSellerHasSoldToThatAccountBefore` failed before.
 
 **What it cost.** On a slow route those purchases now wait as a cut begins, as first ones did. The ledger's rules have a new version.
 

@@ -18,7 +18,7 @@ It paused four nodes in a cut, one of them a leader. We did not show that it wou
 **Open.** In run 64104 of [a later check](checks-before-the-new-ledger.md#a-leader-that-wakes-in-a-cut), both connected sites lost their proof of a cut as the former leader of one woke. It had been paused as the cut began, so the last datagrams from beyond the cut lay in its socket.
 
 The fix assumes that a node reads its sockets between two ticks. But Netty reads at most 16 datagrams before it looks at its timers, so a node that is short of processor time can read an old one after its second tick, and take it for new.
-`TracedLateAnswersTest.soItDoesIfThatTakesIt50Millis` has that happen, and both sites then say `unavailable` for about 0.6 s. It is expected to fail. With the datagrams read at once, 42 simulated timings of the pause and the cut showed nothing.
+`TracedLateAnswersTest.aCutStandsIfAWokenLeaderTakes50MillisToReadItsOldDatagrams` has that happen, and both sites then say `unavailable` for about 0.6 s. It is expected to fail. With the datagrams read at once, 42 simulated timings of the pause and the cut showed nothing.
 The real record does not show when the datagrams were read, so this cause is likely, and not proven.
 
 Reading the whole socket at once would let a flood of datagrams hold up the loop. Ignoring them for longer would only make the case rarer, and every pause dearer. The kernel's time of arrival (`SO_TIMESTAMP`) would tell old datagrams from new ones, but that has not been built.

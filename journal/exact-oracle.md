@@ -56,6 +56,6 @@ The table gives the first game that failed.
 | A generation is settled with open voids | 105 |
 | A grant and its copy are both taken | 369 |
 
-The one that it misses needs a fence between the two hops of a copy. `RacesTest.andSoDoesOneWhoseStewardIsFenced` catches it.
+The one that it misses needs a fence between the two hops of a copy. `RacesTest.aWinnerWhoseStewardIsFencedGetsItsGrantFromTheLoser` catches it.
 
 It does not cover `cut_off`, stale attempts, several accounts, full disks, changes of preference lists or time limits. Other tests do, apart from the changes of lists, which no command makes yet.

@@ -4,7 +4,7 @@ This replaces the probes of [bug-lost-hang-up.md](bug-lost-hang-up.md).
 
 **The problem.** A refusal or a 404 is final for attempts that their callers had given up. The ledger therefore calls an attempt *stale* if such an answer may have overtaken it, and charges it only if its caller still waits.
 The door used to ask the *connection*: an HTTP/2 ping, or the bytes of `HTTP/1.1 ` sent early one at a time. A proxy answers both for a caller that has gone. Four patches then limited by clocks how late a yes could count, and a suspended follower still defeated them.
-`FinalRefusalsTest.norIfItsLeaderDiesDuringTheSuspension` showed a charge after a 404, and `norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone` was listed as impossible to cure.
+`FinalRefusalsTest.aSuspendedFollowersCallIsNotChargedThoughItsLeaderDiesDuringTheSuspension` showed a charge after a 404, and `norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone` was listed as impossible to cure.
 
 **Options.**
 

@@ -89,7 +89,7 @@ Other tests caught 24.
 | `refuse-before-restated` | `BarriersTest.aFencedSitesGiftIsNotRefusedWhileItsReceiverHasYetToRestate` |
 | `joiner-ignores-ticks` | `GenerationsTest.aNewSiteThatHasHadOnlyHeadersOrdersItsChargesAfterTheMembers` |
 | `recovered-under-any-config` | `ComparisonsTest.afterASecondFenceARefusalWaitsForASecondRecovery` |
-| `restate-before-copies` | `RacesTest.andSoDoesOneWhoseStewardIsFenced` |
+| `restate-before-copies` | `RacesTest.aWinnerWhoseStewardIsFencedGetsItsGrantFromTheLoser` |
 | `sale-untold` | `BooksInAnyOrderTest`, seed 2 |
 | `token-ahead-of-ids` | `SuspensionsTest.aSlotThatMovesIsSuspendedUntilItsTokenHasFollowedItsIds` |
 | `window-too-short` | `GenerationsTest.aChargeAtTheEndOfAGenerationReplaysForSeventeenMore` |

@@ -85,7 +85,7 @@ class ConfirmNodesCommandTest {
   }
 
   @Test
-  void itSaysWhatASiteStillWaitsFor() {
+  void theCommandSaysWhatASiteStillWaitsFor() {
     status = "{\"alarms\": [\"it lacks a node\"]}";
 
     assertThat(run("confirm-nodes fra --wait 0 --dir DIR")).isEqualTo(Exit.UNDECIDED);

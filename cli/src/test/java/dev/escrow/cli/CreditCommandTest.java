@@ -61,7 +61,7 @@ class CreditCommandTest {
 
   /** Its write-off includes any spending that no survivor heard of. */
   @Test
-  void butLeavesOutAnAccountWhoseBookWasLost() {
+  void allLeavesOutAnAccountWhoseBookWasLost() {
     lostBooks = "[\"fra\"]";
 
     assertThat(run("credit --all --dir DIR")).isZero();
@@ -70,7 +70,7 @@ class CreditCommandTest {
   }
 
   @Test
-  void whichIsCreditedByName() {
+  void anAccountWhoseBookWasLostIsCreditedByName() {
     lostBooks = "[\"fra\"]";
 
     assertThat(run("credit --dir DIR " + ofFra)).isZero();
@@ -117,7 +117,7 @@ class CreditCommandTest {
   }
 
   @Test
-  void butOneFromANodeThatHasNoNameForTheFencedSiteIs() {
+  void aPageFromANodeThatHasNoNameForTheFencedSiteIsBelieved() {
     fences = ", \"fenced\": [\"dub\"]";
     census = ", \"fenced\": [\"site-2\"]";
 

@@ -32,7 +32,7 @@ final class DemoIT {
   }
 
   @Test
-  void itServesThroughFaultsDiesWithItsNodesAndResumes() throws Exception {
+  void theDemoServesThroughFaultsDiesWithItsNodesAndResumes() throws Exception {
     Process demo = startDemo();
     run(0, "buy acme 1000 --site iad --timeout 60");
     run(0, "redeem acme 10 --site fra --id first --timeout 60");

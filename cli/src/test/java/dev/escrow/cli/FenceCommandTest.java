@@ -76,7 +76,7 @@ class FenceCommandTest {
 
   /** See journal/bug-fence-of-a-waiting-site.md. */
   @Test
-  void norIsOneWhoseNodeAnswersButIsNotReady() throws IOException {
+  void aSiteWhoseNodeAnswersButIsNotReadyIsNotTakenForStopped() throws IOException {
     HttpServer waiting =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     waiting.createContext("/", exchange -> reply(exchange, "{\"ready\": false}"));
@@ -97,7 +97,7 @@ class FenceCommandTest {
   }
 
   @Test
-  void itIsFencedOnceItHasStopped() {
+  void aSiteIsFencedOnceItHasStopped() {
     fra.stop(0);
 
     assertThat(run("fence fra --for-ever --dir DIR")).isZero();
@@ -123,12 +123,12 @@ class FenceCommandTest {
   }
 
   @Test
-  void butNotAtAnAddressThatItsCertificateDoesNotName() throws Exception {
+  void aNodeIsNotTrustedAtAnAddressThatItsCertificateDoesNotName() throws Exception {
     assertThat(headersSentToFraWith(identityOf("iad-0"))).isEmpty();
   }
 
   @Test
-  void norOnceItsKeyHasBeenReplaced() throws Exception {
+  void anOldCertificateIsNotTrustedOnceItsKeyHasBeenReplaced() throws Exception {
     SSLContext earlier = identityOf("fra-0");
     Authority.revoke(
         dir.resolve("tls"), ClusterFile.read(dir.resolve("cluster.json")), new NodeId(1, 0));

@@ -47,14 +47,14 @@ class FenceInACutTest {
   }
 
   @Test
-  void butNotWhileTheMinorityStillReachesTheSite() throws IOException {
+  void noFenceIsOrderedWhileTheMinorityStillReachesTheSite() throws IOException {
     assertThat(fenceSinWithMinority(List.of("iad", "sin"))).isEqualTo(Exit.BAD_INPUT);
 
     assertThat(fencers).isEmpty();
   }
 
   @Test
-  void evenIfThatMinorityIsListedLast() throws IOException {
+  void noFenceIsOrderedWhileAMinorityThatIsListedLastStillReachesTheSite() throws IOException {
     List<String> order = List.of("fra", "gru", "syd", "iad");
 
     assertThat(fenceSinWithMinority(List.of("iad", "sin"), order)).isEqualTo(Exit.BAD_INPUT);

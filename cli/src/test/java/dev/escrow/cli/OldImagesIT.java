@@ -45,7 +45,7 @@ class OldImagesIT {
   }
 
   @Test
-  void theyNeverServeAndRejoinWithTheCurrentFile() throws Exception {
+  void oldImagesNeverServeAndRejoinWithTheCurrentFile() throws Exception {
     lab.start(RESTORED);
 
     long endNanos = System.nanoTime() + Duration.ofSeconds(15).toNanos();
@@ -61,7 +61,7 @@ class OldImagesIT {
   }
 
   @Test
-  void ifAnOperatorStartsThemWithTheOldFileTheyStopAsSoonAsOneCurrentNodeCan() throws Exception {
+  void oldImagesThatAnOperatorStartsWithTheOldFileStopAsSoonAsOneCurrentNodeCan() throws Exception {
     lab.kill(CURRENT);
     lab.start(RESTORED);
     for (int node : RESTORED) {

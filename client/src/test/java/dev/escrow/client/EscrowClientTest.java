@@ -131,7 +131,7 @@ class EscrowClientTest {
 
   /** Such a call used to spoil its whole batch, with the calls of other threads in it. */
   @Test
-  void soIsASingleAttemptAtSuchACall() throws IOException {
+  void aSingleAttemptAtAnInvalidCallIsInvalid() throws IOException {
     try (var client = clientOf(InsecureServerCredentials.create()).build()) {
       for (Call call : MALFORMED) {
         var outcome = new CompletableFuture<Object>();

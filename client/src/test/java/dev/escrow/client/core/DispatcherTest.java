@@ -108,7 +108,7 @@ class DispatcherTest {
   }
 
   @Test
-  void norWhileOneIsBeingSlewed() {
+  void noAttemptEntersAfterItsDeadlineWhileAClockIsBeingSlewed() {
     site.runMillis(100);
     attempt(0, 100);
     site.runMillis(2);
@@ -296,7 +296,7 @@ class DispatcherTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
-  void norDoesItAsAnOutageEnds(int stale) {
+  void oneNodeThatLacksTheKeyDoesNotSpeakForItsSiteAsAnOutageEnds(int stale) {
     site.nodes.forEach(FakeSite.FakeNode::kill);
     attempt(ANY_NODE, 10_000);
     site.runMillis(2500);
@@ -312,7 +312,7 @@ class DispatcherTest {
   }
 
   @Test
-  void norJustAfterTheOthersHaveComeBack() {
+  void oneNodeThatLacksTheKeyDoesNotSpeakForItsSiteJustAfterTheOthersReturn() {
     for (int downMillis = 2000; downMillis < 2500; downMillis += 25) {
       site.nodes.forEach(FakeSite.FakeNode::kill);
       site.node(1).turnsAway = new Reply.Problem(Code.UNAUTHENTICATED, "who?");

@@ -134,7 +134,7 @@ class RetrierTest {
   }
 
   @Test
-  void butTheLedgersWordThatAnAccountIsFullIsAVerdictOnARetryToo() {
+  void theLedgersWordThatAnAccountIsFullIsAVerdictOnARetry() {
     site.decide =
         call ->
             site.admitted.size() < 2

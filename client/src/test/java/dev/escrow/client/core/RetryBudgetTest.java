@@ -92,12 +92,12 @@ class RetryBudgetTest {
   }
 
   @Test
-  void norDoManyAccountsWhoseCallsFailAtASiteThatIsWell() {
+  void manyAccountsWhoseCallsFailAtAHealthySiteHoldUpNoOthersRetry() {
     assertThat(attemptsOfFarCalls(1)).hasSize(100).containsOnly(3);
   }
 
   @Test
-  void norWhenMostCallsFail() {
+  void failingAccountsHoldUpNoOthersRetryWhenMostCallsFail() {
     assertThat(attemptsOfFarCalls(4)).containsOnly(3);
   }
 
@@ -139,7 +139,7 @@ class RetryBudgetTest {
   }
 
   @Test
-  void butASiteThatDecidesNothingGetsFewRetriesHoweverManyTheAccounts() {
+  void aSiteThatDecidesNothingGetsFewRetriesHoweverManyTheAccounts() {
     for (int milli = 0; milli < 8_000; milli++) {
       if (milli == 2_000) {
         site.decide = call -> UNAVAILABLE;

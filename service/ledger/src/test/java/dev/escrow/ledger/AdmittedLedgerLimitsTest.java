@@ -98,7 +98,7 @@ class AdmittedLedgerLimitsTest {
   }
 
   @Test
-  void soIsOneThatBothChargeBeforeTheyHaveNoticedTheLoss() {
+  void anIdThatTwoSurvivorsChargeBeforeTheyNoticeTheLossIsPaidForOnce() {
     buy(100);
     long before = sites.ledger(HEIR).held(ACME) + sites.ledger(WEST).held(ACME);
     Invariants.check(sites.send(HEIR, redeem("job", 5)).isYes(), "it has the rights");

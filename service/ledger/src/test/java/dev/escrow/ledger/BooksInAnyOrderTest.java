@@ -36,7 +36,7 @@ class BooksInAnyOrderTest {
   }
 
   @Test
-  void theyAreOffByNoMoreThanWhatTheLostSitesSpent() {
+  void theBooksAreOffByNoMoreThanWhatTheLostSitesSpent() {
     RosterGame.playSeeds(SEEDS, random -> new Game(random, true));
   }
 

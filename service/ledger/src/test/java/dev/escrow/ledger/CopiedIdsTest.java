@@ -168,7 +168,7 @@ class CopiedIdsTest {
   }
 
   @Test
-  void norIsOneThatIsCutOffWithItsCopiesOnTheWay() {
+  void aSiteThatIsCutOffWithItsCopiesOnTheWayIsNotReliedOn() {
     charge(WEST, "job", JOBS);
     sites.elapse(500);
     sites.isolate(EAST);
@@ -179,7 +179,7 @@ class CopiedIdsTest {
   }
 
   @Test
-  void norIsOneThatIsUpAndTakesNothing() {
+  void aSiteThatIsUpAndTakesNothingIsNotReliedOn() {
     charge(WEST, "job", JOBS);
     for (int second = 0; second < 20; second++) {
       sites.elapse(1_000);
@@ -248,7 +248,7 @@ class CopiedIdsTest {
   }
 
   @Test
-  void andARetryThatAThirdSitePaysForIsReturned() {
+  void aRetryOfAVoidPaymentThatAThirdSitePaysForIsReturned() {
     loseAllThatKnowOfTheFirstOfTwoPayments();
     charge(survivors()[0], "job", 1);
     pass(30_000);

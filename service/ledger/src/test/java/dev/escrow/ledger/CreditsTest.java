@@ -89,7 +89,7 @@ class CreditsTest {
   }
 
   @Test
-  void norAfterTheHeirsFenceWithACreditOfItsOwn() {
+  void aRepeatAddsNothingAfterTheFenceOfAnHeirWithACreditOfItsOwn() {
     sites.settle(STEWARD, credit(5));
     fence(STEWARD);
     assertThat(sites.settle(HEIR, credit(12))).isEqualTo(new Yes(12, HEIR, false));
@@ -99,7 +99,7 @@ class CreditsTest {
   }
 
   @Test
-  void norAfterTheLossOfStewardAndHeirTogether() {
+  void aRepeatAddsNothingAfterTheLossOfStewardAndHeirTogether() {
     sites.settle(STEWARD, credit(5));
     fence(STEWARD, HEIR);
 
@@ -107,7 +107,7 @@ class CreditsTest {
   }
 
   @Test
-  void norAtASiteThatJoinedAfterTheCredit() {
+  void aRepeatAddsNothingAtASiteThatJoinedAfterTheCredit() {
     sites.settle(STEWARD, credit(5));
     fence(WEST, EAST, HEIR);
     int newcomer = sites.join();
@@ -152,7 +152,7 @@ class CreditsTest {
   }
 
   @Test
-  void andOneThatIsLostWithItsHeirIfOnlyAWitnessHadHeard() {
+  void aCreditThatOnlyAWitnessHadHeardOutlivesItsStewardAndHeir() {
     sites.cutOff(gone | 1 << WEST);
     Pending credit = sites.send(STEWARD, credit(5));
     sites.runUntilQuiet(List.of(Lane.URGENT));

@@ -71,14 +71,14 @@ class DuplicatesAroundFencesTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1", "2, 3"})
-  void soItDoesThoughThePeriodIsShortenedToMinutes(int firstPayer, int secondPayer) {
+  void aRetryDuringTheLossCostsTheLargerAmountThoughThePeriodIsShortenedToMinutes(
+      int firstPayer, int secondPayer) {
     assertThat(costUnderAShortenedPeriod(firstPayer, 0, secondPayer)).isEqualTo(5);
   }
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1", "2, 3", "3, 2"})
-  void soItDoesForChargesOverThatPeriodApartSinceNothingExpiresInTheCut(
-      int firstPayer, int secondPayer) {
+  void chargesOverAPeriodApartInOneCutCostTheLargerAmount(int firstPayer, int secondPayer) {
     assertThat(costUnderAShortenedPeriod(firstPayer, 92, secondPayer)).isEqualTo(5);
   }
 
@@ -192,7 +192,7 @@ class DuplicatesAroundFencesTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
-  void butNotOneThatItHadLentToThatSite(int lanes) {
+  void aDuplicateThatWasLentToAnEarlierFencedSiteDoesNotReturn(int lanes) {
     for (int payer : List.of(WEST, SOUTH)) {
       charge(payer, 5);
       sites.deliver(payer, STEWARD, Lane.BULK);
@@ -285,7 +285,7 @@ class DuplicatesAroundFencesTest {
 
   /** The first payer joined after the others had announced the second, which its file lacks. */
   @Test
-  void norIfTheOtherPayerHasJoinedWithAnOlderFile() {
+  void aNewSiteMakesNoDuplicateThoughTheOtherPayerJoinedWithAnOlderFile() {
     int first = sites.join();
     int second = sites.joinUnlistedAt(1 << first);
     for (int site = HEIR; site < first; site++) {
@@ -325,7 +325,7 @@ class DuplicatesAroundFencesTest {
   }
 
   @Test
-  void norIsWhatItReturnedAfterACutHadHealed() {
+  void aDuplicateThatALostStewardFoundAfterAHealCostsOnce() {
     sites.isolate(STEWARD);
     charge(WEST, 5);
     charge(EAST, 5);

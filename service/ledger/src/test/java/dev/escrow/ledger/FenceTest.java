@@ -137,7 +137,7 @@ class FenceTest {
   }
 
   @Test
-  void soIsOneOfWhichItHadConfirmedOneCharge() {
+  void aDuplicateOfWhichTheLostStewardHadConfirmedOneChargeIsReturned() {
     sites.send(WEST, redeem("twice", 10));
     settlePaymentsOf(WEST);
     sites.isolate(STEWARD);
@@ -196,7 +196,7 @@ class FenceTest {
 
   /** The added site becomes the heir, but has the books only from the end of the join's census. */
   @Test
-  void soAreALoneFoundersIfItIsLostWhileASiteJoins() {
+  void theBooksOfALoneFounderThatIsLostWhileASiteJoinsAreSaidToBeLost() {
     assertThat(lostBooksOfALoneFounder(_ -> {})).isEqualTo(1 << STEWARD);
     assertThat(lostBooksOfALoneFounder(Sites::runUntilSettled)).isZero();
   }
@@ -569,7 +569,7 @@ class FenceTest {
 
   /** With the first of three sites it is half of four, but the other two know of only three. */
   @Test
-  void norIsOneWithANewSiteThatTheOthersHaveMissed() {
+  void aSiteWithANewSiteThatTheOthersHaveMissedIsNoSecondMajority() {
     int newcomer = sites.join();
     List.of(HEIR, WEST).forEach(member -> sites.deliver(member, STEWARD, Lane.URGENT));
     int firstSide = 1 << STEWARD | 1 << newcomer;
@@ -753,7 +753,7 @@ class FenceTest {
   }
 
   @Test
-  void andLookupsThenSayAgainThatAnIdWasNotCharged() {
+  void lookupsSayNotChargedAgainOnceASiteThatNeverArrivedIsFenced() {
     fence(sites.join(), WEST);
     sites.reload(STEWARD);
 
@@ -763,7 +763,7 @@ class FenceTest {
 
   @ParameterizedTest
   @ValueSource(ints = {STEWARD, HEIR, WEST})
-  void andStillDoOnceAnotherSiteIsAddedInItsPlace(int firstToHear) {
+  void lookupsStillSayNotChargedOnceASiteThatNeverArrivedIsReplaced(int firstToHear) {
     int givenUp = sites.join();
     fence(givenUp, WEST);
     int newcomer = sites.join();
@@ -779,7 +779,7 @@ class FenceTest {
   }
 
   @Test
-  void butNotIfEveryMemberHadHeardFromIt() {
+  void lookupsDoNotSayNotChargedAfterTheFenceOfANewSiteThatAllHadHeardFrom() {
     int newcomer = sites.join();
     sites.runUntilQuiet();
     sites.send(newcomer, redeem("job", 10));

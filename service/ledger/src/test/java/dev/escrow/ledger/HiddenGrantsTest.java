@@ -116,7 +116,7 @@ class HiddenGrantsTest {
   }
 
   @Test
-  void norOnAGrantThatWasSetAsideAndAnotherSitesCharge() {
+  void noRefusalRestsOnAGrantThatWasSetAsideAndAnotherSitesCharge() {
     hideAGrantOf30(false);
     Invariants.check(sites.settle(EAST, job(51)) == No.CUT_OFF, "the rival is refused");
     sites.cutOff(1 << WEST | 1 << SOUTH);

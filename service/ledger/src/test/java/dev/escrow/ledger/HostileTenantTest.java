@@ -74,7 +74,7 @@ class HostileTenantTest {
   }
 
   @Test
-  void norDoesThatOfAnAccountWithTooFewUnitsForAnyClaim() throws ReflectiveOperationException {
+  void aLongLineOfUnpayableClaimsCostsNoMoreThanAShortOne() throws ReflectiveOperationException {
     IntToLongFunction steps =
         Steps.metered(SilencesBesideARemainder.class, IntToLongFunction.class);
     assertThat(steps.applyAsLong(20_000)).isLessThan(2 * steps.applyAsLong(100));

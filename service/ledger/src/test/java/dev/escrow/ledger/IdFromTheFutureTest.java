@@ -128,12 +128,12 @@ class IdFromTheFutureTest {
   }
 
   @Test
-  void soIsOneAtATimeThatEverySitesClockShowedForHours() {
+  void aFreshIdIsServedAtATimeThatEverySitesClockOnceShowedForHours() {
     assertThat(freshIdAfterEveryClockWasAheadFor(20)).isInstanceOf(Yes.class);
   }
 
   @Test
-  void andOneAtATimeThatTheyAllShowedForDays() {
+  void aFreshIdIsServedAtATimeThatEverySitesClockOnceShowedForDays() {
     assertThat(freshIdAfterEveryClockWasAheadFor(48)).isInstanceOf(Yes.class);
   }
 
@@ -157,7 +157,7 @@ class IdFromTheFutureTest {
   @ExpectedToFail(
       value = "bounded disks cannot keep the IDs that had expired by every clock",
       withExceptions = AssertionError.class)
-  void andOneAtTheTimeOfAnIdThatHadExpiredByThemAll() {
+  void aFreshIdIsServedAtTheTimeOfOneThatHadExpiredByEveryClock() {
     sites.wallMillis += YEAR;
     passTogether(48);
     sites.send(EAST, redeemNow(ACME, "early"));

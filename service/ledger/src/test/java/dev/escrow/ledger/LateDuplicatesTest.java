@@ -320,7 +320,8 @@ class LateDuplicatesTest {
   /** The first of the two outages seems two hours longer than it was, and the second shorter. */
   @ParameterizedTest
   @ValueSource(ints = {STEWARD, EAST})
-  void andThoughItIsAnHourFastBetweenThemAndElseAnHourSlow(int retrying) {
+  void aLateRetryIsPaidForOnceThoughAClockIsAnHourFastBetweenTwoRestartsAndElseAnHourSlow(
+      int retrying) {
     sites.wallErrorMillis[retrying] = -HOUR;
     passHours(1);
     sites.isolate(retrying);
@@ -339,7 +340,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void andThoughThatClockIsTheStewards() {
+  void aLateRetryIsPaidForOnceThoughTheStewardsClockIsWrongBetweenTwoRestarts() {
     sites.wallErrorMillis[STEWARD] = HOUR;
     passHours(1);
     sites.isolate(STEWARD);
@@ -358,7 +359,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void soIsAPromptOneThoughThatClockWasSlowByOverAPeriod() {
+  void aPromptRetryIsPaidForOnceThoughAClockWasSlowByOverAPeriod() {
     payBetweenTwoRestartsWithASlowClock(30 * HOUR, 1_000);
 
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
@@ -414,7 +415,7 @@ class LateDuplicatesTest {
 
   /** It pays on waking, before the third site has told it the time. */
   @Test
-  void butARetryAfterSuchASuspensionIsPaidForOnce() {
+  void aRetryAfterItsPayersSuspensionIsPaidForOnce() {
     passHours(1);
     sites.isolate(STEWARD);
     passHours(1);
@@ -494,7 +495,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void orAsSoonAsBothHaveReported() {
+  void aRetryUnderClocksFarAheadIsReturnedAsSoonAsBothPayersHaveReported() {
     retryBetweenRestartsWithClocksFarAhead();
     sites.isolate(WEST);
     sites.runUntilSettled();
@@ -542,7 +543,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void itIsListedIfItsStewardIsLostBeforeThat() {
+  void aRetryUnderClocksFarAheadCostsOnceThoughItsStewardIsLostFirst() {
     retryBetweenRestartsWithClocksFarAhead();
     sites.isolate(WEST);
     pass(sites, 5, 600_000);
@@ -691,7 +692,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void andThoughTheThirdSitesHealIsNoticedASecondLater() {
+  void aRetryAfterTwoSuspensionsIsPaidForOnceThoughAThirdSitesHealIsNoticedASecondLater() {
     retryBetweenTwoSuspensions();
     healTheThirdSiteAfter(1_000);
 
@@ -699,7 +700,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void orAMinuteLater() {
+  void aRetryAfterTwoSuspensionsIsPaidForOnceThoughAThirdSitesHealIsNoticedAMinuteLater() {
     retryBetweenTwoSuspensions();
     healTheThirdSiteAfter(60_000);
 
@@ -707,7 +708,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void orThereIsNoThirdSite() {
+  void aRetryAfterTwoSuspensionsIsPaidForOnceWithoutAThirdSite() {
     sites = new Sites(2, 50, new EvenSplit());
     buy();
     retryBetweenTwoSuspensions();
@@ -718,7 +719,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void soItIsThereIfTheStewardWasSuspendedFirst() {
+  void aRetryIsPaidForOnceWithoutAThirdSiteThoughTheStewardWasSuspendedFirst() {
     sites = new Sites(2, 50, new EvenSplit());
     buy();
     passHours(1);
@@ -735,7 +736,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void andIfTheirWallClocksStoodStillToo() {
+  void aRetryAfterTwoSuspensionsIsPaidForOnceThoughTheWallClocksStoodStill() {
     sites = new Sites(2, 50, new EvenSplit());
     buy();
     passHours(1);
@@ -830,7 +831,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void soItIsIfThatSiteReportsBeforeItHasHeardTheTime() {
+  void aRetryIsPaidForOnceThoughAWokenSiteReportsBeforeItHasHeardTheTime() {
     passHours(1);
     sites.isolate(EAST);
     sites.elapseUnevenly(EAST, 30 * HOUR, 0);
@@ -959,7 +960,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void soItIsThoughItsPayersDisksFilledMeanwhile() {
+  void aDuplicateIsListedAtALateFenceThoughItsPayersDisksFilledMeanwhile() {
     sites.isolate(STEWARD);
     sites.send(EAST, job(10));
     sites.send(WEST, job(10));
@@ -992,7 +993,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void andThoughThoseDisksAreStillFullAtTheFence() {
+  void aDuplicateCostsOnceThoughItsPayersDisksAreStillFullAtTheFence() {
     hideADuplicateAmongManyCharges();
     sites.send(EAST, new Request.Fence(STEWARD, false));
     for (int round = 0; round < 100; round++) {
@@ -1303,7 +1304,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void soDoesALargerOne() {
+  void aLargerDuplicateCostsOnceThoughTheHeirHasUsedTheIdAgain() {
     assertThat(costOfALateRetry(6, /* heirUsesItAgain= */ true)).isEqualTo(6);
   }
 
@@ -1359,7 +1360,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void soIsOneWhoseCutLastsForFive() {
+  void aRetryLateInTheDayOfAFenceIsPaidForOnceAfterACutOfFiveHours() {
     assertThat(chargedAcrossAFenceAndACutOf(5, 3)).isEqualTo(10);
   }
 
@@ -1445,7 +1446,7 @@ class LateDuplicatesTest {
   }
 
   @Test
-  void soItIsIfItsFirstReportHadComeLateBeforeThat() {
+  void aRetryIsPaidForOnceThoughItsFirstReportCameLateAndThePeriodIsShortened() {
     passHours(1);
     sites.cutOff(1 << EAST | 1 << WEST);
     sites.send(EAST, job(10));

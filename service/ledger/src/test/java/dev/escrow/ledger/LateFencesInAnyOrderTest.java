@@ -35,7 +35,7 @@ class LateFencesInAnyOrderTest {
 
   /** No site goes off in these games, since that leaves the dates of its payments in doubt. */
   @Test
-  void soDoesEveryLaterUseOfAnId() {
+  void everyLaterUseOfAnIdCostsOnce() {
     assertThat(playSeeds(/* reusesIds= */ true)).as("later uses").isPositive();
   }
 

@@ -153,7 +153,7 @@ class LateRetriesAfterFencesTest {
 
   /** Here the reply tells of a retry that the heir itself has returned. */
   @Test
-  void soIsOneWhoseOwnSitesReplyWaitsThatLong() {
+  void aRetryIsReturnedOnceThoughItsOwnSitesReplyWaitsForDaysAtAFullHeir() {
     loseTheFirstHeirAndTheSteward();
     pass(MINUTE);
     long before = heldBySurvivors();

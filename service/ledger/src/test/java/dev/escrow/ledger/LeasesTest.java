@@ -67,7 +67,7 @@ class LeasesTest {
   }
 
   @Test
-  void orUntilItsHoldersTermHasRunOut() {
+  void aTopUpAndAChargeWaitAtMostUntilTheLeaseRunsOut() {
     lease();
     Pending purchase = topUp(DECIDER, "order", 10);
     roundTrip(DECIDER, STEWARD);
@@ -162,7 +162,7 @@ class LeasesTest {
   }
 
   @Test
-  void andWaitsUntilTheLeaseIsGivenUp() {
+  void aCreditWaitsUntilTheLeaseIsGivenUp() {
     sites = new Sites(5, 250, new EvenSplit());
     topUp(4, "lost", 10);
     sites.deliver(4, STEWARD, Lane.URGENT);
@@ -196,7 +196,7 @@ class LeasesTest {
   }
 
   @Test
-  void norDoesItWaitForOneThatEndsLater() {
+  void aTopUpThatIsTooSmallDoesNotWaitForALeaseThatEndsLater() {
     lease();
     Pending purchase = topUp(DECIDER, "order", 5);
     sites.send(DECIDER, new Redeem(ACME, job.id(), 1));

@@ -57,7 +57,7 @@ class MostUnitsTest {
   }
 
   @Test
-  void norDoesItAtASiteThatWasAddedLater() {
+  void aFullAccountBuysNothingMoreAtASiteThatWasAddedLater() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
     int newcomer = sites.join();
@@ -67,7 +67,7 @@ class MostUnitsTest {
   }
 
   @Test
-  void norDoesItAtASiteThatIsStillJoining() {
+  void aFullAccountBuysNothingMoreAtASiteThatIsStillJoining() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX));
     int newcomer = joinUntilItServes(sites);
@@ -78,7 +78,7 @@ class MostUnitsTest {
   }
 
   @Test
-  void norWhileThatSiteIsStillBeingToldOfManyLargeAccounts() {
+  void aFullAccountBuysNothingMoreAtANewSiteThatIsStillBeingToldOfManyLargeAccounts() {
     var sites = new Sites(3, 50, new EvenSplit());
     for (int account = 0; account < 3_500; account++) {
       String name = "big" + account;
@@ -96,7 +96,7 @@ class MostUnitsTest {
   }
 
   @Test
-  void norDoesACreditThatRacesWithAPurchase() {
+  void aCreditThatRacesWithAPurchaseStaysWithinTheMost() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, order(sites, "first", STEWARD, Units.MAX - 10));
     sites.isolate(WEST);
@@ -175,7 +175,7 @@ class MostUnitsTest {
   }
 
   @Test
-  void soDoThoseAmidCutsAndJoins() {
+  void purchasesAmidCutsAndJoinsStayWithinTheMost() {
     for (int seed = 0; seed < 500; seed++) {
       var random = new SplittableRandom(seed);
       var sites = new Sites(3, 50, new EvenSplit());
@@ -217,7 +217,7 @@ class MostUnitsTest {
   }
 
   @Test
-  void andInACutDuringTheJoinThoughAnotherAccountIsLarge() {
+  void anOrdinaryAccountBuysInACutDuringAJoinThoughAnotherAccountIsLarge() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(Sites.key("big"), "big", own("all"), Units.MAX, 0));
     int newcomer = joinUntilItServes(sites);

@@ -93,7 +93,7 @@ class RacesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andSoDoesOneWhoseStewardIsFenced(boolean hearsOfTheFenceFirst) {
+  void aWinnerWhoseStewardIsFencedGetsItsGrantFromTheLoser(boolean hearsOfTheFenceFirst) {
     Call winner = refuseEastForAFarWinner();
     sites.isolate(STEWARD);
     sites.send(HEIR, new Request.Fence(STEWARD, false));

@@ -37,7 +37,7 @@ class ReturnsAfterSeveralLossesTest {
 
   /** Payers are lost ahead of the steward, sites may restate in between, and amounts differ. */
   @Test
-  void norIfTheStewardIsLostLater() {
+  void noDuplicateIsReturnedTwiceIfTheStewardIsLostLater() {
     forEachSeed(600, Game::playInAnyOrder);
   }
 

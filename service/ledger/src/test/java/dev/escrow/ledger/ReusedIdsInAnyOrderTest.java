@@ -80,7 +80,7 @@ class ReusedIdsInAnyOrderTest {
 
   @ParameterizedTest
   @EnumSource(names = {"SUSPENSIONS", "WRONG_CLOCKS"})
-  void alsoIfAllAmountsAreEqualAndTheStewardIsLost(Fault fault) {
+  void expiredIdsCostAgainThoughAllAmountsAreEqualAndTheStewardIsLost(Fault fault) {
     for (int seed = 0; seed < Integer.getInteger("seeds", 200); seed++) {
       var game = new Game(new SplittableRandom(seed), fault);
       game.losesSteward = true;

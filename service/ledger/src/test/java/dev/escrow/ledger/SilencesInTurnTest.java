@@ -52,14 +52,14 @@ class SilencesInTurnTest {
   }
 
   @Test
-  void soIsARequestForMoreThanIsLeft() {
+  void aRequestForMoreThanIsLeftIsRefusedOnceEachSiteHasBeenHeard() {
     buy(5);
     assertThat(answerAmidSilences(sites.minted("job", ASKER), 6, () -> {}))
         .isEqualTo(No.INSUFFICIENT);
   }
 
   @Test
-  void soIsOneJustAfterAJoin() {
+  void aRequestJustAfterAJoinIsRefusedOnceEachSiteHasBeenHeard() {
     int newcomer = sites.join();
     sites.runUntilQuiet();
     sites.elapse(0);
@@ -69,7 +69,7 @@ class SilencesInTurnTest {
   }
 
   @Test
-  void soIsOneForAnInheritedAccount() {
+  void aRequestForAnInheritedAccountIsRefusedOnceEachSiteHasBeenHeard() {
     sites.elapse(0);
     sites.isolate(steward);
     sites.send(ASKER, new Request.Fence(steward, false));
@@ -80,7 +80,7 @@ class SilencesInTurnTest {
   }
 
   @Test
-  void soIsOneForAnAccountThatIsBeingSpent() {
+  void aRequestForAnAccountThatIsBeingSpentIsRefusedOnceEachSiteHasBeenHeard() {
     buy(1_000);
     var jobs = IntStream.range(0, TURNS).iterator();
     Runnable spend =
@@ -91,7 +91,7 @@ class SilencesInTurnTest {
   }
 
   @Test
-  void andThoughItsIdIsTheCallersOwn() {
+  void anOwnIdForAnAccountThatIsBeingSpentIsRefusedOnceEachSiteHasBeenHeard() {
     buy(1_000);
     var jobs = IntStream.range(0, TURNS).iterator();
     Runnable spend =
@@ -102,7 +102,7 @@ class SilencesInTurnTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void soIsOneForAnAccountThatIsBeingToppedUp(boolean minted) {
+  void aRequestForAnAccountThatIsBeingToppedUpIsRefusedOnceEachSiteHasBeenHeard(boolean minted) {
     RequestId id = minted ? sites.minted("job", ASKER) : Sites.own("job");
     var orders =
         IntStream.range(0, TURNS).mapToObj(n -> sites.minted("order" + n, WEST)).iterator();

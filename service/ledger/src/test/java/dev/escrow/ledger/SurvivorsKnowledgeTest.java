@@ -60,7 +60,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void andIsNotToldInsufficientOnAnEmptyAccount() {
+  void aRetryAfterTheStewardsFenceIsNotToldInsufficientOnAnEmptyAccount() {
     chargeAtWestAndLoseTheSteward();
     assertThat(sites.settle(EAST, redeem("rest", heldBySurvivors()))).isInstanceOf(Yes.class);
 
@@ -70,7 +70,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   /** Every site is far from the heir, and all but the payer tell it that they have not paid. */
   @ParameterizedTest
   @ValueSource(ints = {WEST, STEWARD})
-  void norIfItIsProbedForAheadOfTheInquiry(int payer) {
+  void aRetryThatIsProbedForAheadOfTheInquiryIsNotToldInsufficient(int payer) {
     sites = new Sites(4, 250, new NoLoans());
     sites.settle(STEWARD, order("order", 5));
     sites.isolate(HEIR);
@@ -89,7 +89,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void andALookupFindsIt() {
+  void aLookupFindsAChargeAfterItsStewardsFence() {
     chargeAtWestAndLoseTheSteward();
 
     assertThat(sites.settle(HEIR, new Request.Lookup(ACME, own("job"))))
@@ -138,7 +138,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void soIsOneThatItChargedJustAfterABusyCut() {
+  void anIdThatALostStewardChargedJustAfterABusyCutIsPaidForOnce() {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 3_005));
     sites.isolate(STEWARD);
@@ -151,7 +151,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void soIsOneThatItChargedWhileOnlyItsHeirWasCutOff() {
+  void anIdThatALostStewardChargedWhileOnlyItsHeirWasCutOffIsPaidForOnce() {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 5));
     sites.isolate(HEIR);
@@ -174,7 +174,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @ParameterizedTest
   @ValueSource(ints = {1 << HEIR, 1 << HEIR | 1 << WEST})
-  void orJustBeforeItNoticedThatItsHeirOrItsWitnessWas(int cutOff) {
+  void anIdThatALostStewardChargedJustBeforeItNoticedACutIsPaidForOnce(int cutOff) {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 5));
     sites.cutOff(cutOff & ~Integer.highestOneBit(cutOff));
@@ -188,7 +188,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void orWhileItWasAloneIfAnyOtherSiteThenCameIntoReach() {
+  void anIdThatALostStewardChargedAloneIsPaidForOnceIfAnySiteThenCameIntoReach() {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 3_005));
     sites.isolate(STEWARD);
@@ -238,7 +238,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @ParameterizedTest
   @ValueSource(ints = {20, 30})
-  void butItDoesNotTakeThemForNewerThanTheyAre(int hoursBeforeTheJoin) {
+  void anHeirThatJoinsDoesNotTakeEarlierIdsForNewerThanTheyAre(int hoursBeforeTheJoin) {
     chargeAtTheOnlySiteAndAddAnHeir(hoursBeforeTheJoin * HOUR);
     pass((30 - hoursBeforeTheJoin) * HOUR);
     fence(STEWARD);
@@ -389,7 +389,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
-  void orInTheCensusOfAnotherSitesFence(int trips) {
+  void theBooksOutliveAStewardThatIsLostDuringAnotherSitesFence(int trips) {
     sellAndSpendAtWest();
     beginToFence(EAST);
     loseTheStewardAfter(trips);
@@ -409,7 +409,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void butALoneHeirStillSellsToItsOwnCallers() {
+  void aLoneHeirStillSellsToItsOwnCallers() {
     sites = new Sites(2, 50, new EvenSplit());
     fence(STEWARD);
     sites.settle(HEIR, new Request.Reopen(STEWARD));
@@ -448,7 +448,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void soDoesOneOfAnHourAgoWhenOnlyTheHeirWasCutOff() {
+  void aPurchaseOfAnHourAgoOutlivesItsStewardThoughTheHeirWasCutOff() {
     sites.settle(STEWARD, order("order", 100));
     pass(HOUR);
     sites.isolate(HEIR);
@@ -483,7 +483,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void soItIsForARetryIfTheWitnessIsUpAndTakesNothing() {
+  void theNextSiteIsAskedForARetryIfTheWitnessIsUpAndTakesNothing() {
     sites.settle(STEWARD, order("order", 100));
     Pending topUp = sites.send(STEWARD, order("top-up", 40));
     sites.send(STEWARD, order("top-up", 40));
@@ -598,7 +598,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
-  void norIfItIsLostInTheCensusOfItsStewardsFence(int trips) {
+  void whatAHolderSpentIsNotWrittenOffThoughItIsLostDuringItsStewardsFence(int trips) {
     sellAndSpendAtWest();
     beginToFence(STEWARD);
     for (int trip = 0; trip < trips; trip++) {
@@ -638,7 +638,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @ParameterizedTest
   @ValueSource(longs = {0, HOUR})
-  void soTheyDoWhereOnlySitesThatJoinedLaterAreLeft(long afterTheJoinsMillis) {
+  void purchasesSurviveWhereOnlySitesThatJoinedLaterAreLeft(long afterTheJoinsMillis) {
     sites = new Sites(2, 50, new EvenSplit());
     sites.settle(STEWARD, order("order", 100));
     sites.settle(HEIR, mintedOrder(HEIR, 40));
@@ -654,7 +654,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   /** With so many accounts, the census's bequests queue up. */
   @Test
-  void andNoReturnedDuplicateIsTakenForSpentThere() {
+  void noReturnedDuplicateIsTakenForSpentWhereOnlyLaterSitesAreLeft() {
     sites = new Sites(2, 50, new EvenSplit());
     for (int other = 0; other < 500; other++) {
       String name = "other" + other;
@@ -678,7 +678,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void andAnEarlierPurchaseStillReplaysThere() {
+  void anEarlierPurchaseStillReplaysWhereOnlyLaterSitesAreLeft() {
     sites = new Sites(2, 50, new EvenSplit());
     sites.settle(STEWARD, order("order", 100));
     for (int join = 0; join < 3; join++) {
@@ -734,7 +734,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void norIsItIfOnlyASiteOtherThanTheirSuccessorHadHeardOfIt() {
+  void aLostStewardsChargeThatOnlyAStandInHadCopiedIsNotWrittenOff() {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 100));
     sites.isolate(WEST);
@@ -786,7 +786,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void soDoesOneThatItMadeAloneIfAnyOtherSiteThenCameIntoReach() {
+  void aSaleThatAHolderMadeAloneOutlivesItIfAnySiteThenCameIntoReach() {
     sites.settle(STEWARD, order("order", 100));
     sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("first", WEST), 2, WEST));
     sites.isolate(WEST);
@@ -869,7 +869,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @ParameterizedTest
   @ValueSource(ints = {STEWARD, HEIR, EAST})
-  void itsYesComesOnceTwoOtherSitesHaveIt(int seller) {
+  void aPurchasesYesComesOnceTwoOtherSitesHaveIt(int seller) {
     sites = new Sites(4, 50, new NoLoans());
     Pending order = sites.send(seller, mintedOrder(seller, 40));
     int first = seller == STEWARD ? HEIR : STEWARD;
@@ -884,7 +884,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void thatHoldsInABurstToo() {
+  void purchasesInABurstGetTheirYesesOnceTwoOtherSitesHaveThem() {
     List<Pending> orders =
         sites.sendAll(STEWARD, IntStream.range(0, 500).mapToObj(n -> order("o" + n, 1)).toList());
     Lane.ALL.forEach(lane -> sites.deliver(STEWARD, HEIR, lane));
@@ -896,7 +896,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   }
 
   @Test
-  void andForTheSellersOwnCallersWhereAForwardedPurchaseHasNoTimeForTwo() {
+  void aLocalPurchaseWaitsForTwoWitnessesWhereAForwardedOneHasNoTimeTo() {
     sites = new Sites(3, 300, new NoLoans());
     Pending order = sites.send(STEWARD, order("order", 40));
     reach(STEWARD, HEIR);

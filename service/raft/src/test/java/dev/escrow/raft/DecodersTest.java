@@ -129,14 +129,14 @@ class DecodersTest {
   }
 
   @Test
-  void soDoesANoteBetweenSites() {
+  void aNoteBetweenSitesSurvivesTheWireAndItsMutantsAreHarmless() {
     var note = new Vouching.Note(Vouching.Kind.DOUBT, new NodeId(11, 63), -8, HERE);
     assertThat(Vouching.Note.decode(new Decoder(note.encode()))).isEqualTo(note);
     fuzz(note.encode(), bytes -> Vouching.Note.decode(new Decoder(bytes)));
   }
 
   @Test
-  void soDoesALetterOnADetour() {
+  void aLetterOnADetourSurvivesTheWireAndItsMutantsAreHarmless() {
     var route = List.of(new NodeId(11, 63), new NodeId(3, 0), new NodeId(0, 2));
     var letter = new Detours.Letter(route, List.copyOf(route.reversed()), new byte[] {4, 5});
     assertThat(Detours.Letter.decode(new Decoder(letter.encode())))

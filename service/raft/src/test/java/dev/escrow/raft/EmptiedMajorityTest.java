@@ -38,7 +38,7 @@ class EmptiedMajorityTest {
 
   /** It has not heard that it is deposed, and hands its log to the empty nodes. */
   @Test
-  void itWaitsThoughAnEarlierLeaderHasFilledThem() {
+  void theSiteWaitsForAnEmptiedMajoritysDisksThoughAnEarlierLeaderHasFilledThem() {
     site.attended = false;
     site.machine(stale).pause();
     var cut = site.unplug(Set.of(stale));

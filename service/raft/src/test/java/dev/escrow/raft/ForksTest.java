@@ -82,7 +82,7 @@ final class ForksTest {
   }
 
   @Test
-  void itCopiesNoCheckpointOfTheForkThoughItsRollCallGoesUnanswered() {
+  void theTrueDiskCopiesNoCheckpointOfAForkThoughItsRollCallGoesUnanswered() {
     putOneTrueDiskIntoTheFork(3000, 2);
     assertThatItTakesNothingUnanswered();
   }
@@ -90,7 +90,7 @@ final class ForksTest {
   /** The two logs have the same terms, so Raft would take the fork's entries for a sequel. */
   @ParameterizedTest
   @ValueSource(ints = {205, 220})
-  void norDoesItAppendTheForksEntries(int entries) {
+  void theTrueDiskDoesNotAppendAForksEntries(int entries) {
     putOneTrueDiskIntoTheFork(entries, 0);
     assertThatItTakesNothingUnanswered();
   }
@@ -116,7 +116,7 @@ final class ForksTest {
   }
 
   @Test
-  void itCopiesNoCheckpointOfSuchAFork() {
+  void theTrueDiskCopiesNoCheckpointOfSuchAFork() {
     entriesUnderFirstLeader = 300;
     putOneTrueDiskIntoTheFork(3000, 20);
     assertThatItTakesNothingUnanswered();

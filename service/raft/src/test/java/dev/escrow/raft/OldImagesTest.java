@@ -97,7 +97,7 @@ class OldImagesTest {
    * With the one that was down, two restored nodes are all the founders, and a minority of five.
    */
   @Test
-  void norDoesAMinorityWithTheHelpOfAMemberThatMissedTheGrowth() {
+  void aMinorityDoesNotStartWithTheHelpOfAMemberThatMissedTheGrowth() {
     Site site = Site.running(6, 3);
     int down = site.followers().getFirst();
     site.machine(down).kill();
@@ -120,7 +120,7 @@ class OldImagesTest {
   }
 
   @Test
-  void norDoMachinesWhoseDisksGoBackWhileTheyStayUp() {
+  void machinesWhoseDisksGoBackWhileTheyStayUpDoNotStart() {
     Site site = Site.running(8, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
     site.start(Site.range(3, 8));
@@ -137,7 +137,7 @@ class OldImagesTest {
 
   /** Reading an old log, or waiting for a while, must not earn a machine a mark. */
   @Test
-  void norDoRestoredMachinesWhoseProcessesAreRestarted() {
+  void restoredMachinesWhoseProcessesAreRestartedDoNotStart() {
     Site site = Site.running(9, 3);
     site.start(Site.range(3, 5));
     moveTo(site, Site.range(2, 5));
@@ -155,7 +155,7 @@ class OldImagesTest {
 
   /** Two of the three have never restarted, but one of those has been replaced by another. */
   @Test
-  void norDoesAReplacedMachineBesideARetiredOne() {
+  void aReplacedMachineDoesNotStartBesideARetiredOne() {
     Site site = Site.running(10, 3);
     replaceNodeOne(site);
     site.machine(0).kill();
@@ -171,7 +171,7 @@ class OldImagesTest {
   /** Its own attempts to start are numbered like its replacement's, and may be the higher. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
-  void norDoesAReplacedMachineThatHasBeenTryingToStartMeanwhile(long seed) {
+  void aReplacedMachineThatHasBeenTryingMeanwhileDoesNotStart(long seed) {
     Site site = Site.running(seed, 3);
     replaceNodeOne(site);
     site.machine(0).kill();
@@ -190,7 +190,7 @@ class OldImagesTest {
   }
 
   @Test
-  void norDoesAReplacedMachineWhoseReplacementIsOnNoneOfTheirDisks() {
+  void aReplacedMachineWhoseReplacementIsOnNoOldDiskDoesNotStart() {
     Site site = Site.running(14, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
     replaceNodeOne(site);
@@ -205,7 +205,7 @@ class OldImagesTest {
 
   /** Their logs admit other nodes' runs from before they joined, which proves nothing of theirs. */
   @Test
-  void norDoLaterMembersWhoseDisksGoBackWhileTheyStayUp() {
+  void laterMembersWhoseDisksGoBackWhileTheyStayUpDoNotStart() {
     Site site = new Site(15, 3);
     site.settings = RaftLog.Settings.DEFAULT;
     site.found();
@@ -292,7 +292,9 @@ class OldImagesTest {
     assertThat(comesToVote(site, site.founders)).isFalse();
   }
 
-  /** Its nodes see just what those of {@link #norDoesItStartWithTheHelpOfARetiredMachine} see. */
+  /**
+   * Its nodes see just what those of {@link #oldImagesDoNotStartWithTheHelpOfARetiredMachine} see.
+   */
   @Test
   @ExpectedToFail(
       value = "A site that lost power, and reaches no other site, waits for an operator",
@@ -305,7 +307,7 @@ class OldImagesTest {
 
   /** They see just what they saw when the site was new. */
   @Test
-  void norDoTheFoundersStartItFromImagesThatHoldNoData() {
+  void theFoundersDoNotStartASiteFromImagesThatHoldNoData() {
     Site site = new Site(13, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
     site.found();
@@ -332,7 +334,7 @@ class OldImagesTest {
   @ExpectedToFail(
       value = "A copy of a site's only node starts on an operator's word, though the first runs on",
       withExceptions = AssertionError.class)
-  void norDoesACopyOfItServeBesideIt() {
+  void aCopyOfASitesOnlyNodeDoesNotServeBesideIt() {
     Site site = Site.running(20, 1);
 
     site.disk(Site.TWIN).restore(site.disk(0).snapshot());
@@ -343,7 +345,7 @@ class OldImagesTest {
 
   /** They see just what the site would see if it had lost power when the images were taken. */
   @Test
-  void norDoesItStartWithTheHelpOfARetiredMachine() {
+  void oldImagesDoNotStartWithTheHelpOfARetiredMachine() {
     Site site = Site.running(7, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
     site.start(Site.range(3, 8));
@@ -354,7 +356,7 @@ class OldImagesTest {
 
   /** The newest list is the images' own again, but the site of seven has not yet seen it. */
   @Test
-  void norDoesAnOperatorsWordStartThemDuringAnEditThatGoesBackToTheirList() {
+  void anOperatorsWordDoesNotStartOldImagesDuringAnEditThatGoesBackToTheirList() {
     Site site = Site.running(16, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
     site.start(Site.range(3, 8));
@@ -369,7 +371,7 @@ class OldImagesTest {
   }
 
   @Test
-  void theyNameTheNodesThatTheyLackAndJoinTheRealSiteOnceThoseAreUp() {
+  void oldImagesNameTheNodesThatTheyLackAndJoinTheRealSiteOnceThoseAreUp() {
     Site site = Site.running(16, 3);
     List<MemoryDisk.Snapshot> images = takeImages(site, 3);
     site.start(Site.range(3, 8));
@@ -402,7 +404,7 @@ class OldImagesTest {
 
   /** But for its record of returns, the newest file is the very one that the images had. */
   @Test
-  void norIfTheEditsSinceHaveOnlyTakenRetiredNodesBack() {
+  void oldImagesDoNotStartThoughTheEditsSinceHaveOnlyTakenRetiredNodesBack() {
     Site site = Site.running(18, 7);
     Set<Integer> restored = Site.range(4, 7);
     moveTo(site, restored);

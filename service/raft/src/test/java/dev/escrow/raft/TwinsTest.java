@@ -148,7 +148,7 @@ class TwinsTest {
 
   /** No entry admitted the replacement, so the absent node finds none in the log. */
   @Test
-  void soDoesOneThatMissedTheRollCall() {
+  void aNodeThatMissedTheRollCallLearnsWhichMachineWasReplaced() {
     Site site = Site.running(1, 4);
     int old = site.followers().get(0);
     int absent = site.followers().get(1);

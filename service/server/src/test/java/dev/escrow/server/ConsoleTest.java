@@ -24,7 +24,7 @@ class ConsoleTest {
   }
 
   @Test
-  void itsFilesArePublicAndNothingElseIs() {
+  void theConsolesFilesArePublicAndNothingElseIs() {
     http.token = "";
     assertThat(new File("src/main/resources/console").list())
         .isNotEmpty()

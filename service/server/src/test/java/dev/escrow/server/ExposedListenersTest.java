@@ -98,7 +98,7 @@ class ExposedListenersTest {
 
   /** Otherwise the node could charge it a minute later. See journal/bug-waiting-past-a-token.md. */
   @Test
-  void butTheNodeStopsTryingIt() throws Exception {
+  void theNodeStopsTryingAWaitingCallWhoseTokenHasLapsed() throws Exception {
     try (var server = TestServer.plain(folder);
         var http = server.http()) {
       String waiting = "Prefer: wait=60\r\nHost:";

@@ -109,7 +109,8 @@ class GreedyCallersTest {
   /** gRPC copies each thousand small pieces to the heap, and frees their buffers. */
   @ParameterizedTest
   @CsvSource({EXCHANGE + ", false", BALANCE + ", true"})
-  void soIsOneWhoseMessagesComeInSmallPieces(String method, boolean whole) throws Exception {
+  void aTokenWhoseUnfinishedMessagesComeInSmallPiecesIsHungUpOn(String method, boolean whole)
+      throws Exception {
     RawGrpc caller = connect();
     for (int call = 0; call < 300 && caller.flush(); call++) {
       caller.trickle(caller.open(method, greedy), 1_000, 500, whole);
@@ -118,7 +119,7 @@ class GreedyCallersTest {
   }
 
   @Test
-  void soIsOneWhoseSmallPiecesWaitBehindRepliesThatItDoesNotRead() throws Exception {
+  void aTokenWhoseSmallPiecesWaitBehindUnreadRepliesIsHungUpOn() throws Exception {
     var forbidden =
         CallBatch.newBuilder().addAllCalls(nCopies(2_000, TaggedCall.getDefaultInstance()));
     List<RawGrpc> callers = new ArrayList<>();

@@ -247,7 +247,7 @@ class GrpcListenerTest {
 
   /** The code that ends a stream says "not charged", which may be false of its open calls. */
   @Test
-  void butTheCallsThatAreOpenAreFirstToldThatTheyMayCount() throws Exception {
+  void theOpenCallsOfAStreamThatIsEndedAreFirstToldThatTheyMayCount() throws Exception {
     var stream = new TestStream(server.grpc(server.admin));
     stream.send(List.of(HELD, HELD));
     Reply answered = stream.ask(Call.redeem("acme", "job", 5));
@@ -263,7 +263,7 @@ class GrpcListenerTest {
   }
 
   @Test
-  void soAreThoseOfAStreamWhoseTokenIsRevoked() throws Exception {
+  void theOpenCallsOfAStreamWhoseTokenIsRevokedAreToldThatTheyMayCount() throws Exception {
     var stream = new TestStream(server.grpc(server.admin));
     stream.send(nCopies(5_000, HELD));
     await("they are open", () -> server.node.seen.size() == 5_000);

@@ -188,7 +188,8 @@ class HttpListenerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {300, 5000})
-  void andAllOfItsCallsThoughTheyFillThePipeline(int calls) throws Exception {
+  void answersACallerThatHasFinishedSendingThoughItsCallsFillThePipeline(int calls)
+      throws Exception {
     String requests =
         http.getting("/v1/accounts/held") + http.getting("/v1/accounts/acme").repeat(calls - 1);
     Thread sender = Thread.startVirtualThread(() -> sendAndShut(http, requests));
@@ -201,7 +202,7 @@ class HttpListenerTest {
   }
 
   @Test
-  void andThoughItIsSlowToReadThem() throws Exception {
+  void answersACallerThatHasFinishedSendingThoughItIsSlowToRead() throws Exception {
     String held = http.getting("/v1/accounts/held");
     sendAndShut(http, held + "GET /metrics HTTP/1.1\r\n\r\n".repeat(1999));
     await("the first is held", () -> server.node.seen.size() == 1);

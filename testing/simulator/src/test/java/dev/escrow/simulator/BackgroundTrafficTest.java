@@ -89,7 +89,7 @@ class BackgroundTrafficTest implements Caller {
   }
 
   @Test
-  void alsoOnALinkThatSlowsDownUnderThem() {
+  void onALinkThatSlowsDownAWaitingRequestGoesBeforeABacklogOfIds() {
     chargeMoreIdsThanASlowLinkCarriesFor30Seconds();
     world.schedule(5_000_000_000L, this::slowTheLink);
     askTheStewardEvery100MillisFor30Seconds();

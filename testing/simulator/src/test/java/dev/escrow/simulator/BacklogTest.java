@@ -16,7 +16,7 @@ class BacklogTest {
 
   @Test
   @Tag("long")
-  void norDoThoseOfABusySite() {
+  void aBusySitesBacklogOfIdsHoldsUpNoRefusal() {
     refusesInTimeAfter(700_000, "ord", "fra");
   }
 

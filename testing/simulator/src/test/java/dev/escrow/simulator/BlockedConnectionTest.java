@@ -104,7 +104,7 @@ class BlockedConnectionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"iad", "fra"})
-  void norDoThoseThatAreDroppedForAsLongAsANodeIsStarved(String starved) {
+  void datagramsThatAreDroppedWhileANodeIsStarvedRaiseNoAlarm(String starved) {
     var story = new Story(1, "iad", "fra");
     drop(story, (channel, _) -> channel.isDatagram());
     for (int stall = 0; stall < 50; stall++) {
@@ -165,7 +165,7 @@ class BlockedConnectionTest {
   }
 
   @Test
-  void soAreBurstsAtBothEndsAfterAnElection() {
+  void withoutTcpBurstsAtBothEndsAfterAnElectionAreAnsweredInTime() {
     var story = new Story(3, "iad", "fra");
     drop(story, (channel, _) -> !channel.isDatagram());
     story.pass(5_000);

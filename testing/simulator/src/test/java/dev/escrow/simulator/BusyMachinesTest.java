@@ -65,7 +65,7 @@ class BusyMachinesTest {
   }
 
   @Test
-  void norDoesJitterOnAnotherLink() {
+  void jitterOnAnotherLinkDoesNotTurnAwayARequestThatIsNearlyDone() {
     var story = new Story(1, "gru", "sin", "nrt", "syd");
     Story.Asked asked = slowRequest(story);
     story.losePackets("syd", 40);

@@ -142,7 +142,7 @@ class DatagramsTest {
   }
 
   @Test
-  void norIsALeadersDeathJustAfterUdpIsLost() {
+  void aLeadersDeathJustAfterUdpIsLostIsNoCut() {
     for (int afterMillis = 400; afterMillis <= 800; afterMillis += 50) {
       for (boolean bothWays : List.of(false, true)) {
         var story = new Story(3, "gru", "sin");

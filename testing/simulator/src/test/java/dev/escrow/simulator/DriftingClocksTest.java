@@ -30,7 +30,7 @@ class DriftingClocksTest {
   }
 
   @Test
-  void andAfterTheyHaveDriftedWhileALinkWasSlow() throws Exception {
+  void aCutIsDeclaredInTimeAfterClocksHaveDriftedWhileALinkWasSlow() throws Exception {
     var story = new Story(3, "iad", "fra", "sjc");
     Wires.Fault slow = story.delayOneWay("iad", "fra", 100);
     drift(story, 500);
@@ -68,7 +68,7 @@ class DriftingClocksTest {
   }
 
   @Test
-  void norIsOneFromAPausedSiteToOneWhoseClockIsSlewed() throws Exception {
+  void aForwardFromAPausedSiteToASlewedOneIsNotChargedAfterARefusal() throws Exception {
     var story = new Story(1, "iad", "ord");
     story.buy("ord", story.mintedId("ord"), 1000).answer();
     NodeRef sender = story.leader("iad");
@@ -95,7 +95,8 @@ class DriftingClocksTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 300})
-  void norIsAFarOneAtASuspendedFollowerWhoseClockIsSlewed(int millis) throws Exception {
+  void aFarCallAtASuspendedFollowerWithASlewedClockIsNotChargedAfterARefusal(int millis)
+      throws Exception {
     var story = new Story(3, "iad", "ord");
     story.buy("ord", story.mintedId("ord"), 1000).answer();
     NodeRef sleeper = story.follower("iad", 1);

@@ -27,7 +27,7 @@ class FarPurchasesTest {
 
   /** The lookup makes its attempt stale, so that it must be confirmed over another round trip. */
   @Test
-  void soIsItsRedemptionForAFarSiteJustAfterALookup() {
+  void theLibrarysRedemptionForAFarSiteIsInTimeJustAfterALookup() {
     var story = new Story(3, "gru", "sin", "nrt");
     story.buy("gru", story.mintedId("gru"), 1000).answer();
     Retrier library = story.library("sin");

@@ -124,7 +124,7 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIsOneThatWaitedAtASuspendedMachine() {
+  void anAttemptThatWaitedAtASuspendedMachineIsNotChargedAfterARefusal() {
     var story = new Story(3, "iad");
     NodeRef sleeper = story.follower("iad", 1);
     Machine machine = story.cluster.site(sleeper.site()).get(sleeper.node()).machine();
@@ -144,7 +144,8 @@ class FinalRefusalsTest {
   /** Both clocks stand still, and the caller's hang-up is lost while they do. */
   @ParameterizedTest
   @CsvSource({"0, 1000", "1, 300", "1, 1000", "1, 20000", "0, 20000"})
-  void norIfThatMachineLedOrNeverLearnsThatItsCallerHasGone(int nthFromLeader, int millis) {
+  void aSuspendedAttemptIsNotChargedThoughItsMachineLedOrNeverLearnsThatItsCallerHasGone(
+      int nthFromLeader, int millis) {
     var story = new Story(3, "iad");
     String id = story.ownId();
     Runnable wake = suspendWithACall(story, story.follower("iad", nthFromLeader), id);
@@ -159,19 +160,19 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIfItLeadsOnAndAnotherSiteDecides() {
+  void aSuspendedAttemptIsNotChargedThoughItsMachineLeadsOnAndAnotherSiteDecides() {
     assertThat(afterASuspensionAtAnotherSite(_ -> {})).isEqualTo("not_found");
   }
 
   @Test
-  void norIfThatSiteHasChangedItsLeaderMeanwhile() {
+  void aSuspendedAttemptIsNotChargedThoughTheDecidingSiteHasChangedItsLeader() {
     assertThat(afterASuspensionAtAnotherSite(story -> story.cutPower(story.leader("iad"))))
         .isEqualTo("not_found");
   }
 
   @ParameterizedTest
   @CsvSource({"iad, 10", "iad, 25", "iad, 40", "ord, 30", "ord, 45"})
-  void norAfterASuspensionThatIsTooShortToSee(String home, int millis) {
+  void aRefusedAttemptIsNotChargedAfterASuspensionThatIsTooShortToSee(String home, int millis) {
     var story = new Story(3, "iad", "ord");
     story.buy(home, story.mintedId(home), 1000).answer();
     story.pass(1000);
@@ -192,7 +193,7 @@ class FinalRefusalsTest {
 
   /** Its followers' dates run on while its clock stands still, and so seem too new to it. */
   @Test
-  void norIfItsLeaderWasSuspendedWhileItWasOnItsWay() {
+  void aRefusedAttemptIsNotChargedThoughItsLeaderWasSuspendedWhileItWasOnItsWay() {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 1000).answer();
     NodeRef follower = story.follower("iad", 1);
@@ -213,7 +214,7 @@ class FinalRefusalsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {110, 200})
-  void norIfAnotherSiteDecidesItThen(int callMillis) {
+  void aFarAttemptIsNotChargedThoughItsLeaderWasSuspendedWhileItWasOnItsWay(int callMillis) {
     var story = new Story(3, "iad", "ord");
     story.buy("ord", story.mintedId("ord"), 1000).answer();
     NodeRef follower = story.follower("iad", 1);
@@ -236,7 +237,7 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIfAnIdleSiteHandsOverWhileAFollowerIsSuspended() {
+  void aSuspendedFollowersAttemptIsNotChargedThoughItsIdleSiteHandsOver() {
     var story = new Story(5, "iad", "ord");
     story.buy("ord", story.mintedId("ord"), 1000).answer();
     story.pass(20_000);
@@ -259,7 +260,8 @@ class FinalRefusalsTest {
    */
   @ParameterizedTest
   @CsvSource({"iad, 1", "iad, 0", "ord, 1", "ord, 0"})
-  void norIfItsCallerDatedItAfterTheMomentAtWhichTheNodeWakes(String home, int nthFromLeader) {
+  void aSuspendedAttemptIsNotChargedThoughItIsDatedAfterItsNodeWakes(
+      String home, int nthFromLeader) {
     var story = new Story(3, "iad", "ord");
     story.buy(home, story.mintedId(home), 1000).answer();
     story.pass(1000);
@@ -293,7 +295,8 @@ class FinalRefusalsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 100, 300})
-  void norAfterOneThatPassedWhileAFollowerWasSuspended(int millisAfterWaking) {
+  void anAttemptDoesNotEnterAfterADeadlineThatPassedWhileAFollowerWasSuspended(
+      int millisAfterWaking) {
     var story = new Story(3, "iad");
     NodeRef sleeper = story.follower("iad", 1);
 
@@ -332,7 +335,7 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIfTheSuspendedSiteWakesWithoutItsLeader() {
+  void anAttemptDoesNotEnterAfterItsDeadlineThoughASuspendedSiteWakesWithoutItsLeader() {
     var story = new Story(3, "iad", "fra");
     String id = story.mintedId("iad");
     NodeRef holder = story.follower("fra", 1);
@@ -354,7 +357,7 @@ class FinalRefusalsTest {
   /** Its caller has gone, but the proxy keeps the connection open, and answers every probe. */
   @ParameterizedTest
   @CsvSource({"iad, 550", "iad, 1500", "ord, 600"})
-  void norIsOneBehindAProxyThatANodeHasHeldUntilItsVerdictWasOverdue(String home, int millis) {
+  void aProxiedAttemptThatANodeHeldUntilItsVerdictWasOverdueIsNotCharged(String home, int millis) {
     var story = new Story(3, "iad", "ord");
     story.buy(home, story.mintedId(home), 1000).answer();
     NodeRef sleeper = story.follower("iad", 1);
@@ -372,7 +375,7 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIsAFarCallAtAQuietSitesSuspendedFollower() {
+  void aFarCallAtAQuietSitesSuspendedFollowerIsNotChargedAfterARefusal() {
     var story = new Story(3, "iad", "ord");
     story.buy("ord", story.mintedId("ord"), 1000).answer();
     story.pass(200_000);
@@ -392,7 +395,7 @@ class FinalRefusalsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"iad", "ord"})
-  void norIsAnOverdueOneBehindAProxyThere(String home) {
+  void anOverdueProxiedCallAtAQuietSitesSuspendedFollowerIsNotCharged(String home) {
     var story = new Story(3, "iad", "ord");
     story.buy(home, story.mintedId(home), 1000).answer();
     story.pass(600_000);
@@ -411,7 +414,7 @@ class FinalRefusalsTest {
 
   /** The site has no majority until that follower wakes, so its ledger's clock loses that time. */
   @Test
-  void norIfItsLeaderDiesDuringTheSuspension() {
+  void aSuspendedFollowersCallIsNotChargedThoughItsLeaderDiesDuringTheSuspension() {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 1000).answer();
     story.pass(1000);
@@ -449,7 +452,7 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIsOneBehindAProxyWhoseWaitEndedInASuspension() {
+  void aProxiedAttemptWhoseWaitEndedInASuspensionIsNotCharged() {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 1000).answer();
     NodeRef sleeper = story.follower("iad", 1);
@@ -489,17 +492,17 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIsAnOverdueLocalOneWhileALinkBetweenOtherSitesIsSlow() {
+  void anOverdueLocalAttemptIsNotChargedWhileALinkBetweenOtherSitesIsSlow() {
     assertThat(afterAPauseBesideASlowLink("iad")).isEqualTo("not_found");
   }
 
   @Test
-  void norIsAnOverdueFarOneThatDoesNotCrossThatLink() {
+  void anOverdueFarAttemptThatDoesNotCrossASlowLinkIsNotCharged() {
     assertThat(afterAPauseBesideASlowLink("ord")).isEqualTo("not_found");
   }
 
   @Test
-  void norIsOneThatIsOverdueAlreadyAsItAsksForOtherSitesUnits() {
+  void anAttemptThatIsOverdueAsItAsksForOtherSitesUnitsIsNotCharged() {
     assertThat(afterAPauseBesideASlowLink("iad", "ord", 1000)).isEqualTo("not_found");
   }
 
@@ -539,7 +542,7 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void soIsOneWhoseWayThereIsSlowBeyondARelay() {
+  void aFarIdThatWasJustLookedUpIsChargedThoughItsWayIsSlowBeyondARelay() {
     var story = new Story(3, "iad", "ord", "sjc");
     story.buy("sjc", story.mintedId("sjc"), 1000).answer();
     story.cutOneWay("iad", "sjc");
@@ -687,7 +690,7 @@ class FinalRefusalsTest {
   }
 
   @Test
-  void norIsOneWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGone() {
+  void anAttemptWhoseConnectionAProxyKeepsOpenAfterItsCallerHasGoneIsNotCharged() {
     var story = new Story(3, "iad", "sin");
     story.buy("sin", story.mintedId("sin"), 1000).answer();
     String id = story.mintedId("sin");

@@ -60,7 +60,7 @@ class FullDisksTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void itRecoversThoughEveryNodeIsRestartedAgainAndAgainWhileFull(long seed) {
+  void aFullSiteRecoversThoughEveryNodeIsRestartedAgainAndAgain(long seed) {
     LoneSite site = siteWithSmallDisks(seed, LoneSite.range(0, 5));
     fill(site);
     for (int restart = 0; restart < 4; restart++) {
@@ -74,7 +74,7 @@ class FullDisksTest {
   }
 
   @Test
-  void itRecoversThoughCallersNeverStop() {
+  void aFullSiteRecoversThoughCallersNeverStop() {
     LoneSite site = siteWithSmallDisks(1, LoneSite.range(0, 5));
     int charged = 0;
     while (site.world.nanos() < 1_000_000 * FORGOTTEN_MILLIS * 2) {

@@ -63,12 +63,12 @@ class LateAfterFaultsTest {
    * The heir has a member that is as far from it as the asker, and keeps asking about other IDs.
    */
   @Test
-  void soItIsThoughAnotherMemberIsFarTooAndAnotherAccountIsBusy() {
+  void aSiteFarFromTheHeirIsRefusedInTimeThoughAnotherMemberIsFarAndAnotherAccountIsBusy() {
     assertFarRefusalsAreInTimeBeside("busy");
   }
 
   @Test
-  void andThoughTheSameAccountIsBusy() {
+  void aSiteFarFromTheHeirIsRefusedInTimeThoughTheAccountIsBusy() {
     assertFarRefusalsAreInTimeBeside(Story.ACCOUNT);
   }
 
@@ -108,7 +108,7 @@ class LateAfterFaultsTest {
       value =
           "the top-up ends the kept refusal, and the steward is too far to be asked again in time",
       withExceptions = AssertionError.class)
-  void soDoesOneAfterATopUpThatHasBeenSpent() {
+  void inAPartitionARetryGetsAFarStewardsRefusalAfterATopUpThatHasBeenSpent() {
     retryInAPartition(10).gets("cut_off", 200);
   }
 

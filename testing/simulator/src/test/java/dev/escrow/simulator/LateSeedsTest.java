@@ -28,7 +28,7 @@ class LateSeedsTest {
   @ExpectedToFail(
       value = "these late answers are not traced: see journal/bug-loosened-tests.md",
       withExceptions = AssertionError.class)
-  void norDuringOperations() {
+  void noAnswerIsLateDuringOperations() {
     var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
     LongStream tried = LongStream.of(7_000_001, 7_410_021, 8_840_169);
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class RehearsalTest {
   @Test
-  void itReachesTheAnswersThatAreSlowestToGive() {
+  void theRehearsalReachesTheAnswersThatAreSlowestToGive() {
     assertThat(Rehearsal.run())
         .anyMatch(Reply.Yes.class::isInstance)
         .map(reply -> reply instanceof Reply.Problem problem ? problem.code() : null)

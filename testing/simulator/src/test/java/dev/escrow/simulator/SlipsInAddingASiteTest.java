@@ -110,7 +110,7 @@ final class SlipsInAddingASiteTest {
 
   /** Each of them is written to by the other, as a founder would be. */
   @Test
-  void norDoTwoSuchSitesThatReachEachOther() {
+  void twoFalseFoundersThatReachEachOtherSellNothing() {
     List<String> names = List.of("iad", "dub", "syd");
     var topology =
         new Topology(names, List.of(IAD), new int[3][3], Topology.DEFAULT_RETENTION_SECONDS);
@@ -138,7 +138,7 @@ final class SlipsInAddingASiteTest {
   @ExpectedToFail(
       value = "it sees just what a new site sees whose file wrongly calls it a founder",
       withExceptions = AssertionError.class)
-  void soDoesOneThatIsCutOffFromItsFirstStart() {
+  void aTrueFounderThatIsCutOffFromItsFirstStartSells() {
     Rig fresh = new Rig(1, List.of(3, 3), "iad", "fra");
     fresh.world.wires().unplug(id -> id.site() == 1);
     foundAfresh(fresh);
@@ -168,7 +168,7 @@ final class SlipsInAddingASiteTest {
   @ExpectedToFail(
       value = "two sites of what may be four are no majority without the first",
       withExceptions = AssertionError.class)
-  void soDoesTheFirst() {
+  void theFirstOfThreeSitesStartsAfterALossOfPowerWhileAFourthIsOnlyListed() {
     assertThat(startsWhileAFourthIsListed(0)).isTrue();
   }
 
@@ -263,7 +263,7 @@ final class SlipsInAddingASiteTest {
   }
 
   @Test
-  void andAsLeaderItCallsNoChargedIdInvalid() {
+  void aLeaderThatNeverHadTheNewFileCallsNoChargedIdInvalid() {
     int odd = restartAllButOne();
     startDub();
     Call minted = Call.redeem("acme", mint("dub"), 5);
@@ -279,7 +279,7 @@ final class SlipsInAddingASiteTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesOneThatWasPausedWhileTheSiteJoined(boolean asLeader) {
+  void aNodeThatWasPausedWhileASiteJoinedCallsNoChargedIdInvalid(boolean asLeader) {
     assertThat(rig.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
     int leader = rig.leader(IAD);
     int sleeper = asLeader ? leader : (leader + 1) % 3;
@@ -310,7 +310,7 @@ final class SlipsInAddingASiteTest {
   /** Both new sites were admitted before the first had joined, so its file had no say. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesANewSiteWhoseFileLacksTheNext(boolean cutOff) {
+  void aNewSiteWhoseFileLacksTheNextCallsNoChargedIdInvalid(boolean cutOff) {
     assertThat(rig.insist(IAD, Call.purchase("acme", "opening", 900))).isEqualTo("yes");
     var topology =
         new Topology(
@@ -349,7 +349,7 @@ final class SlipsInAddingASiteTest {
   }
 
   @Test
-  void norDoesOneThatWasUnpluggedWhileTheSiteJoined() {
+  void aNodeThatWasUnpluggedWhileASiteJoinedCallsNoChargedIdInvalid() {
     rig.world.wires().unplug(id -> id.site() == IAD && id.number() == 2);
     rig.pass(3000);
 

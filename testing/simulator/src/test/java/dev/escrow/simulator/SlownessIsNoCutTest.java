@@ -29,7 +29,7 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  void norAreTwoSitesWhoseOnlyRelayIsBusy() {
+  void twoSitesWhoseOnlyRelayIsBusyAreNotCutOff() {
     var story = new Story(1, "iad", "fra", "sin");
     story.cutOneWay("iad", "fra");
     story.cutOneWay("fra", "iad");
@@ -117,7 +117,7 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  void norIsOneWhileUdpIsBlocked() {
+  void aBusySiteIsNotCutOffWhileUdpIsBlocked() {
     var story = new Story(1, "iad", "fra");
     story.blockUdp();
     story.pass(3_000);
@@ -128,7 +128,8 @@ class SlownessIsNoCutTest {
 
   @ParameterizedTest
   @CsvSource({"3, 0", "3, 1", "9, 0", "9, 2"})
-  void norOneThatNeedsBothItsBusyNodeAndItsIdleOnesWhileUdpIsBlocked(int nodes, int busyNth) {
+  void aSiteThatNeedsBothItsBusyNodeAndItsIdleOnesIsNotCutOffWhileUdpIsBlocked(
+      int nodes, int busyNth) {
     var story = new Story(nodes, "iad", "fra");
     story.blockUdp();
     NodeRef busy = story.follower("iad", busyNth);
@@ -166,7 +167,7 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  void soIsOneThatGoesDownAfterThatNodeHasGrownBusy() {
+  void aSiteThatGoesDownAfterItsLastNodeHasGrownBusyIsCutOff() {
     var story = new Story(3, "iad", "fra");
     NodeRef other = story.follower("iad", 2);
     story.overwork(story.follower("iad", 1), 5_000);
@@ -201,12 +202,12 @@ class SlownessIsNoCutTest {
   }
 
   @Test
-  void andThoughTenOfThemAre() {
+  void aBusyBareMajorityIsHeardThoughTenFarNodesAreDead() {
     assertThat(answersOnceABusyNodesListenersDie(21)).doesNotContain("cut_off");
   }
 
   @Test
-  void orNearlyHalfOfALargeSite() {
+  void aBusyBareMajorityIsHeardThoughNearlyHalfOfALargeFarSiteIsDead() {
     assertThat(answersOnceABusyNodesListenersDie(41)).doesNotContain("cut_off");
   }
 

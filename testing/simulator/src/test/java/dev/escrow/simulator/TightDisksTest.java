@@ -295,7 +295,7 @@ class TightDisksTest {
   @ExpectedToFail(
       value = "A full index compares no backlog, and forgets nothing until it has",
       withExceptions = AssertionError.class)
-  void andFromOneThatIsLargerThanThatDisksRoom() {
+  void aStewardOnAVerySmallDiskRecoversFromABacklogThatIsLargerThanItsRoom() {
     recoverOnAVerySmallDisk(600_000, 400, 600_000);
   }
 

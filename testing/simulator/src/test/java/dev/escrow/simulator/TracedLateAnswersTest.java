@@ -25,7 +25,7 @@ class TracedLateAnswersTest {
   }
 
   @Test
-  void soItDoesJustAfterItHasChargedADuplicate() {
+  void aFarSiteGetsAllThatIsLeftInTimeJustAfterItHasChargedADuplicate() {
     assertThat(millisToDrainAfter("job", 998)).isLessThanOrEqualTo(500);
   }
 
@@ -50,7 +50,7 @@ class TracedLateAnswersTest {
   @ExpectedToFail(
       value = "a node that wakes takes what it reads after its second tick for new",
       withExceptions = AssertionError.class)
-  void soItDoesIfThatTakesIt50Millis() {
+  void aCutStandsIfAWokenLeaderTakes50MillisToReadItsOldDatagrams() {
     assertThat(answersAsALeaderWakesAndReadsAfter(50)).containsOnly("cut_off");
   }
 
@@ -94,7 +94,7 @@ class TracedLateAnswersTest {
   @ExpectedToFail(
       value = "the successor drops a briefing that is over 60 ms old, and the call starts again",
       withExceptions = AssertionError.class)
-  void norDoesOneWhoseSuccessorStallsFor70Millis() {
+  void aHandOverWhoseSuccessorStallsFor70MillisMakesNoFarCallLate() {
     assertThat(millisAcrossAHandOverThatStalls(70)).isLessThanOrEqualTo(500);
   }
 
@@ -124,7 +124,7 @@ class TracedLateAnswersTest {
   @ExpectedToFail(
       value = "after a burst, news takes the slow connection though datagrams are fast",
       withExceptions = AssertionError.class)
-  void soItDoesThoughItsNewLeadersConnectionsAreSlow() {
+  void aBusyStewardSellsInTimeThoughItsNewLeadersConnectionsAreSlow() {
     assertThat(millisToSellAfterAFailover(1_000)).isLessThanOrEqualTo(500);
   }
 

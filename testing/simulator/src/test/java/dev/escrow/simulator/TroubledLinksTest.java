@@ -200,7 +200,7 @@ class TroubledLinksTest {
   }
 
   @Test
-  void norDoesAShortGapBetweenItsPauses() {
+  void aShortGapBetweenABusyLeadersPausesDoesNotTurnAFarCallAway() {
     var story = new Story(3, "gru", "sin");
     story.overwork(story.leader("sin"), 40);
     story.pass(200);
@@ -210,7 +210,7 @@ class TroubledLinksTest {
   }
 
   @Test
-  void norDoesItDrawMoreThanAFewPackets() {
+  void aBusyLeaderDrawsOnlyAFewMorePackets() {
     var story = new Story(1, "gru", "sin");
     var packets = List.of(countPacketsFrom(0, story), countPacketsFrom(1, story));
     story.pass(10_000);
@@ -236,7 +236,7 @@ class TroubledLinksTest {
   }
 
   @Test
-  void norTheTimeThatDelayOnAnotherSitesLinkGives() {
+  void aBriefCutDoesNotTakeAwayTheTimeThatDelayOnAnotherSitesLinkGives() {
     var story = new Story(1, "jnb", "gru", "syd");
     story.buy("syd", story.mintedId("syd"), 1000).answer();
     story.delayOneWay("jnb", "syd", 150);
@@ -248,7 +248,7 @@ class TroubledLinksTest {
   }
 
   @Test
-  void norDoPacketsThatBriefCutsHaveHeldPassForAddedDelay() {
+  void packetsThatBriefCutsHaveHeldDoNotPassForAddedDelay() {
     var story = new Story(1, "jnb", "gru");
     List<Story.Asked> asked = new ArrayList<>();
     for (int millis = 0; millis < 3000; millis += 10) {
@@ -328,7 +328,7 @@ class TroubledLinksTest {
   }
 
   @Test
-  void norDoAStepAndALeadersDeath() {
+  void aStepAndALeadersDeathDoNotAddUpToACut() {
     for (int afterMillis = 0; afterMillis <= 300; afterMillis += 15) {
       var story = new Story(3, "dub", "gru");
       NodeRef survivor = story.follower("gru", 1);
@@ -366,7 +366,7 @@ class TroubledLinksTest {
   }
 
   @Test
-  void norWhileOneHoldsUpWhatALeaderHeardJustBeforeItDied() {
+  void aCutIsNotTakenToLastWhileAStepHoldsUpWhatALeaderHeardJustBeforeItDied() {
     for (int phaseMillis = 0; phaseMillis < 200; phaseMillis += 10) {
       var story = new Story(3, "fra", "dub");
       Wires.Fault cut = story.isolate("dub");

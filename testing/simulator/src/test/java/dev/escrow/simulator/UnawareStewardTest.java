@@ -41,7 +41,8 @@ class UnawareStewardTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesOneThatStillReadsPacketsFromBeforeTheCut(boolean sellersLeaderDies) {
+  void aStewardThatStillReadsPacketsFromBeforeTheCutRefusesNoBoughtUnits(
+      boolean sellersLeaderDies) {
     slowTheWayToTheSteward();
     story.cutOneWay("iad", "fra");
     story.cutOneWay("iad", "sin");
@@ -55,7 +56,7 @@ class UnawareStewardTest {
 
   /** Only a seller's first sale to an account is sent at once in a cut. */
   @Test
-  void norIfTheSellerHasSoldToThatAccountBefore() {
+  void noBoughtUnitsAreRefusedThoughTheSellerHasSoldToThatAccountBefore() {
     story.buy("sin", story.mintedId("sin"), 10).gets("yes", 1000);
     slowTheWayToTheSteward();
     story.cutOneWay("iad", "fra");
@@ -67,13 +68,13 @@ class UnawareStewardTest {
 
   @ParameterizedTest
   @CsvSource({"3500, false", "3500, true", "90, true"})
-  void norDoesOneThatWakesFromASuspension(long eachMillis, boolean inACut) {
+  void aStewardThatWakesFromASuspensionRefusesNoBoughtUnits(long eachMillis, boolean inACut) {
     assertThat(answersAfterSuspensions(eachMillis, inACut, /* wallClockStops= */ false))
         .doesNotContain("insufficient");
   }
 
   @Test
-  void evenIfItsWallClocksStoodStillToo() {
+  void aStewardThatWakesWithStoppedWallClocksRefusesNoBoughtUnits() {
     assertThat(answersAfterSuspensions(3500, /* inACut= */ true, /* wallClockStops= */ true))
         .doesNotContain("insufficient");
   }
@@ -113,7 +114,7 @@ class UnawareStewardTest {
   }
 
   @Test
-  void norIfTheSellerPausesAsTheCutBegins() {
+  void noBoughtUnitsAreRefusedThoughTheSellerPausesAsTheCutBegins() {
     slowTheWayToTheSteward();
     story.cutOneWay("iad", "fra");
     story.cutOneWay("iad", "sin");
@@ -127,7 +128,7 @@ class UnawareStewardTest {
   }
 
   @Test
-  void norIfItPausesOnASlowDetour() {
+  void noBoughtUnitsAreRefusedThoughTheSellerPausesOnASlowDetour() {
     cutTheStewardOffOnASlowDetour();
     List<NodeRef> sellers =
         List.of(story.leader("sin"), story.follower("sin", 1), story.follower("sin", 2));
@@ -139,7 +140,7 @@ class UnawareStewardTest {
   }
 
   @Test
-  void norIfItsLeaderDiesOnASlowDetour() {
+  void noBoughtUnitsAreRefusedThoughTheSellersLeaderDiesOnASlowDetour() {
     cutTheStewardOffOnASlowDetour();
     story.cutPower(story.leader("sin"));
     story.pass(600);
@@ -156,7 +157,7 @@ class UnawareStewardTest {
   }
 
   @Test
-  void norIfTheDelayIsStillGrowing() {
+  void noBoughtUnitsAreRefusedThoughTheDelayIsStillGrowing() {
     story.buy("iad", story.ownId(), 10).answer();
     story.pass(2_000);
     for (int step = 0; step < 200; step++) {

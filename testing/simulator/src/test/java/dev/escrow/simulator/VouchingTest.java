@@ -42,7 +42,7 @@ class VouchingTest {
   }
 
   @Test
-  void soItIsThoughThatSitesFirstThreeNodesAreOutOfItsReach() {
+  void aSiteThatLostPowerIsBackThoughAnothersFirstThreeNodesAreOutOfReach() {
     cut(IAD);
     rig.world.wires().cut((from, to) -> from.site() == FRA && to.site() == SJC && to.number() < 3);
     restartMachines(FRA);
@@ -200,7 +200,7 @@ class VouchingTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1"})
-  void andThoughOnlyOneDirectionNeedsTheThird(int from, int to) {
+  void aSiteGrowsThoughOneDirectionToAnotherNeedsAThird(int from, int to) {
     cut(from, to);
 
     growToSeven();
@@ -210,7 +210,7 @@ class VouchingTest {
   }
 
   @Test
-  void andThoughOnlyDatagramsCrossFromOneOfItsFollowers() {
+  void aSiteGrowsThoughOnlyDatagramsCrossFromOneOfItsFollowers() {
     cutAllBut(rig.leader(FRA) == 1 ? 2 : 1);
     blockConnections();
 
@@ -269,7 +269,7 @@ class VouchingTest {
    * The fence comes as soon as the cut is declared, and the images as soon as the site has grown.
    */
   @Test
-  void norOnThatOfOneThatWasFencedAMomentAgo() {
+  void oldImagesDoNotStartOnTheWordOfASiteThatWasFencedAMomentAgo() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     // A mere cut would deliver the news of the edit when it heals.
     Wires.Fault cut =
@@ -288,7 +288,7 @@ class VouchingTest {
 
   /** By its monotonic clocks, it was in touch with every site a moment ago. */
   @Test
-  void norOnThatOfOneThatWasSuspendedMeanwhile() {
+  void oldImagesDoNotStartOnTheWordOfAFencedSiteThatWasSuspendedMeanwhile() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     long suspendedNanos = rig.world.nanos();
     Wires.Fault cut = cut(SJC);
@@ -308,7 +308,7 @@ class VouchingTest {
 
   /** The operator gave up on the site while one of its nodes was dead, and fenced it. */
   @Test
-  void norOnThatOfOneWhoseNodesWereConfirmedBeforeItsFence() {
+  void oldImagesDoNotStartOnTheWordOfASiteThatWasConfirmedBeforeItsFence() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     Wires.Fault cut = cut(SJC);
     restartMachines(SJC);
@@ -329,7 +329,7 @@ class VouchingTest {
 
   /** The call was held up on its way, or the operator has overlooked the fence. */
   @Test
-  void norIfTheConfirmationArrivesAfterTheFence() {
+  void oldImagesDoNotStartOnTheWordOfASiteWhoseConfirmationArrivesAfterItsFence() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     Wires.Fault cut =
         rig.world.wires().filter((from, to, _, _) -> (from.site() == SJC) != (to.site() == SJC));
@@ -412,7 +412,7 @@ class VouchingTest {
       value =
           "Most of the sites vouch for old images, if a minority has fenced them and they run on",
       withExceptions = AssertionError.class)
-  void norOnThatOfAMajorityThatAMinorityHasFenced() {
+  void oldImagesDoNotStartOnTheWordOfAMajorityThatAMinorityHasFenced() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     Wires.Fault cut = cut(FRA);
     rig.pass(3000);

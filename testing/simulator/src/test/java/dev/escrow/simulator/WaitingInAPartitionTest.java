@@ -116,7 +116,7 @@ class WaitingInAPartitionTest {
   /** The seller's witness is 27 ms away, so its yes would be 106 ms ahead of its news. */
   @ParameterizedTest
   @CsvSource({"fra", "dub"})
-  void norRightAfterOneThatANearSiteHasWitnessed(String takenAt) {
+  void aKeptRefusalIsNotRepeatedRightAfterATopUpThatANearSiteHasWitnessed(String takenAt) {
     var near = new Story(3, "dub", "fra", "syd", "jnb");
     near.isolate("jnb");
     near.pass(2000);
@@ -129,7 +129,7 @@ class WaitingInAPartitionTest {
 
   /** See journal/bug-kept-refusal-after-a-top-up.md. */
   @Test
-  void norWhenTheNewsOfTheTopUpIsDelayed() {
+  void aKeptRefusalIsNotRepeatedWhenTheNewsOfATopUpIsDelayed() {
     cutOff("jnb");
     String id = story.ownId();
     story.redeem("sin", id, 10);
@@ -202,7 +202,7 @@ class WaitingInAPartitionTest {
   @ExpectedToFail(
       value = "the far site must first borrow from other far sites",
       withExceptions = AssertionError.class)
-  void andReachesTheFirstRetryThoughTheStewardIsCutOff() {
+  void aFarSitesRefusalReachesTheFirstRetryThoughTheStewardIsCutOff() {
     cutOff("iad");
     String id = story.mintedId("sin");
     story.redeem("gru", id, 10).answer();
@@ -255,7 +255,7 @@ class WaitingInAPartitionTest {
   }
 
   @Test
-  void andWithOneThatItsSellerCouldNotYetLend() {
+  void aRefusalEndsWithATopUpThatItsSellerCouldNotYetLend() {
     cutOff("iad");
     story.delayOneWay("gru", "jnb", 500);
     story.delayOneWay("sin", "gru", 100);

@@ -47,7 +47,7 @@ class BackpressureTest {
   }
 
   @Test
-  void soAreMintedPurchasesButNotTheirRetriesNorThoseOfACut() {
+  void behindALateQueueMintedPurchasesAreTurnedAwayButNotTheirRetriesNorThoseOfACut() {
     sites.meet();
     List<Request> orders = Stream.generate(this::purchase).limit(5_000).toList();
     sites.sendAll(EAST, orders);
@@ -154,7 +154,7 @@ class BackpressureTest {
   }
 
   @Test
-  void butAFewOverdueOnesTurnNobodyAway() {
+  void aFewOverdueVerdictsTurnNobodyAway() {
     sites.see(STEWARD, 1 << WEST, 0);
     redeem(HOT, 200);
     sites.elapse(1_000);
@@ -162,7 +162,7 @@ class BackpressureTest {
   }
 
   @Test
-  void norDoThoseThatALongerRouteExplains() {
+  void overdueVerdictsThatALongerRouteExplainsTurnNobodyAway() {
     redeem(HOT, 5_000);
     sites.elapse(1_200);
     reportArrivalAt(STEWARD);

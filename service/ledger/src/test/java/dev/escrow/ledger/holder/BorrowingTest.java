@@ -144,7 +144,7 @@ class BorrowingTest {
   }
 
   @Test
-  void soDoesAPartitionedOneWhichRefusesOnlyWhatIsOutOfReach() {
+  void aPartitionedSiteFetchesWhatItsStewardCannotAndRefusesOnlyWhatIsOutOfReach() {
     sites.see(STEWARD, 0, 1 << FAR | 1 << WEST);
     sites.see(FAR, 0, 1 << STEWARD | 1 << WEST);
     sites.see(EAST, 0, 1 << WEST);
@@ -173,7 +173,7 @@ class BorrowingTest {
   }
 
   @Test
-  void soDoesOneBesideAnotherSitesHopelessErrand() {
+  void anErrandBesideAnotherSitesHopelessOneGathersAllThatIsInReach() {
     long inReach = loseAFifthSiteAndCutTheStewardFromFar();
     sites.send(EAST, job(99_999));
     assertThat(sites.settle(WEST, job(inReach))).isInstanceOf(Yes.class);

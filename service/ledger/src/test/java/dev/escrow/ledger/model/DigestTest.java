@@ -52,7 +52,7 @@ class DigestTest {
 
   @ParameterizedTest
   @ValueSource(longs = {3_600, 864_000})
-  void soDoesOneThatReplaysTheLogUnderAFileWithAnotherPeriod(long editedSeconds) {
+  void aReplicaThatReplaysTheLogUnderAFileWithAnotherPeriodAgrees(long editedSeconds) {
     List<String> names = List.of("lab", "far");
     var logged = new Topology(names, List.of(0), new int[2][2], 86_400);
     var edited = new Topology(names, List.of(0), new int[2][2], editedSeconds);

@@ -73,7 +73,7 @@ class ReadsTest {
   }
 
   @Test
-  void norDoesOneWhileTheLargerIsInABacklog() {
+  void aLookupDoesNotStateTheSmallerChargeWhileTheLargerIsInABacklog() {
     var sites = new Sites(3, 250, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
     sites.settle(EAST, new Request.Redeem(ACME, own("job"), 3));
@@ -87,7 +87,7 @@ class ReadsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {STEWARD, WEST})
-  void norDoesOneAtAnHeirThatHadChargedTheSmallerItself(int payer) {
+  void aLookupAtAnHeirThatHadChargedTheSmallerItselfDoesNotStateIt(int payer) {
     var sites = new Sites(4, 250, new EvenSplit());
     sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
     sites.settle(payer, new Request.Redeem(ACME, own("job"), 50));

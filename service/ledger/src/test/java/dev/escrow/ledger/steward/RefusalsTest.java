@@ -61,13 +61,13 @@ class RefusalsTest {
   }
 
   @Test
-  void orIsRefusedAtOnce() {
+  void theRetryOfAnUnpayableAskThatACutEndedIsRefusedAtOnce() {
     askAndCutOffTheSteward(60); // The two holders have only 50.
     assertThat(sites.send(EAST, job(60)).answer).isEqualTo(No.CUT_OFF);
   }
 
   @Test
-  void unlessATopUpCameWhileItsRoundWasOpen() {
+  void theRetryOfAnAskThatACutEndedIsNotRefusedIfATopUpCameWhileItsRoundWasOpen() {
     int far = 3;
     sites = new Sites(4, 50, new EvenSplit());
     sites.meet();
@@ -144,7 +144,7 @@ class RefusalsTest {
   }
 
   @Test
-  void andWithOneAtASiteThatNeverNoticesIt() {
+  void aKeptRefusalEndsWithATopUpAtASiteThatNeverNoticesTheCut() {
     keepARefusalWhileOneSiteIsAway();
     topUpAtWest();
     sites.runUntilQuiet();
@@ -153,7 +153,7 @@ class RefusalsTest {
   }
 
   @Test
-  void andWithOneBetweenTwoPartitions() {
+  void aKeptRefusalEndsWithATopUpBetweenTwoPartitions() {
     keepARefusalWhileOneSiteIsAway();
     sites.see(STEWARD, 0, 0);
     sites.see(EAST, 0, 0);
@@ -167,7 +167,7 @@ class RefusalsTest {
   }
 
   @Test
-  void andWithOneAtASiteThatTookTheKeeperForCutOff() {
+  void aKeptRefusalEndsWithATopUpAtASiteThatTookTheKeeperForCutOff() {
     keepARefusalWhileOneSiteIsAway();
     sites.see(WEST, 0, 1 << EAST);
     sites.elapse(100);
@@ -179,7 +179,7 @@ class RefusalsTest {
   }
 
   @Test
-  void andWithOneThatOutranTheSubscription() {
+  void aKeptRefusalEndsWithATopUpThatOutranTheSubscription() {
     sites = new Sites(4, 250, new EvenSplit());
     sites.see(STEWARD, 0, 1 << 3);
     sites.see(EAST, 0, 1 << 3);

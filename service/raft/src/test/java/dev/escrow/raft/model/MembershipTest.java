@@ -70,7 +70,7 @@ class MembershipTest {
   }
 
   @Test
-  void norDoesOneWithAListFromBeforeAReturn() {
+  void aLeaderWithAListFromBeforeAReturnDoesNotUndoIt() {
     Site site = Site.running(6, 5);
     site.want(Site.range(0, 4));
     site.awaitRecovery();
@@ -134,7 +134,7 @@ class MembershipTest {
 
   /** By its own log it is still a member, and its leader is a stranger. */
   @Test
-  void soIsOneThatMissedItsOwnRemoval() {
+  void aNodeThatMissedItsOwnRemovalIsTakenBack() {
     Site site = Site.running(8, 3);
     int away = site.followers().getFirst();
     var cut = site.dropping((from, to) -> from == away || to == away);

@@ -74,7 +74,7 @@ class ConnectionLimitTest {
       value =
           "until it has shown a token, it is like the strangers: see journal/bug-strangers-hold-too-much.md",
       withExceptions = AssertionError.class)
-  void norTheFirstFromANewAddress() throws IOException {
+  void strangersDoNotEvictTheFirstHandshakeFromANewAddress() throws IOException {
     Channel handshake = connect();
     floodFromManyAddresses();
     assertThat(handshake.isOpen()).isTrue();

@@ -89,7 +89,7 @@ class SealsTest {
   }
 
   @Test
-  void norDoesItIfItSaysHelloLastAndAgain() {
+  void aReplacedMachineThatSaysHelloLastAndAgainDoesNotSilenceItsReplacement() {
     receiver.learn(SENDER, sender.run(), sender.nextNumber());
     Seals replaced = started(SENDER, NOON.plusSeconds(3_600));
     for (int connection = 0; connection < 2; connection++) {

@@ -260,7 +260,7 @@ class DiskIndexStorageTest {
   }
 
   @Test
-  void itsGrowthAndItsReadsCountInTheForecasts() {
+  void anIndexsGrowthAndReadsCountInTheForecasts() {
     rig = new Rig(1, new Store.Settings(256, 1_000, 4096, 0));
     for (int second = 0; second < 5; second++) {
       chargeNew(0, 20_000);
@@ -289,7 +289,7 @@ class DiskIndexStorageTest {
   }
 
   @Test
-  void itLeavesTheLogsReserveAloneAndGoesOnWhenThereIsRoom() {
+  void anIndexLeavesTheLogsReserveAloneAndGoesOnWhenThereIsRoom() {
     rig.keptFreeBytes = 1 << 20;
     rig.disk.setCapacity(3 << 20);
     for (int second = 0; second < 100; second++) {

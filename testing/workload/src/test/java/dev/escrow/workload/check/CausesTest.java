@@ -42,7 +42,7 @@ class CausesTest {
   }
 
   @Test
-  void norIsOneThatAThirdSiteCouldShowToBeNoCut() {
+  void aStepThatAThirdSiteCouldShowToBeNoCutIsNoLimit() {
     var link = new Links(List.of(WEST), List.of(FAR), false);
     var h = new History(during(new Fault.Degrade(link, 500, 0)));
     h.redeem(1).at(WEST, 10_150).gets(UNAVAILABLE, 150);
@@ -89,7 +89,7 @@ class CausesTest {
   }
 
   @Test
-  void norAreAnyForAnAnswerThatWritesNothingOrOutlivesThem() {
+  void slowDisksAreNoLimitForAnAnswerThatWritesNothingOrOutlivesThem() {
     var h = new History(during(new Fault.SlowDisk(Nodes.of(FAR, Pick.ALL), 400)));
     h.redeem(1000).at(EAST, 15_000).gets(INSUFFICIENT, 900);
     h.redeem(1).at(EAST, 19_900).yes(900);

@@ -160,7 +160,7 @@ class LateTest {
   }
 
   @Test
-  void theyRunFromTheFirstAttemptAtANodeThatCouldFetch() {
+  void aSitesTimeToReplyRunsFromTheFirstAttemptAtANodeThatCouldFetch() {
     var restart = new Fault.Stop(Nodes.of(EAST, Pick.LEADER), false, Fault.Disk.INTACT, 0);
     var h = new History(isolate(FAR), Fault.once(5, 1, restart));
     h.cluster.notReady.add(new NodeRef(EAST, 0));

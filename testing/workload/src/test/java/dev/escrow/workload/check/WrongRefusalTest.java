@@ -102,7 +102,7 @@ class WrongRefusalTest {
   }
 
   @Test
-  void norIsAChargedIdThatIsSentForMoreThanWasEverBought() {
+  void aChargedIdThatIsSentForMoreThanWasEverBoughtIsNotToldInsufficient() {
     var h = new History();
     h.redeem(100).at(EAST, 0).yes(5).at(FAR, 10, 101).gets(INSUFFICIENT, 200);
     h.failsOnce(Check.WRONG_REFUSAL);
