@@ -293,6 +293,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Late answers under random faults](late-answers.md) | Stands |
 | [Which late answers the network forces](lookalikes.md) | Stands |
 | [Injecting delays and faults into real processes](injecting-faults.md) | Stands |
+| [Moving the files into packages by subsystem](moving-the-files.md) | Stands |
 | [Tests give their nodes ports below the ephemeral range](ports-in-tests.md) | Stands |
 | [The independent check](independent-check.md) | A record |
 | [The independent checks before the new ledger](checks-before-the-new-ledger.md) | A record |

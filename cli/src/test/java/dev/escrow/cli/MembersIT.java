@@ -24,8 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An operator grows a site and shrinks it to other nodes, by editing the cluster file. */
 class MembersIT {
-  /** Twenty, on a machine that can hold them. */
-  private static final int MOST = Math.clamp(Runtime.getRuntime().availableProcessors(), 6, 20);
+  private static final int MOST = 20;
 
   private static final long BOUGHT = 1_000_000_000;
 

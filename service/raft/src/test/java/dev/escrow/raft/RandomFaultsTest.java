@@ -95,7 +95,7 @@ class RandomFaultsTest {
     try {
       return storm.apply(seed).blow();
     } catch (RuntimeException | AssertionError e) {
-      String replay = "mvn -pl log -am test -Dseed=" + seed + " -Dseeds=1";
+      String replay = "./mvnw -pl service/raft -am test -Dseed=" + seed + " -Dseeds=1";
       throw new AssertionError("replay with: " + replay, e);
     }
   }

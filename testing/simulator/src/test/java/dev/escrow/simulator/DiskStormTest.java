@@ -39,7 +39,7 @@ class DiskStormTest {
       new Storm(seed).blow();
     } catch (RuntimeException | AssertionError e) {
       String replay =
-          "mvn -pl simulator -am test -Dtest=DiskStormTest -Dsurefire.failIfNoSpecifiedTests=false";
+          "./mvnw -pl testing/simulator -am test -Dtest=DiskStormTest -Dsurefire.failIfNoSpecifiedTests=false";
       throw new AssertionError("replay with: " + replay + " -Dseeds=1 -Dseed=" + seed, e);
     }
   }

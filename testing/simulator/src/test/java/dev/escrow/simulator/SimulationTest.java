@@ -23,7 +23,7 @@ class SimulationTest {
   @Test
   void randomClustersUnderRandomFaultsGiveNoWrongAnswer() {
     int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
-    assertThat(seeds.run(1, 25 * cores, cores, _ -> {}))
+    assertThat(seeds.run(1, 300, cores, _ -> {}))
         .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
         .isEmpty();
   }
