@@ -30,6 +30,7 @@ public final class Main {
           DeclareLostCommand.class,
           ConfirmNodesCommand.class,
           SimulateCommand.class,
+          CapacityCommand.class,
           SizeCommand.class,
           InitCommand.class,
           NodeCommand.class,

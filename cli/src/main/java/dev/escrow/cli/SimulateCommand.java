@@ -1,12 +1,15 @@
 package dev.escrow.cli;
 
+import dev.escrow.ledger.steward.Placement;
 import dev.escrow.server.Logging;
+import dev.escrow.simulator.Excerpt;
 import dev.escrow.simulator.MachineKind;
 import dev.escrow.simulator.Outcome;
 import dev.escrow.simulator.Policies;
 import dev.escrow.simulator.Scenario;
 import dev.escrow.simulator.Seeds;
 import dev.escrow.simulator.Simulation;
+import dev.escrow.simulator.Testbed;
 import dev.escrow.workload.check.Cause;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.model.WorkloadFile;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -93,9 +97,37 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--machine",
       paramLabel = "KIND",
       description =
-          "What packets and work cost each node: instant, one-core, two-core, steady-one-core or"
-              + " slow-one-core.")
+          "What packets and work cost each node: instant, one-core, two-core, plain-one-core,"
+              + " plain-two-core, steady-one-core or slow-one-core.")
   String machine = MachineKind.INSTANT.toString();
+
+  @Option(names = "--clients", paramLabel = "N", description = "Clients in each of its sites.")
+  int clients = 1;
+
+  // Shows the largest cost of a node that has run for a day: with it, three one-core nodes carry
+  // less than half as much. It is off because it needs a --machine that charges for work. Turn it
+  // on to judge a site's capacity. See journal/measuring-capacity.md.
+  @Option(names = "--full-store", description = "Charge for lookups as in a day's request IDs.")
+  boolean fullStore;
+
+  @Option(
+      names = "--weight",
+      paramLabel = "W",
+      description = "Charge each call as W calls, so that --scale 1/W stands for the whole load.")
+  int weight = 1;
+
+  @Option(
+      names = "--excerpt",
+      paramLabel = "S",
+      description =
+          "Run only so many seconds at its final rates, without its faults and its audit.")
+  @Nullable Integer excerptSeconds;
+
+  @Option(
+      names = "--accounts",
+      paramLabel = "N",
+      description = "The most that a group keeps in an excerpt.")
+  int accounts = 20_000;
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write a run's report as JSON.")
   @Nullable Path reportFile;
@@ -105,18 +137,16 @@ final class SimulateCommand implements Callable<Integer> {
     if (Stream.of(workloadFile, seed, seeds).filter(Objects::nonNull).count() != 1) {
       throw new IllegalArgumentException("give one of a workload file, --seed and --seeds");
     }
+    if (workloadFile == null
+        && (clients != 1 || weight != 1 || fullStore || excerptSeconds != null)) {
+      throw new IllegalArgumentException(
+          "--clients, --weight, --full-store and --excerpt need a workload");
+    }
     // A thousand nodes' remarks, stamped with the wrong time, would only hide the verdict.
     System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "off");
     boolean passed;
     if (workloadFile != null) {
-      Workload workload = WorkloadFile.read(workloadFile);
-      workload = (nodes == null ? workload : workload.withNodes(nodes)).scaled(scale);
-      passed =
-          run(
-              Scenario.of(workload, Policies.named(policy))
-                  .withUdpBlocked(blockUdp)
-                  .withMachine(MachineKind.named(machine)),
-              System.err::println);
+      passed = run(scenarioOf(WorkloadFile.read(workloadFile)), System.err::println);
     } else if (seed != null) {
       Scenario scenario =
           (operations ? randomScenarios().withOperations() : randomScenarios()).scenario(seed);
@@ -130,8 +160,24 @@ final class SimulateCommand implements Callable<Integer> {
     return passed ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
+  private Scenario scenarioOf(Workload file) {
+    Workload workload = (nodes == null ? file : file.withNodes(nodes)).scaled(scale);
+    Placement placement = Policies.named(policy);
+    Scenario scenario =
+        excerptSeconds == null
+            ? Scenario.of(workload, placement)
+            : Scenario.of(
+                    new Excerpt(excerptSeconds, accounts, Optional.empty()).of(workload), placement)
+                .withSmallTables();
+    return scenario
+        .withUdpBlocked(blockUdp)
+        .on(new Testbed(MachineKind.named(machine), clients, fullStore, weight));
+  }
+
   private boolean run(Scenario scenario, Consumer<String> progress) throws IOException {
-    Outcome outcome = new Simulation(scenario).run(progress);
+    var simulation = new Simulation(scenario);
+    Outcome outcome =
+        excerptSeconds == null ? simulation.run(progress) : simulation.runWithoutAudit(progress);
     switch (outcome) {
       case Outcome.Finished finished -> {
         if (seed != null) {

@@ -62,6 +62,7 @@ import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.model.StateMachine;
 import dev.escrow.store.Store;
+import dev.escrow.store.lsm.WorkListener;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -205,6 +206,11 @@ public final class Node {
   /** See {@link ReplicatedLog#allowFounding}. Call it before the start, or on the loop. */
   public void allowFounding() {
     log.allowFounding();
+  }
+
+  /** For the simulator, which charges for that work. */
+  public void reportWorkTo(WorkListener listener) {
+    store.reportWorkTo(listener);
   }
 
   /** Has the task run soon after each change of the site's leader. */

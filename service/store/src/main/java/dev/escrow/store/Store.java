@@ -20,6 +20,7 @@ import dev.escrow.store.ids.Growth;
 import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.ReadCounts;
 import dev.escrow.store.lsm.Search;
+import dev.escrow.store.lsm.WorkListener;
 import dev.escrow.store.spool.SpillingSpool;
 import java.util.Collections;
 import java.util.Iterator;
@@ -138,6 +139,10 @@ public final class Store {
         IdKind.ALL.stream()
             .map(_ -> new Charges(settings.tableCharges(), reads, workspace, filters))
             .toList();
+  }
+
+  public void reportWorkTo(WorkListener listener) {
+    reads.listener = listener;
   }
 
   /** The storage and its parts stay valid across a restore. */

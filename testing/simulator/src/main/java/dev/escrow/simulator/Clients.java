@@ -22,9 +22,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The shipped client library, once in each site. */
+/** The shipped client library, one or more times in each site. */
 final class Clients implements Service {
   interface Listener {
     /** There is no reply if the attempt timed out or its connection broke. */
@@ -35,7 +36,7 @@ final class Clients implements Service {
   private final Client client;
   private final DeadlinesKept deadlines;
   private final Listener listener;
-  private final List<Dispatcher> dispatchers = new ArrayList<>();
+  private final List<List<Dispatcher>> dispatchers = new ArrayList<>();
   private final Map<Integer, Integer> redirects = new HashMap<>();
   private final Set<NodeRef> forgotten = new HashSet<>();
   private @Nullable Set<Call> payments;
@@ -43,6 +44,7 @@ final class Clients implements Service {
   Clients(
       World world,
       Workload workload,
+      int perSite,
       SimulatedCluster cluster,
       DeadlinesKept deadlines,
       Listener listener) {
@@ -73,7 +75,11 @@ final class Clients implements Service {
       Connector connector =
           (node, stream) -> new ClientStream(world, nodes.get(node), stream, oneWayNanos);
       String name = workload.wan().sites().get(site);
-      dispatchers.add(new Dispatcher(name, nodes.size(), connector, timers, world.splitRandom()));
+      dispatchers.add(
+          Stream.generate(
+                  () -> new Dispatcher(name, nodes.size(), connector, timers, world.splitRandom()))
+              .limit(perSite)
+              .toList());
     }
   }
 
@@ -128,7 +134,10 @@ final class Clients implements Service {
         && MintedId.parse(call.id()) == null) {
       payments.add(call);
     }
-    dispatchers.get(site).attempt(call, node, deadlineNanos, ended);
+    // A retry comes from the client that made the first attempt, as a real one would.
+    List<Dispatcher> clients = dispatchers.get(site);
+    int client = clients.size() == 1 ? 0 : Math.floorMod(call.id().hashCode(), clients.size());
+    clients.get(client).attempt(call, node, deadlineNanos, ended);
   }
 
   /** Sends the workload's attempts for one site to another from now on. */

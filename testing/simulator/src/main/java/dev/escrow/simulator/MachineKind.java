@@ -9,6 +9,8 @@ public enum MachineKind {
   INSTANT(Hardware.INSTANT),
   ONE_CORE(Hardware.ONE_CORE),
   TWO_CORE(Hardware.TWO_CORE),
+  PLAIN_ONE_CORE(Hardware.PLAIN_ONE_CORE),
+  PLAIN_TWO_CORE(Hardware.PLAIN_TWO_CORE),
   /** It never stalls, so that the slowest waits of a short run are the service's own doing. */
   STEADY_ONE_CORE(Hardware.ONE_CORE.withoutStalls()),
   /** The same at half the speed. Real machines of one kind have differed fourfold. */

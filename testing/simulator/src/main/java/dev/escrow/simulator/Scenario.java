@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
  * @param handOvers whether leaders hand over now and then: see {@link HandOvers}
  * @param spareProcessors whether the machines have some, so that entries follow at once
  * @param udpBlocked whether the network drops every datagram, as a firewall may
- * @param machine what packets and work cost every node
  */
 public record Scenario(
     Workload workload,
@@ -36,9 +35,11 @@ public record Scenario(
     boolean handOvers,
     boolean spareProcessors,
     boolean udpBlocked,
-    MachineKind machine) {
+    Testbed testbed) {
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
+
+  private static final int SMALL_TABLE_CHARGES = 1 << 16;
 
   /** The load goes on for this long after the last fault and after the last operation is due. */
   private static final double OPERATING_S = 6;
@@ -51,7 +52,7 @@ public record Scenario(
             usual.tableCharges(), FILTER_BYTES, usual.spoolBytes(), usual.scrubBytes());
     var settings = new Node.Settings(placement, RaftLog.Settings.DEFAULT, store);
     return new Scenario(
-        workload, settings, List.of(), List.of(), false, false, false, false, MachineKind.INSTANT);
+        workload, settings, List.of(), List.of(), false, false, false, false, Testbed.INSTANT);
   }
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
@@ -124,7 +125,7 @@ public record Scenario(
         dice.chance(0.2),
         dice.chance(0.1),
         false,
-        MachineKind.INSTANT);
+        Testbed.INSTANT);
   }
 
   public Scenario withUdpBlocked(boolean blocked) {
@@ -137,10 +138,32 @@ public record Scenario(
         handOvers,
         spareProcessors,
         blocked,
-        machine);
+        testbed);
   }
 
   public Scenario withMachine(MachineKind kind) {
+    return on(new Testbed(kind, testbed.clients(), testbed.fullStore(), testbed.weight()));
+  }
+
+  /** Nodes write their request IDs out sooner, so that hundreds of them fit in one heap. */
+  public Scenario withSmallTables() {
+    Store.Settings usual = settings.store();
+    var store =
+        new Store.Settings(
+            SMALL_TABLE_CHARGES, usual.filterBytes(), usual.spoolBytes(), usual.scrubBytes());
+    return new Scenario(
+        workload,
+        new Node.Settings(settings.placement(), settings.log(), store),
+        ambushes,
+        operations,
+        stragglers,
+        handOvers,
+        spareProcessors,
+        udpBlocked,
+        testbed);
+  }
+
+  public Scenario on(Testbed other) {
     return new Scenario(
         workload,
         settings,
@@ -150,7 +173,7 @@ public record Scenario(
         handOvers,
         spareProcessors,
         udpBlocked,
-        kind);
+        other);
   }
 
   /** A few lines for people. */

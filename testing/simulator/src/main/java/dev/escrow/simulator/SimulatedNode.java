@@ -39,6 +39,7 @@ final class SimulatedNode {
   private int sitesAtStart;
   private boolean powered = true;
   private boolean lostADisk;
+  private boolean fullStore;
   private long syncDelayNanos;
   private long clockOffsetMillis;
 
@@ -75,6 +76,11 @@ final class SimulatedNode {
   /** Has the listener told the term soon after the node takes the lead, perhaps more than once. */
   void onLead(LongConsumer listener) {
     onLead = listener;
+  }
+
+  /** From its next start, it pays for lookups as if it held a day of request IDs. */
+  void chargeForFullStore() {
+    fullStore = true;
   }
 
   void countCalls(int count) {
@@ -195,6 +201,7 @@ final class SimulatedNode {
     var work =
         new Work(machine.processor(), () -> requireNonNull(running).node().leads(), observer);
     var node = new Node(cluster, host, settings, work);
+    if (fullStore) node.reportWorkTo(work);
     node.allowFounding();
     node.onNewLeader(
         () -> {

@@ -16,6 +16,7 @@ import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.report.Progress;
 import dev.escrow.workload.report.Report;
+import dev.escrow.workload.report.Results;
 import dev.escrow.world.World;
 import java.time.Duration;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link Scenario}: the shipped nodes and clients, in one thread and virtual time. */
@@ -67,7 +69,7 @@ public final class Simulation {
     world = new World(workload.seed());
     if (scenario.spareProcessors()) world.giveSpareProcessors();
     if (scenario.udpBlocked()) world.wires().blockUdp();
-    world.setHardware(scenario.machine().hardware());
+    world.setHardware(scenario.testbed().machine().hardware());
     Cluster founding = scenario.foundingFile();
     var layout = Cluster.of(scenario.topology(), founding.secret(), workload.nodes());
     translator = new Translator(layout);
@@ -83,6 +85,7 @@ public final class Simulation {
     cluster =
         new SimulatedCluster(
             world, workload.wan(), founding, workload.nodes(), scenario.settings(), histories);
+    if (scenario.testbed().fullStore()) cluster.nodes().forEach(SimulatedNode::chargeForFullStore);
     utilization = new Utilization(world, cluster, workload);
     leaderChanges = new LeaderChanges(scenario, timeline);
     for (SimulatedNode node : cluster.nodes()) {
@@ -93,7 +96,8 @@ public final class Simulation {
     if (workload.faults().stream().noneMatch(fault -> fault.action() instanceof Fault.Clock)) {
       histories.addReader(deadlines);
     }
-    clients = new Clients(world, workload, cluster, deadlines, this::ended);
+    clients =
+        new Clients(world, workload, scenario.testbed().clients(), cluster, deadlines, this::ended);
     // A site that has yet to join cannot take opening purchases.
     if (founding.topology().size() < workload.sites()) clients.redirect(workload.sites() - 1, 0);
     fenceAudit =
@@ -123,6 +127,20 @@ public final class Simulation {
 
   /** Tells how far it has got every so often, and what went wrong: a run may take an hour. */
   public Outcome run(Consumer<String> progress) {
+    return run(progress, () -> driver.isDone() && isOperatorDone.getAsBoolean(), driver::results);
+  }
+
+  /** Likewise, but it ends with the load. So it checks each answer, and no closing balance. */
+  public Outcome runWithoutAudit(Consumer<String> progress) {
+    return run(progress, driver::isLoadOver, this::closeBeforeAudit);
+  }
+
+  private Results closeBeforeAudit() {
+    insights.close();
+    return driver.resultsWithoutAudit();
+  }
+
+  private Outcome run(Consumer<String> progress, BooleanSupplier done, Supplier<Results> results) {
     tell(progress, Progress.START);
     try {
       cluster.start();
@@ -131,11 +149,11 @@ public final class Simulation {
       runUntil(driver::isOpened, "open its accounts");
       startLoadAt(world.nanos() + Driver.QUIET_NANOS);
       if (fenceAudit != null) return finishAfterFence(fenceAudit);
-      runUntil(() -> driver.isDone() && isOperatorDone.getAsBoolean(), "finish");
+      runUntil(done, "finish");
     } catch (RuntimeException e) {
       return new Outcome.BrokeDown(e, loadNanos() / 1e9, timeline.events());
     }
-    var report = new Report(workload, driver.results(), timeline, insights);
+    var report = new Report(workload, results.get(), timeline, insights);
     leaderChanges.describe(report.tree(), loadStartNanos);
     if (isCharged()) utilization.describe(report.tree().putObject("utilization"));
     return new Outcome.Finished(report, world.trace());
@@ -146,7 +164,7 @@ public final class Simulation {
   }
 
   private boolean isCharged() {
-    return scenario.machine() != MachineKind.INSTANT;
+    return scenario.testbed().machine() != MachineKind.INSTANT;
   }
 
   private Outcome finishAfterFence(AuditAfterFence audit) {
@@ -208,6 +226,10 @@ public final class Simulation {
 
     world.schedule(waitNanos + Workload.nanos(workload.durationS()), ambushes::disarmAll);
 
+    if (scenario.testbed().weight() > 1) {
+      world.schedule(waitNanos, () -> world.setWeight(scenario.testbed().weight()));
+      world.schedule(waitNanos + Workload.nanos(workload.durationS()), () -> world.setWeight(1));
+    }
     if (isCharged()) utilization.startAt(startNanos);
     world.schedule(waitNanos, insights::open);
     world.schedule(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.workload.model.Workload;
+import dev.escrow.world.Activity;
 import dev.escrow.world.Processor.Usage;
 import dev.escrow.world.World;
 import java.util.ArrayList;
@@ -59,11 +60,7 @@ final class Utilization {
   void describe(ObjectNode json) {
     for (int site = 0; site < sites.size(); site++) {
       ObjectNode roles = json.putObject(workload.wan().sites().get(site));
-      sites
-          .get(site)
-          .forEach(
-              (role, seconds) ->
-                  describe(roles.putObject(role.name().toLowerCase(Locale.ROOT)), seconds));
+      sites.get(site).forEach((role, seconds) -> describe(roles.putObject(name(role)), seconds));
     }
   }
 
@@ -74,6 +71,16 @@ final class Utilization {
         .put("busy_share", busyNanos.getAverage() / SECOND_NANOS)
         .put("busy_share_max", (double) busyNanos.getMax() / SECOND_NANOS)
         .put("loop_share", loopNanos.getAverage() / SECOND_NANOS);
+    ObjectNode shares = json.putObject("shares");
+    for (Activity activity : Activity.values()) {
+      long nanos =
+          seconds.stream().mapToLong(u -> u.nanosByActivity().getOrDefault(activity, 0L)).sum();
+      shares.put(name(activity), (double) nanos / seconds.size() / SECOND_NANOS);
+    }
+  }
+
+  static String name(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
   }
 
   private boolean count(NodeId from, NodeId to, Channel channel, byte[] message) {
@@ -117,7 +124,7 @@ final class Utilization {
     Long messages = logMessages.remove(node.machine().id());
     SimulatedNode.Running running = node.running();
     return new Sample(
-        running == null ? new Usage(0, 0, 0) : node.machine().processor().takeUsage(),
+        running == null ? Usage.NONE : node.machine().processor().takeUsage(),
         running != null && running.node().leads(),
         messages == null ? 0 : messages,
         node.takeCallCount());

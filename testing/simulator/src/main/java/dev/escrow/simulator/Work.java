@@ -6,6 +6,8 @@ import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.store.lsm.WorkListener;
+import dev.escrow.world.Activity;
 import dev.escrow.world.Processor;
 import java.util.function.BooleanSupplier;
 
@@ -13,7 +15,7 @@ import java.util.function.BooleanSupplier;
  * Charges a node's processor for what the node's code does. The figures are those of a small
  * virtual machine: see journal/charging-for-work.md.
  */
-final class Work implements Observer {
+final class Work implements Observer, WorkListener {
   /** A door's thread reads, checks and fingerprints a call, and later writes its reply. */
   private static final long DOOR_CALL_NANOS = 3_000;
 
@@ -38,6 +40,12 @@ final class Work implements Observer {
   /** A leader also looks IDs up, encodes the entry and answers. */
   private static final double LEADER_FACTOR = 1.5;
 
+  /** Testing one ID against a day's 32 runs, with the reads that false matches cause. */
+  private static final long LOOKUP_NANOS = 6_000;
+
+  /** Writing and merging one record of a duplicate index. */
+  private static final long INDEX_RECORD_NANOS = 2_600;
+
   private final Processor processor;
   private final BooleanSupplier leads;
   private final Observer next;
@@ -57,28 +65,49 @@ final class Work implements Observer {
   /** Charges for reading a batch of calls, and then runs {@code read}. */
   void readCalls(Object connection, int calls, Runnable read) {
     processor.receiveFrom(connection, calls * CALL_BYTES);
-    processor.workOffLoop(calls * DOOR_CALL_NANOS);
+    processor.workOffLoop(Activity.CALLS, times(calls, DOOR_CALL_NANOS));
     processor.onceReceived(read);
   }
 
   void admitCalls(int calls) {
-    processor.work(calls * ADMISSION_NANOS);
+    processor.work(Activity.CALLS, times(calls, ADMISSION_NANOS));
   }
 
   /** Charges for writing a batch of replies, and then runs {@code leave}. */
   void writeReplies(Object connection, int replies, Runnable leave) {
-    processor.workOffLoop(replies * DOOR_REPLY_NANOS);
+    processor.workOffLoop(Activity.CALLS, times(replies, DOOR_REPLY_NANOS));
     processor.sendTo(connection, replies * REPLY_BYTES, leave);
+  }
+
+  @Override
+  public void searchedIds(int keys) {
+    processor.workOffLoop(Activity.LOOKUPS, times(keys, LOOKUP_NANOS));
+  }
+
+  @Override
+  public void searchedIndex(int keys) {
+    processor.workOffLoop(Activity.DUPLICATE_INDEX, times(keys, LOOKUP_NANOS));
+  }
+
+  @Override
+  public void indexed(int records) {
+    processor.workInBackground(Activity.DUPLICATE_INDEX, times(records, INDEX_RECORD_NANOS));
   }
 
   @Override
   public void applying(long number, Entry entry) {
     if (processor.charges()) {
-      long nanos = nanosToApply(entry);
-      processor.work((long) ((ENTRY_NANOS + nanos) * (leads.getAsBoolean() ? LEADER_FACTOR : 1)));
-      processor.workInBackground((long) (nanos * BACKGROUND_SHARE));
+      long nanos = nanosToApply(entry) * processor.weight();
+      processor.work(
+          Activity.APPLYING,
+          (long) ((ENTRY_NANOS + nanos) * (leads.getAsBoolean() ? LEADER_FACTOR : 1)));
+      processor.workInBackground(Activity.ID_FILES, (long) (nanos * BACKGROUND_SHARE));
     }
     next.applying(number, entry);
+  }
+
+  private long times(int count, long eachNanos) {
+    return eachNanos * count * processor.weight();
   }
 
   private static long nanosToApply(Entry entry) {

@@ -35,6 +35,13 @@ public record Hardware(
   public static final Hardware TWO_CORE =
       new Hardware(true, 100_000, 4_000, 100_000, 400_000, 1, 2, 0.3);
 
+  /** The same machines on a network whose packets cost what Linux's own stack takes. */
+  public static final Hardware PLAIN_ONE_CORE =
+      new Hardware(false, 10_000, 1_500, 10_000, 80_000, 1, 2, 0.3);
+
+  public static final Hardware PLAIN_TWO_CORE =
+      new Hardware(true, 10_000, 1_500, 10_000, 80_000, 1, 2, 0.3);
+
   /** So many bytes cost as much as a packet does. */
   private static final int BYTES_PER_PACKET_COST = 6_500;
 

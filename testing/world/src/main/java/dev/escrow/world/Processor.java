@@ -1,6 +1,8 @@
 package dev.escrow.world;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -30,8 +32,12 @@ public final class Processor {
    * @param packets sent and received, TCP's acknowledgements included
    * @param busyNanos the mean over the cores
    * @param loopNanos what the loop itself took
+   * @param nanosByActivity the sum over the cores
    */
-  public record Usage(long packets, long busyNanos, long loopNanos) {}
+  public record Usage(
+      long packets, long busyNanos, long loopNanos, Map<Activity, Long> nanosByActivity) {
+    public static final Usage NONE = new Usage(0, 0, 0, Map.of());
+  }
 
   private final World world;
   private final Hardware hardware;
@@ -41,6 +47,7 @@ public final class Processor {
   private final Core networkCore;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
   private final Map<Object, Connection> connections = new HashMap<>();
+  private final long[] activityNanos = new long[Activity.values().length];
   private long tasksBegun;
   private long taskNanos;
   private long stalledUntilNanos;
@@ -69,19 +76,24 @@ public final class Processor {
     return charges;
   }
 
+  /** See {@link World#setWeight}. */
+  public int weight() {
+    return world.weight();
+  }
+
   /** Makes the loop's present task take longer. The loop's clock shows it at once. */
-  public void work(long nanos) {
-    spendOnLoop((long) (nanos * hardware.workFactor()));
+  public void work(Activity activity, long nanos) {
+    spendOnLoop(activity, (long) (nanos * hardware.workFactor()));
   }
 
   /** Charges for what another thread does, such as a door's. */
-  public void workOffLoop(long nanos) {
-    networkCore.spend((long) (nanos * hardware.workFactor()));
+  public void workOffLoop(Activity activity, long nanos) {
+    networkCore.spend(activity, (long) (nanos * hardware.workFactor()));
   }
 
   /** Charges for work that waits until all that has been charged so far is done. */
-  public void workInBackground(long nanos) {
-    world.schedule(backlogNanos(), () -> workOffLoop(nanos));
+  public void workInBackground(Activity activity, long nanos) {
+    world.schedule(backlogNanos(), () -> workOffLoop(activity, nanos));
   }
 
   /** Charges for a message on a connection from outside the cluster, such as a client's. */
@@ -106,7 +118,13 @@ public final class Processor {
 
   /** The usage since this was last called. */
   public Usage takeUsage() {
-    var usage = new Usage(packets, busyNanos / (hardware.hasSecondCore() ? 2 : 1), loopNanos);
+    Map<Activity, Long> byActivity = new EnumMap<>(Activity.class);
+    for (Activity activity : Activity.values()) {
+      byActivity.put(activity, activityNanos[activity.ordinal()]);
+    }
+    int cores = hardware.hasSecondCore() ? 2 : 1;
+    var usage = new Usage(packets, busyNanos / cores, loopNanos, byActivity);
+    Arrays.fill(activityNanos, 0);
     packets = 0;
     busyNanos = 0;
     loopNanos = 0;
@@ -159,7 +177,11 @@ public final class Processor {
   /** Charges for packets in either direction. */
   void pay(int count, int bytes) {
     packets += count;
-    networkCore.spend(count * hardware.packetNanos() + bytes * hardware.kilobyteNanos() / 1_000);
+    long bytesNanos = hardware.kilobyteNanos() * bytes * weight() / 1_000;
+    networkCore.spend(Activity.PACKETS, count * hardware.packetNanos() + bytesNanos);
+    long shareOfBytes = (long) (bytesNanos * slowness);
+    activityNanos[Activity.PACKETS.ordinal()] -= shareOfBytes;
+    activityNanos[Activity.BYTES.ordinal()] += shareOfBytes;
   }
 
   /** Runs {@code leave} once the task's work so far and all its packets have been paid for. */
@@ -173,7 +195,7 @@ public final class Processor {
   }
 
   void sync() {
-    if (charges) networkCore.spend(hardware.syncNanos());
+    if (charges) networkCore.spend(Activity.SYNCS, hardware.syncNanos());
   }
 
   /** Sampled and smoothed as a real host's figure is. */
@@ -203,7 +225,7 @@ public final class Processor {
       waiting.add(task);
       world.schedule(loopCore.freeNanos - world.nanos(), this::workOff);
     } else {
-      if (loopCore.freeNanos < world.nanos()) spendOnLoop(hardware.wakeNanos());
+      if (loopCore.freeNanos < world.nanos()) spendOnLoop(Activity.WAKE_UPS, hardware.wakeNanos());
       run(task);
     }
   }
@@ -226,8 +248,8 @@ public final class Processor {
     }
   }
 
-  private void spendOnLoop(long nanos) {
-    long spentNanos = loopCore.spend(nanos);
+  private void spendOnLoop(Activity activity, long nanos) {
+    long spentNanos = loopCore.spend(activity, nanos);
     taskNanos += spentNanos;
     loopNanos += spentNanos;
   }
@@ -250,17 +272,18 @@ public final class Processor {
     return connections.computeIfAbsent(peer, _ -> new Connection());
   }
 
-  private static int packetsOf(int bytes) {
-    return Math.max(1, Math.ceilDiv(bytes, PACKET_BYTES));
+  private int packetsOf(int bytes) {
+    return Math.max(1, Math.ceilDiv(bytes, PACKET_BYTES / weight()));
   }
 
   private final class Core {
     long freeNanos;
 
     /** Returns what this machine takes for so much. */
-    long spend(long usualNanos) {
+    long spend(Activity activity, long usualNanos) {
       long nanos = (long) (usualNanos * slowness);
       hold(nanos);
+      activityNanos[activity.ordinal()] += nanos;
       busyNanos += nanos;
       busySinceSampleNanos += nanos;
       return nanos;

@@ -32,6 +32,7 @@ public final class World {
   private long nowNanos;
   private long events;
   private long trace;
+  private int weight = 1;
   private boolean spareProcessors;
   private Hardware hardware = Hardware.INSTANT;
 
@@ -58,6 +59,18 @@ public final class World {
   /** Machines that start from now on are of this kind. */
   public void setHardware(Hardware hardware) {
     this.hardware = hardware;
+  }
+
+  /**
+   * From now on machines pay for each call and each byte so many times over, so that a small load
+   * stands for a large one. What is counted in calls or bytes is then out of scale.
+   */
+  public void setWeight(int weight) {
+    this.weight = weight;
+  }
+
+  int weight() {
+    return weight;
   }
 
   Hardware hardware() {

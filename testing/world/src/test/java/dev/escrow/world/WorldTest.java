@@ -85,8 +85,8 @@ class WorldTest {
     List<Long> times = new ArrayList<>();
     loop.execute(
         () -> {
-          east.processor().workOffLoop(50);
-          east.processor().work(5);
+          east.processor().workOffLoop(Activity.CALLS, 50);
+          east.processor().work(Activity.APPLYING, 5);
           times.add(loop.nanos() - startNanos);
         });
     loop.execute(() -> times.add(loop.nanos() - startNanos));

@@ -155,6 +155,7 @@ public final class DiskIndexStorage implements IndexStorage {
         unwrittenRows++;
       }
     }
+    reads.listener.indexed(records.size());
     uncheckedRows += records.size();
     if (uncheckedRows >= ROWS_PER_CHECK) {
       checkRoom();
@@ -286,6 +287,7 @@ public final class DiskIndexStorage implements IndexStorage {
   @Override
   public void find(List<Key> ids, Consumer<List<ChargeRecord>> done) {
     runs.keepFilters();
+    reads.listener.searchedIndex(ids.size());
     reader().find(ids, reads, done);
   }
 

@@ -136,7 +136,11 @@ public final class Charges implements LedgerStorage.Charges {
     if (latest == null && written != null) {
       latest = written.get(key);
     }
-    return latest != null ? latest : inRuns(key, runs.since(0));
+    if (latest != null) {
+      return latest;
+    }
+    reads.listener.searchedIds(1);
+    return inRuns(key, runs.since(0));
   }
 
   /** The key's record in the active table, or in a sealed one that has puts from this one on. */
@@ -177,6 +181,7 @@ public final class Charges implements LedgerStorage.Charges {
         addUnlessForgotten(findings, keys.get(i), latest);
       }
     }
+    reads.listener.searchedIds(older.size());
     List<SSTable> all = older.isEmpty() ? List.of() : runs.since(0);
     if (all.isEmpty()) {
       done.accept(findings);

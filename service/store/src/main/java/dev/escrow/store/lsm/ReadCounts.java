@@ -4,4 +4,5 @@ package dev.escrow.store.lsm;
 public final class ReadCounts {
   public long offLoop;
   public long onLoop;
+  public WorkListener listener = WorkListener.NONE;
 }

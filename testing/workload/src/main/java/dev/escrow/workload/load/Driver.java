@@ -149,6 +149,20 @@ public final class Driver {
     if (audit == null || !audit.isDone()) {
       throw new IllegalStateException("the run is not over");
     }
+    return finish(audit.lastSettledNanos() / 1e9 - run.workload().durationS());
+  }
+
+  /** Whether every request of the load has been sent and answered. */
+  public boolean isLoadOver() {
+    return load != null && load.nextArrivalNanos() == Long.MAX_VALUE && load.openJobs() == 0;
+  }
+
+  /** What the load alone showed, for a run that ends once it {@link #isLoadOver}. */
+  public Results resultsWithoutAudit() {
+    return finish(0);
+  }
+
+  private Results finish(double auditedAfterS) {
     if (results == null) {
       List<Findings> findings = run.checker().finish();
       results =
@@ -156,7 +170,7 @@ public final class Driver {
               IntStream.range(0, findings.size())
                   .mapToObj(group -> run.meter().tally(group, findings.get(group)))
                   .toList(),
-              audit.lastSettledNanos() / 1e9 - run.workload().durationS());
+              auditedAfterS);
     }
     return results;
   }
