@@ -76,6 +76,5 @@ The simulator charges for the streams' packets, but not for encoding or comparin
 ## A site that has gone back in time
 
 Own-ID charges used to be in the bulk lane, whose receipts showed a restored site that it had lost
-some. Packets now say how far the sender's indexes have the receiver's streams, and a site whose
-streams are shorter stops. There is no checksum. A site that is restored during a cut and then charges
-more than it forgot is found out only if it also forgot something in a lane.
+some. Packets then said only how far the sender's indexes had the receiver's streams. That missed a site
+which had charged more than it forgot, so [a cursor now has a checksum](stream-checksums.md).

@@ -175,7 +175,7 @@ final class FaultyIndexes {
   /** The site stores a record for a reader that seems to be cut off. */
   void standIn(int site, ChargeRecord charge) {
     long position = charge.position();
-    var batch = new StreamBatch(charge.payer(), slot, position - 1, position, List.of(charge));
+    StreamBatch batch = streamsOf(charge.payer()).read(slot, position - 1, 1);
     for (Replica replica : at(site)) {
       if (site != charge.payer() && replica.hasStarted && replica.node.index.accept(batch)) {
         replica.oweFirstHand(charge);

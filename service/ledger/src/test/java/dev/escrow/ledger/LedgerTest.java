@@ -18,7 +18,6 @@ import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.state.Snapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
   private static final int STEWARD = 0;
@@ -413,7 +412,6 @@ class LedgerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "A charge stream has no checksum", withExceptions = AssertionError.class)
   void aSiteWhoseRewrittenPastHasOnlyOtherChargesStopsServing() {
     Sites fork = new Sites(3, 250, new EvenSplit());
     fork.settle(STEWARD, purchase(own("order-100"), 100));

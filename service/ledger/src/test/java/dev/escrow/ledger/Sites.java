@@ -11,6 +11,8 @@ import dev.escrow.ledger.channel.Streams;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Objections;
 import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.ChargeSource.Agreement;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
@@ -137,15 +139,20 @@ public final class Sites {
 
   /** Gives the site a new leader with that cluster file. */
   void elect(int site, Topology file) {
+    applyBare(site, true, Objections.News.NONE, file.timing());
+  }
+
+  private void applyBare(
+      int site, boolean wasAway, Objections.News news, Topology.@Nullable Timing timing) {
     ledger(site)
         .apply(
             new Entry(
                 0,
                 wallMillis + wallErrorMillis[site],
                 views.get(site),
-                true,
-                Objections.News.NONE,
-                file.timing(),
+                wasAway,
+                news,
+                timing,
                 List.of(),
                 List.of(),
                 List.of()));
@@ -442,11 +449,18 @@ public final class Sites {
     }
   }
 
-  /** Tells the sender how much of one lane has been applied. */
+  /** Tells the sender how much of one lane has been applied, and how far its streams are stored. */
   public void confirm(int from, int to, Lane lane) {
     Streams theirs = ledger(to).streams();
     var receipt = new Receipt(to, lane, theirs.cursor(from, lane), theirs.checksum(from, lane), 0);
     apply(from, 0, List.of(receipt), List.of(), List.of());
+    ChargeSource streams = ledger(from).indexInput().ownStreams();
+    if (IntStream.range(0, topology.slots())
+        .anyMatch(
+            slot ->
+                streams.check(slot, index(to, slot).index.held(from)) == Agreement.CONTRADICTS)) {
+      applyBare(from, false, new Objections.News(0, 0, 1 << to), null);
+    }
   }
 
   public void runUntilQuiet() {

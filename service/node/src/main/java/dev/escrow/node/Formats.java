@@ -35,7 +35,7 @@ import java.util.zip.CRC32C;
  */
 public final class Formats {
   /** Raise it with any change to how this module's messages are written or what they mean. */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   private static final int TAGS = 32;
   private static final int PROBE_BYTES = 128;

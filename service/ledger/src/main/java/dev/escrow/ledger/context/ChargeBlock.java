@@ -2,6 +2,7 @@ package dev.escrow.ledger.context;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord.Kind;
 import dev.escrow.ledger.model.Key;
 
@@ -30,12 +31,26 @@ final class ChargeBlock {
   private final long[] words = new long[CAPACITY * WORDS];
   private int size;
 
+  /** The stream's checksum before the block's first charge. */
+  private int checksumBefore = StreamMark.EMPTY;
+
   int size() {
     return size;
   }
 
-  void clear() {
+  /** Empties the block for the charges that follow a stream with this checksum. */
+  void restart(int checksum) {
     size = 0;
+    checksumBefore = checksum;
+  }
+
+  /** The stream's checksum after so many of the block's charges. */
+  int checksumAfter(int charges) {
+    int checksum = checksumBefore;
+    for (int index = 0; index < charges; index++) {
+      checksum = StreamMark.extend(checksum, id(index), units(index));
+    }
+    return checksum;
   }
 
   /** Ticks never fall from one call to the next. */
@@ -73,7 +88,7 @@ final class ChargeBlock {
   }
 
   byte[] encode() {
-    var out = new Encoder(24 * (size + 1));
+    var out = new Encoder(24 * (size + 1)).checksum(checksumBefore);
     for (int index = 0; index < size; index++) {
       int at = WORDS * index;
       out.word(words[at + ID_HIGH])
@@ -87,7 +102,9 @@ final class ChargeBlock {
 
   static ChargeBlock decode(byte[] bytes) {
     var block = new ChargeBlock();
-    for (var in = new Decoder(bytes); in.hasMore(); block.size++) {
+    var in = new Decoder(bytes);
+    block.checksumBefore = in.checksum();
+    for (; in.hasMore(); block.size++) {
       int at = WORDS * block.size;
       block.words[at + ID_HIGH] = in.word();
       block.words[at + ID_LOW] = in.word();

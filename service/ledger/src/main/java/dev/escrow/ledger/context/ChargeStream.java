@@ -1,7 +1,9 @@
 package dev.escrow.ledger.context;
 
 import com.google.protobuf.ByteString;
+import dev.escrow.ledger.dedup.ChargeSource;
 import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Position;
@@ -12,6 +14,7 @@ import dev.escrow.ledger.state.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +31,12 @@ final class ChargeStream {
   private static final class Segment {
     final long firstBlock;
     long lastPosition;
+    int lastChecksum;
 
-    Segment(long firstBlock, long lastPosition) {
+    Segment(long firstBlock, long lastPosition, int lastChecksum) {
       this.firstBlock = firstBlock;
       this.lastPosition = lastPosition;
+      this.lastChecksum = lastChecksum;
     }
 
     long generation() {
@@ -46,6 +51,9 @@ final class ChargeStream {
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private ChargeBlock open = new ChargeBlock();
   private long awaited;
+
+  /** The last charge that has been forgotten. */
+  private StreamMark forgotten = new StreamMark(Position.START, StreamMark.EMPTY);
 
   /**
    * @param accounts has a row for each account that is charged
@@ -71,20 +79,26 @@ final class ChargeStream {
   long append(ChargeRecord.Kind kind, Key id, Key account, long units, long generation, long tick) {
     if (segments.isEmpty() || segments.getLast().generation() < generation) {
       seal();
-      segments.add(new Segment(spool.end(), Position.of(generation, 0)));
+      segments.add(new Segment(spool.end(), Position.of(generation, 0), lastChecksum()));
     }
+    Segment segment = segments.getLast();
+    segment.lastChecksum = StreamMark.extend(segment.lastChecksum, id, units);
     int accountRow = accounts.get().numberOf(account);
     open.add(kind, id, accountRow, units, tick);
     if (open.size() == ChargeBlock.CAPACITY) {
       seal();
     }
-    return ++segments.getLast().lastPosition;
+    return ++segment.lastPosition;
+  }
+
+  private int lastChecksum() {
+    return segments.isEmpty() ? forgotten.checksum() : segments.getLast().lastChecksum;
   }
 
   private void seal() {
     if (open.size() > 0) {
       spool.append(open.encode());
-      open.clear();
+      open.restart(lastChecksum());
     }
   }
 
@@ -104,8 +118,15 @@ final class ChargeStream {
 
   /** The batch ends early at a block that is not yet in memory. */
   StreamBatch read(long after, int maxRecords, long generation) {
+    OptionalInt known = checksumAt(after);
+    if (known.isEmpty()) {
+      return new StreamBatch(
+          payer, slot, after, after, List.of(), StreamMark.UNKNOWN, StreamMark.UNKNOWN);
+    }
+    int first = known.getAsInt();
+    int checksum = first == StreamMark.UNKNOWN ? forgotten.checksum() : first;
     List<ChargeRecord> records = new ArrayList<>();
-    long through = after;
+    long through = Math.max(after, forgotten.position());
     for (Segment segment : segments) {
       through = Math.max(through, Position.of(segment.generation(), 0));
       while (through < segment.lastPosition) {
@@ -115,15 +136,35 @@ final class ChargeStream {
                 ? blockIfInMemory(segment.firstBlock + passed / ChargeBlock.CAPACITY)
                 : null;
         if (block == null) {
-          return new StreamBatch(payer, slot, after, through, records);
+          return new StreamBatch(payer, slot, after, through, records, first, checksum);
         }
         int index = (int) (passed % ChargeBlock.CAPACITY);
         while (index < block.size() && records.size() < maxRecords) {
-          records.add(recordOf(block, index++, ++through));
+          ChargeRecord record = recordOf(block, index++, ++through);
+          checksum = StreamMark.extend(checksum, record.id(), record.units());
+          records.add(record);
         }
       }
     }
-    return new StreamBatch(payer, slot, after, Math.max(through, end(generation)), records);
+    return new StreamBatch(
+        payer, slot, after, Math.max(through, end(generation)), records, first, checksum);
+  }
+
+  /** See {@link ChargeSource#checksumAt}. */
+  OptionalInt checksumAt(long position) {
+    int checksum = position < forgotten.position() ? StreamMark.UNKNOWN : forgotten.checksum();
+    for (Segment segment : segments) {
+      if (position >= segment.lastPosition) {
+        checksum = segment.lastChecksum;
+      } else if (position > Position.of(segment.generation(), 0)) {
+        long passed = Position.sequence(position);
+        ChargeBlock block = blockIfInMemory(segment.firstBlock + passed / ChargeBlock.CAPACITY);
+        return block == null
+            ? OptionalInt.empty()
+            : OptionalInt.of(block.checksumAfter((int) (passed % ChargeBlock.CAPACITY)));
+      }
+    }
+    return OptionalInt.of(checksum);
   }
 
   private @Nullable ChargeBlock blockIfInMemory(long number) {
@@ -147,9 +188,10 @@ final class ChargeStream {
 
   void forgetThrough(long generation) {
     while (!segments.isEmpty() && segments.getFirst().generation() <= generation) {
-      segments.removeFirst();
+      Segment oldest = segments.removeFirst();
+      forgotten = new StreamMark(oldest.lastPosition, oldest.lastChecksum);
       if (segments.isEmpty()) {
-        open.clear();
+        open.restart(lastChecksum());
       }
       spool.trim(segments.isEmpty() ? spool.end() : segments.getFirst().firstBlock);
     }
@@ -159,12 +201,15 @@ final class ChargeStream {
     var state =
         ChargeStreamState.newBuilder()
             .setOpenBlock(ByteString.copyFrom(open.encode()))
-            .setAwaited(awaited);
+            .setAwaited(awaited)
+            .setForgottenPosition(forgotten.position())
+            .setForgottenChecksum(forgotten.checksum());
     for (Segment segment : segments) {
       state.addSegments(
           ChargeStreamState.Segment.newBuilder()
               .setFirstBlock(segment.firstBlock)
-              .setLastPosition(segment.lastPosition));
+              .setLastPosition(segment.lastPosition)
+              .setLastChecksum(segment.lastChecksum));
     }
     return state.build();
   }
@@ -172,8 +217,11 @@ final class ChargeStream {
   void load(ChargeStreamState state) {
     open = ChargeBlock.decode(state.getOpenBlock().toByteArray());
     awaited = state.getAwaited();
+    forgotten = new StreamMark(state.getForgottenPosition(), state.getForgottenChecksum());
     for (ChargeStreamState.Segment segment : state.getSegmentsList()) {
-      segments.add(new Segment(segment.getFirstBlock(), segment.getLastPosition()));
+      segments.add(
+          new Segment(
+              segment.getFirstBlock(), segment.getLastPosition(), segment.getLastChecksum()));
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
 import java.util.Arrays;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /** This site's {@link ChargeStream}s, one for each slot, which other sites fetch by cursor. */
@@ -67,6 +68,11 @@ public final class ChargeStreams implements ChargeSource, Component {
   @Override
   public StreamBatch read(int slot, long after, int maxRecords) {
     return bySlot[slot].read(after, maxRecords, site.generations.current());
+  }
+
+  @Override
+  public OptionalInt checksumAt(int slot, long position) {
+    return bySlot[slot].checksumAt(position);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.escrow.ledger.dedup;
 
 import dev.escrow.ledger.model.Position;
+import java.util.OptionalInt;
 
 /** This site's committed streams of own-ID charges, one for each slot. */
 public interface ChargeSource {
@@ -16,4 +17,30 @@ public interface ChargeSource {
    * caller should then ask again in a few milliseconds.
    */
   StreamBatch read(int slot, long after, int maxRecords);
+
+  /** What a reader's cursor says about this site's past. */
+  enum Agreement {
+    AGREES,
+    /** The reader holds charges that this site has no memory of. */
+    CONTRADICTS,
+    /** The charges are being read from the disk, so the caller should ask again. */
+    PENDING
+  }
+
+  /** Holds a reader's cursor against the stream. It never waits for the disk. */
+  default Agreement check(int slot, StreamMark cursor) {
+    if (cursor.position() > end(slot)) {
+      return Agreement.CONTRADICTS;
+    }
+    OptionalInt checksum = checksumAt(slot, cursor.position());
+    if (checksum.isEmpty()) {
+      return Agreement.PENDING;
+    }
+    return StreamMark.disagree(checksum.getAsInt(), cursor.checksum())
+        ? Agreement.CONTRADICTS
+        : Agreement.AGREES;
+  }
+
+  /** See {@link StreamMark}. It is empty while the position's charges are read from the disk. */
+  OptionalInt checksumAt(int slot, long position);
 }

@@ -118,6 +118,11 @@ public final class DuplicateIndex {
     return storage.cursors().of(payer);
   }
 
+  /** How far it has stored the payer's stream, and which history of it. */
+  public StreamMark held(int payer) {
+    return storage.cursor(payer);
+  }
+
   /** Whether it takes records now. If not, it is waiting for its disk or for the log. */
   public boolean hasRoom() {
     return storage.hasRoom() && (matcher == null || matcher.hasRoom());
@@ -127,10 +132,14 @@ public final class DuplicateIndex {
    * Stores a member's batch, which may overlap earlier ones. One that begins beyond the cursor, as
    * a stand-in reader's does, is stored without moving the cursor.
    *
-   * @return false if it was dropped, for lack of room or because its payer is not a member
+   * @return false if it was dropped: for lack of room, because its payer is not a member, or
+   *     because its payer has gone back in time. The cursor then keeps the proof of that
    */
   public boolean accept(StreamBatch batch) {
     if (!roster().has(batch.payer()) || !(batch.records().isEmpty() || hasRoom())) {
+      return false;
+    }
+    if (batch.payer() != input.self() && batch.contradicts(held(batch.payer()))) {
       return false;
     }
     long cursor = cursor(batch.payer());
@@ -139,7 +148,7 @@ public final class DuplicateIndex {
             ? batch.records()
             : batch.records().stream().filter(record -> record.position() > cursor).toList());
     if (batch.after() <= cursor) {
-      storage.advance(batch.payer(), batch.through());
+      storage.advance(batch.payer(), batch.end());
     }
     return true;
   }

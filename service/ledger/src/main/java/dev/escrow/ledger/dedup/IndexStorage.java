@@ -28,6 +28,9 @@ public interface IndexStorage {
   /** Every record up to these positions is stored or forgotten. */
   Positions cursors();
 
+  /** One of those, with the checksum that it was raised with. */
+  StreamMark cursor(int payer);
+
   /** The highest among the records that were ever added. */
   long highestGeneration();
 
@@ -41,7 +44,7 @@ public interface IndexStorage {
   void add(List<ChargeRecord> records);
 
   /** Raises a cursor. A lower position changes nothing. */
-  void advance(int payer, long position);
+  void advance(int payer, StreamMark cursor);
 
   /** The last configuration that was {@linkplain #markRecovered marked}, if any. */
   @Nullable Configuration recoveredUnder();

@@ -3,7 +3,9 @@ package dev.escrow.ledger.dedup;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ public final class MemoryIndexStorage implements IndexStorage {
       new TreeMap<>(
           Comparator.comparing(Key::high, Long::compareUnsigned).thenComparingLong(Key::low));
   private final Consumer<Runnable> completions;
+  private final int[] checksums = new int[Topology.MAX_SITES];
   private Positions cursors = Positions.START;
   private @Nullable Configuration recoveredUnder;
   private long highestGeneration;
@@ -48,6 +51,7 @@ public final class MemoryIndexStorage implements IndexStorage {
   /** Acts as a damaged disk does. */
   public void lose() {
     byId.clear();
+    Arrays.fill(checksums, StreamMark.UNKNOWN);
     cursors = Positions.START;
     recoveredUnder = null;
     losses++;
@@ -91,8 +95,16 @@ public final class MemoryIndexStorage implements IndexStorage {
   }
 
   @Override
-  public void advance(int payer, long position) {
-    cursors = cursors.raised(payer, position);
+  public void advance(int payer, StreamMark cursor) {
+    if (cursor.position() > cursors.of(payer)) {
+      cursors = cursors.raised(payer, cursor.position());
+      checksums[payer] = cursor.checksum();
+    }
+  }
+
+  @Override
+  public StreamMark cursor(int payer) {
+    return new StreamMark(cursors.of(payer), checksums[payer]);
   }
 
   @Override

@@ -94,7 +94,7 @@ final class Recovery {
       return;
     }
     for (int payer = 0; payer < configuration.roster().size(); payer++) {
-      storage.advance(payer, complete.of(payer));
+      storage.advance(payer, new StreamMark(complete.of(payer), StreamMark.UNKNOWN));
     }
     transfers.remove(source);
     finishedByMember[member] |= 1L << node;

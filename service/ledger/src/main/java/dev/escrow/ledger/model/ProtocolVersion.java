@@ -11,7 +11,7 @@ import dev.escrow.base.MalformedException;
  */
 public final class ProtocolVersion {
   /** Raise it with any change to what this module decides, sends or saves. */
-  public static final int VERSION = 10;
+  public static final int VERSION = 11;
 
   private ProtocolVersion() {}
 

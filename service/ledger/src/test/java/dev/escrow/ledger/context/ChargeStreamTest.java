@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.ledger.MemoryLedgerStorage;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Position;
@@ -13,6 +14,7 @@ import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.proto.ChargeStreamState;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Table;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -30,6 +32,8 @@ class ChargeStreamTest {
   private final LedgerStorage.Spool spool = new MemoryLedgerStorage().spool(0);
   private final Table accounts = new Table();
   private final NavigableMap<Long, ChargeRecord> expected = new TreeMap<>();
+  private final NavigableMap<Long, Integer> checksums =
+      new TreeMap<>(Map.of(Position.START, StreamMark.EMPTY));
   private ChargeStream stream = emptyStream();
   private boolean diskIsBusy;
   private long generation;
@@ -95,6 +99,14 @@ class ChargeStreamTest {
     if (!diskIsBusy && batch.records().size() < most) {
       assertThat(batch.through()).isEqualTo(stream.end(generation));
     }
+    if (batch.through() > after) {
+      assertThat(batch.checksumThrough())
+          .isEqualTo(checksums.floorEntry(batch.through()).getValue());
+      boolean isForgotten =
+          checksums.higherKey(after) != null && !expected.containsKey(checksums.higherKey(after));
+      assertThat(batch.checksumAfter())
+          .isEqualTo(isForgotten ? StreamMark.UNKNOWN : checksums.floorEntry(after).getValue());
+    }
     return batch.through();
   }
 
@@ -108,6 +120,7 @@ class ChargeStreamTest {
       long position =
           stream.append(new Request.Redeem(account, RequestId.own(id), units), generation, tick);
       assertThat(position).isEqualTo(end + 1);
+      checksums.put(position, StreamMark.extend(checksums.lastEntry().getValue(), id, units));
       expected.put(
           position,
           new ChargeRecord(

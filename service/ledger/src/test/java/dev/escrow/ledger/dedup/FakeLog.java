@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -82,7 +83,8 @@ final class FakeLog implements IndexInput, ChargeSource {
             .toList();
     long last = records.isEmpty() ? after : records.getLast().position();
     long through = records.size() == most ? last : endOf(payer);
-    return new StreamBatch(payer, 0, after, through, records);
+    return new StreamBatch(
+        payer, 0, after, through, records, StreamMark.UNKNOWN, StreamMark.UNKNOWN);
   }
 
   /** Offers the index all that it lacks of the payer's stream. */
@@ -183,5 +185,10 @@ final class FakeLog implements IndexInput, ChargeSource {
   @Override
   public StreamBatch read(int slot, long after, int maxRecords) {
     return batch(self, after, maxRecords);
+  }
+
+  @Override
+  public OptionalInt checksumAt(int slot, long position) {
+    return OptionalInt.of(StreamMark.UNKNOWN);
   }
 }

@@ -26,6 +26,7 @@ final class BatchCodec {
   static void encode(StreamBatch batch, Encoder out) {
     out.count(batch.payer()).count(batch.slot());
     out.count(batch.after()).count(batch.through()).count(batch.records().size());
+    out.checksum(batch.checksumAfter()).checksum(batch.checksumThrough());
     Map<Key, Integer> accounts = HashMap.newHashMap(batch.records().size());
     long position = batch.after();
     long tick = 0;
@@ -49,6 +50,8 @@ final class BatchCodec {
     long after = in.count();
     long through = in.count();
     int size = in.below(MAX_RECORDS + 1);
+    int checksumAfter = in.checksum();
+    int checksumThrough = in.checksum();
     List<ChargeRecord> records = new ArrayList<>(size);
     List<Key> accounts = new ArrayList<>();
     long position = after;
@@ -70,6 +73,6 @@ final class BatchCodec {
       position += step;
       records.add(new ChargeRecord(kind, id, account, units, payer, position, tick));
     }
-    return new StreamBatch(payer, slot, after, through, records);
+    return new StreamBatch(payer, slot, after, through, records, checksumAfter, checksumThrough);
   }
 }

@@ -4,11 +4,12 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.dedup.IndexReport;
-import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.RecoveryPage;
 import dev.escrow.ledger.dedup.RecoveryRequest;
 import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Configuration;
+import java.util.List;
 
 /** What replicas and leaders say to each other about one slot. */
 sealed interface IndexMessage {
@@ -21,10 +22,10 @@ sealed interface IndexMessage {
   /**
    * The answer to a {@link Poll} or a {@link Survey}.
    *
-   * @param cursors how far the replica has each stream
+   * @param cursors how far the replica has each stream, by payer
    * @param hasRoom whether it takes records
    */
-  record Status(Positions cursors, boolean hasRoom) implements IndexMessage {}
+  record Status(List<StreamMark> cursors, boolean hasRoom) implements IndexMessage {}
 
   /** For the leader's next entry. */
   record Report(IndexReport report) implements IndexMessage {}
@@ -65,7 +66,7 @@ sealed interface IndexMessage {
     switch (this) {
       case Charges m -> BatchCodec.encode(m.batch, out.tag(0));
       case Poll _ -> out.tag(1);
-      case Status m -> m.cursors.encode(out.tag(2)).flag(m.hasRoom);
+      case Status m -> out.tag(2).all(m.cursors, cursor -> cursor.encode(out)).flag(m.hasRoom);
       case Report m -> m.report.encode(out.tag(3));
       case Fetch m -> out.tag(4).checksum(m.epoch).count(m.cursor);
       case FetchAgain _ -> out.tag(5);
@@ -84,7 +85,7 @@ sealed interface IndexMessage {
     return switch (in.tag()) {
       case 0 -> new Charges(BatchCodec.decode(in));
       case 1 -> new Poll();
-      case 2 -> new Status(Positions.decode(in), in.flag());
+      case 2 -> new Status(in.all(() -> StreamMark.decode(in)), in.flag());
       case 3 -> new Report(IndexReport.decode(in));
       case 4 -> new Fetch(in.checksum(), in.count());
       case 5 -> new FetchAgain();

@@ -8,7 +8,6 @@ import dev.escrow.ledger.dedup.DuplicateIndex;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.IndexStorage;
-import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.model.Position;
@@ -159,7 +158,9 @@ final class IndexReplica {
   }
 
   private void sendStatus() {
-    var status = new Status(Positions.byPayer(index::cursor), index.hasRoom());
+    int sites = ledger.get().topology().size();
+    var status =
+        new Status(IntStream.range(0, sites).mapToObj(index::held).toList(), index.hasRoom());
     toSite.accept(Letter.toLeader(slot, node, status), self);
   }
 

@@ -7,7 +7,9 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.dedup.ChargeSource.Agreement;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.ListSources;
@@ -48,7 +50,10 @@ public final class IndexRouter {
   private final long[] received = new long[Long.SIZE];
 
   /** By slot and payer, the highest cursor that a replica has had in this term. */
-  private final long[][] highestCursors;
+  private final StreamMark[][] highestCursors;
+
+  /** By slot and reader, the last of its cursors that agreed with this site's stream. */
+  private final StreamMark[][] agreedCursors;
 
   private long polledNanos;
 
@@ -77,13 +82,22 @@ public final class IndexRouter {
     slots = ledger.topology().slots();
     long now = host.loop().nanos();
     choice = new ReplicaChoice(slots, now);
-    highestCursors = new long[slots][Topology.MAX_SITES];
+    highestCursors = noCursors(slots);
+    agreedCursors = noCursors(slots);
     senders =
         new StreamSenders(
             host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, host.loop());
     reports = new PendingReports(ledger.indexInput());
     polledNanos = now - POLL_NANOS;
     chooseReplicas(now);
+  }
+
+  private static StreamMark[][] noCursors(int slots) {
+    var cursors = new StreamMark[slots][Topology.MAX_SITES];
+    for (StreamMark[] bySite : cursors) {
+      Arrays.fill(bySite, StreamMark.NONE);
+    }
+    return cursors;
   }
 
   public void tick(long nowNanos) {
@@ -190,9 +204,10 @@ public final class IndexRouter {
   private void onStatus(int slot, int node, Status status, long nowNanos) {
     boolean current = true;
     for (int payer : Bits.of(ledger.topology().roster().members())) {
-      long cursor = status.cursors().of(payer);
-      highestCursors[slot][payer] = Math.max(highestCursors[slot][payer], cursor);
-      current &= cursor >= watermark(slot, payer);
+      StreamMark cursor =
+          payer < status.cursors().size() ? status.cursors().get(payer) : StreamMark.NONE;
+      highestCursors[slot][payer] = highestCursors[slot][payer].orLater(cursor);
+      current &= cursor.position() >= watermark(slot, payer);
     }
     choice.onStatus(slot, node, current, status.hasRoom(), nowNanos);
   }
@@ -202,21 +217,36 @@ public final class IndexRouter {
     return ledger.indexInput().logged(slot, 0).of(payer);
   }
 
-  /** How far this site is known to have fetched each of the payer's streams, by slot. */
-  public List<Long> chargesHeld(int payer) {
+  /**
+   * How far this site is known to have fetched each of the payer's streams, by slot. The logged
+   * watermark has no checksum, so it serves only until a replica has stated a cursor.
+   */
+  public List<StreamMark> chargesHeld(int payer) {
     return IntStream.range(0, slots)
-        .mapToObj(slot -> Math.max(highestCursors[slot][payer], watermark(slot, payer)))
+        .mapToObj(
+            slot ->
+                highestCursors[slot][payer].orLater(
+                    new StreamMark(watermark(slot, payer), StreamMark.UNKNOWN)))
         .toList();
   }
 
-  /** Whether this site's streams have reached another site's {@link #chargesHeld}. */
-  public boolean hasWritten(List<Long> positions) {
-    for (int slot = 0; slot < Math.min(slots, positions.size()); slot++) {
-      if (positions.get(slot) > ledger.indexInput().ownStreams().end(slot)) {
-        return false;
+  /** Holds another site's {@link #chargesHeld} against this site's streams. */
+  public Agreement check(int reader, List<StreamMark> cursors) {
+    Agreement all = Agreement.AGREES;
+    for (int slot = 0; slot < Math.min(slots, cursors.size()); slot++) {
+      StreamMark cursor = cursors.get(slot);
+      if (cursor.equals(agreedCursors[slot][reader])) {
+        continue;
+      }
+      switch (ledger.indexInput().ownStreams().check(slot, cursor)) {
+        case AGREES -> agreedCursors[slot][reader] = cursor;
+        case PENDING -> all = Agreement.PENDING;
+        case CONTRADICTS -> {
+          return Agreement.CONTRADICTS;
+        }
       }
     }
-    return true;
+    return all;
   }
 
   private void listSources(int slot, NodeId asker, ListSources question) {

@@ -9,6 +9,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
@@ -223,13 +224,13 @@ public final class Leader {
     }
 
     @Override
-    public List<Long> chargesHeld(int site) {
+    public List<StreamMark> chargesHeld(int site) {
       return router.chargesHeld(site);
     }
 
     @Override
-    public void onChargesHeld(int site, List<Long> positions) {
-      challenges.receiveChargesHeld(site, positions);
+    public void onChargesHeld(int site, List<StreamMark> cursors) {
+      challenges.receiveChargesHeld(site, cursors);
     }
   }
 

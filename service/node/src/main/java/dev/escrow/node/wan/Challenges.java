@@ -6,6 +6,8 @@ import dev.escrow.host.Host;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.channel.Streams;
 import dev.escrow.ledger.context.Objections;
+import dev.escrow.ledger.dedup.ChargeSource.Agreement;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Receipt;
 import dev.escrow.node.config.Millis;
@@ -64,9 +66,10 @@ public final class Challenges {
   }
 
   /** See {@link Packet#chargesHeld}. */
-  public void receiveChargesHeld(int site, List<Long> positions) {
-    contradictedBy |=
-        router.hasWritten(positions) ? 0 : 1 << site & ~ledger.objections().contradictedBy();
+  public void receiveChargesHeld(int site, List<StreamMark> cursors) {
+    if (router.check(site, cursors) == Agreement.CONTRADICTS) {
+      contradictedBy |= 1 << site & ~ledger.objections().contradictedBy();
+    }
   }
 
   public void receiveChallenge(int site, Decoder in) {
@@ -80,7 +83,7 @@ public final class Challenges {
       var receipt = new Receipt(site, lane, in.count(), in.checksum(), in.count());
       agrees &= !ledger.streams().contradicts(receipt);
     }
-    agrees &= router.hasWritten(in.all(in::count));
+    agrees &= router.check(site, in.all(() -> StreamMark.decode(in))) == Agreement.AGREES;
     if (agrees && nonces.remove(site, nonce)) {
       withdrawnBy |= 1 << site;
     }
@@ -138,7 +141,7 @@ public final class Challenges {
           .checksum(streams.checksum(site, lane))
           .count(streams.outbox(site, lane).start());
     }
-    links.sendAside(site, out.all(router.chargesHeld(site), out::count).take());
+    links.sendAside(site, out.all(router.chargesHeld(site), cursor -> cursor.encode(out)).take());
   }
 
   private Encoder begin(Envelope.Kind kind, int to) {

@@ -7,6 +7,7 @@ import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.channel.Streams;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Reach;
@@ -111,9 +112,9 @@ public final class SiteLink {
     void receive(int site, byte[] message);
 
     /** The {@link Packet#chargesHeld} for that site. */
-    List<Long> chargesHeld(int site);
+    List<StreamMark> chargesHeld(int site);
 
-    void onChargesHeld(int site, List<Long> positions);
+    void onChargesHeld(int site, List<StreamMark> cursors);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.escrow.api.Behind;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.channel.Frame;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
@@ -66,7 +67,7 @@ public record Packet(
     int calmMillis,
     List<Position> lanes,
     Pipe.@Nullable Ack pipeAck,
-    List<Long> chargesHeld,
+    List<StreamMark> chargesHeld,
     @Nullable Notice notice,
     long receiversReign,
     Load load) {
@@ -246,7 +247,7 @@ public record Packet(
     if (pipeAck != null) {
       pipeAck.encode(out);
     }
-    out.all(chargesHeld, out::count).flag(notice != null);
+    out.all(chargesHeld, cursor -> cursor.encode(out)).flag(notice != null);
     if (notice != null) {
       notice.encode(out);
     }
@@ -273,7 +274,7 @@ public record Packet(
         in.below(Reachability.LONGEST_CALM_MILLIS + 1),
         List.of(decodePosition(in), decodePosition(in)),
         in.flag() ? Pipe.Ack.decode(in) : null,
-        in.all(in::count),
+        in.all(() -> StreamMark.decode(in)),
         in.flag() ? Notice.decode(in) : null,
         in.count(),
         Load.decode(in));

@@ -7,9 +7,11 @@ import static java.util.stream.Collectors.toList;
 import dev.escrow.host.Host;
 import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.IndexManifestProto;
 import dev.escrow.store.file.IndexFolder;
 import dev.escrow.store.file.Scrubber;
@@ -17,6 +19,7 @@ import dev.escrow.store.ids.Growth;
 import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.ReadCounts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,7 @@ public final class DiskIndexStorage implements IndexStorage {
   private final List<RecordTable> tables = new ArrayList<>();
 
   private final Map<Long, RecordTable> open = new TreeMap<>();
+  private final int[] checksums = new int[Topology.MAX_SITES];
   private IndexFolder folder;
   private RecordRuns runs;
 
@@ -92,6 +96,12 @@ public final class DiskIndexStorage implements IndexStorage {
     timerIsSet = false;
     diskIsFull = false;
     cursors = Positions.fromList(saved.manifest().getCursorsList());
+    Arrays.setAll(
+        checksums,
+        payer ->
+            payer < saved.manifest().getChecksumsCount()
+                ? saved.manifest().getChecksums(payer)
+                : StreamMark.UNKNOWN);
     recoveredUnder =
         saved.manifest().hasRecoveredUnder()
             ? Configuration.of(saved.manifest().getRecoveredUnder())
@@ -177,11 +187,17 @@ public final class DiskIndexStorage implements IndexStorage {
   }
 
   @Override
-  public void advance(int payer, long position) {
-    if (position > cursors.of(payer)) {
-      cursors = cursors.raised(payer, position);
+  public void advance(int payer, StreamMark cursor) {
+    if (cursor.position() > cursors.of(payer)) {
+      cursors = cursors.raised(payer, cursor.position());
+      checksums[payer] = cursor.checksum();
       noteChange();
     }
+  }
+
+  @Override
+  public StreamMark cursor(int payer) {
+    return new StreamMark(cursors.of(payer), checksums[payer]);
   }
 
   @Override
@@ -239,6 +255,7 @@ public final class DiskIndexStorage implements IndexStorage {
             .addAllCursors(cursors.toList())
             .setHighestGeneration(highestGeneration)
             .setHighestTick(highestTick);
+    Arrays.stream(checksums, 0, manifest.getCursorsCount()).forEach(manifest::addChecksums);
     if (recoveredUnder != null) {
       manifest.setRecoveredUnder(recoveredUnder.toProto());
     }

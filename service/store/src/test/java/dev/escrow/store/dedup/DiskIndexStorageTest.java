@@ -7,6 +7,7 @@ import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.dedup.IndexStorage.Page;
 import dev.escrow.ledger.dedup.MemoryIndexStorage;
 import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
@@ -58,7 +59,7 @@ class DiskIndexStorageTest {
               charged.size()));
     }
     index().add(charged.subList(first, charged.size()));
-    index().advance(payer, lastByPayer[payer]);
+    index().advance(payer, new StreamMark(lastByPayer[payer], 7 + payer));
   }
 
   private void chargeNew(long generation, int count) {
@@ -103,7 +104,8 @@ class DiskIndexStorageTest {
   private void fetchAgain() {
     Positions cursors = index().cursors();
     index().add(charged.stream().filter(record -> !cursors.cover(record)).toList());
-    IntStream.range(0, PAYERS).forEach(payer -> index().advance(payer, lastByPayer[payer]));
+    IntStream.range(0, PAYERS)
+        .forEach(payer -> index().advance(payer, new StreamMark(lastByPayer[payer], 7 + payer)));
   }
 
   static IntStream seeds() {
@@ -172,7 +174,7 @@ class DiskIndexStorageTest {
     chargeNew(3, 100);
     rig.world.runFor(Duration.ofSeconds(2));
     rig.losePower();
-    assertThat(index().cursors().of(0)).isEqualTo(Position.of(3, 100));
+    assertThat(index().cursor(0)).isEqualTo(new StreamMark(Position.of(3, 100), 7));
     assertHoldsEverything();
   }
 

@@ -19,14 +19,15 @@ class BatchCodecTest {
   @ParameterizedTest
   @CsvSource({"1, 21", "1000, 37"})
   void aBatchAcrossTwoGenerationsComesBackWholeFromSoManyBytesARecord(int accounts, int bytes) {
-    var charges = new Charges(new StreamBatch(3, 1, 0, Position.of(2, 0), records(accounts)));
+    var charges =
+        new Charges(new StreamBatch(3, 1, 0, Position.of(2, 0), records(accounts), -5, 6));
     assertThat(IndexMessage.decode(charges.encode())).isEqualTo(charges);
     assertThat(charges.encode().length / 1000).isEqualTo(bytes);
   }
 
   @Test
   void aRecordBeyondItsBatchIsRefused() {
-    byte[] encoded = new Charges(new StreamBatch(3, 1, 0, 10, records(1))).encode();
+    byte[] encoded = new Charges(new StreamBatch(3, 1, 0, 10, records(1), -5, 6)).encode();
     assertThatThrownBy(() -> IndexMessage.decode(encoded)).isInstanceOf(MalformedException.class);
   }
 

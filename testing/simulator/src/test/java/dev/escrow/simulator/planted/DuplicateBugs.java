@@ -108,7 +108,21 @@ final class DuplicateBugs {
               "ledger/dedup/IndexReport",
               "logged.cover(earlier) &&",
               "",
-              INDEX_GAME));
+              INDEX_GAME),
+          new Bug(
+              "position-without-history",
+              "A restored site's new charges pass for the ones that it has forgotten",
+              "ledger/dedup/StreamMark",
+              "checksum != other &&",
+              "false &&",
+              new TestClass("ledger/LedgerTest")),
+          new Bug(
+              "reader-follows-a-fork",
+              "A reader takes a restored site's charges, and so loses the proof of the restore",
+              "ledger/dedup/StreamBatch",
+              "StreamMark.disagree(checksum, cursor.checksum())",
+              "false",
+              new TestClass("ledger/LedgerTest")));
 
   private DuplicateBugs() {}
 }
