@@ -24,9 +24,11 @@
     <module>service/node</module>
     <module>client</module>
     <module>service/server</module>
+    <module>service/local</module>
     <module>testing/workload</module>
     <module>testing/simulator</module>
     <module>testing/bench</module>
+    <module>testing/commands</module>
     <module>testing/documents</module>
     <module>cli</module>
   </modules>
@@ -36,6 +38,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- testing/tools/long-tests runs these, and the tests on real processes. -->
     <excludedGroups>long</excludedGroups>
+    <!-- Leaves out the tarballs, and the library's sources and Javadoc. -->
+    <skipPackages>false</skipPackages>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
@@ -94,6 +98,11 @@
       </dependency>
       <dependency>
         <groupId>dev.escrow</groupId>
+        <artifactId>escrow-local</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.escrow</groupId>
         <artifactId>escrow-workload</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -105,6 +114,11 @@
       <dependency>
         <groupId>dev.escrow</groupId>
         <artifactId>escrow-bench</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.escrow</groupId>
+        <artifactId>escrow-commands</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -224,6 +238,38 @@
             <execution>
               <goals>
                 <goal>generate</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.4.0</version>
+          <configuration>
+            <skipSource>${skipPackages}</skipSource>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>jar-no-fork</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.12.0</version>
+          <configuration>
+            <skip>${skipPackages}</skip>
+            <doclint>all,-missing</doclint>
+            <excludePackageNames>dev.escrow.api.v1</excludePackageNames>
+            <detectOfflineLinks>false</detectOfflineLinks>
+            <quiet>true</quiet>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>jar</goal>
               </goals>
             </execution>
           </executions>
@@ -380,6 +426,9 @@
           <name>quick</name>
         </property>
       </activation>
+      <properties>
+        <skipPackages>true</skipPackages>
+      </properties>
       <build>
         <plugins>
           <plugin>

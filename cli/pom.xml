@@ -12,19 +12,21 @@
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>
-      <artifactId>escrow-bench</artifactId>
+      <artifactId>escrow-client</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.escrow</groupId>
-      <artifactId>escrow-client</artifactId>
+      <artifactId>escrow-local</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.escrow</groupId>
       <artifactId>escrow-server</artifactId>
     </dependency>
+    <!-- A node's package leaves this out, with the bench and the simulator, so no code here may use them. -->
     <dependency>
       <groupId>dev.escrow</groupId>
-      <artifactId>escrow-simulator</artifactId>
+      <artifactId>escrow-commands</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -90,6 +92,49 @@
             </manifest>
           </archive>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <configuration>
+          <skipAssembly>${skipPackages}</skipAssembly>
+          <outputDirectory>${project.parent.basedir}/target</outputDirectory>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <tarLongFileMode>posix</tarLongFileMode>
+          <overrideUid>0</overrideUid>
+          <overrideGid>0</overrideGid>
+          <overrideUserName>root</overrideUserName>
+          <overrideGroupName>root</overrideGroupName>
+        </configuration>
+        <executions>
+          <execution>
+            <id>full</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>escrow-${project.version}</finalName>
+              <descriptors>
+                <descriptor>src/assembly/full.xml</descriptor>
+              </descriptors>
+            </configuration>
+          </execution>
+          <execution>
+            <id>node</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>escrow-node-${project.version}</finalName>
+              <descriptors>
+                <descriptor>src/assembly/node.xml</descriptor>
+              </descriptors>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

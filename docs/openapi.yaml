@@ -652,13 +652,14 @@ components:
       examples: [req_iad_01h455vb4pex5vsknk084sn02q, req_us-east-1_01h455vb4pex5vsknk084sn02q]
     Status:
       type: object
-      required: [site, name, number, ready, leads, leader, term, applied_index, members,
+      required: [site, name, number, ready, version, leads, leader, term, applied_index, members,
                  lag, reach, fenced, counting, alarms, counters]
       additionalProperties: false
       properties:
         site: {type: string}
         name: {type: string}
         number: {type: integer, description: "Its position in its site, from 0."}
+        version: {type: string, description: "The release that the node runs."}
         ready: {type: boolean}
         leads: {type: boolean}
         leader: {type: integer, description: "The number of the leader, or -1."}

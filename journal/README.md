@@ -261,6 +261,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 
 | Entry | Status |
 |---|---|
+| [Packaging a node without the simulator](packaging.md) | Stands |
 | [Converting the previous release's data](migration.md) | Stands |
 | [Nodes on restricted machines](restricted-machines.md) | Stands |
 | [The console](console.md) | Stands |

@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.escrow</groupId>
+      <artifactId>escrow-local</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
       <artifactId>escrow-server</artifactId>
     </dependency>
     <dependency>
@@ -24,18 +28,4 @@
       <artifactId>escrow-workload</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-      </resource>
-      <resource>
-        <directory>../workloads</directory>
-        <includes>
-          <include>wan-12.json</include>
-        </includes>
-      </resource>
-    </resources>
-  </build>
 </project>

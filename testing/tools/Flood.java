@@ -1,7 +1,7 @@
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
-import dev.escrow.bench.demo.DemoFile;
+import dev.escrow.local.DemoFile;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.client.core.AttemptListener;
 import org.HdrHistogram.Histogram;

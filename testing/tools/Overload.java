@@ -2,7 +2,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
-import dev.escrow.bench.cluster.Layout;
+import dev.escrow.local.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.wan.Impairment;

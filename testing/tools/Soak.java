@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
-import dev.escrow.bench.cluster.Layout;
+import dev.escrow.local.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.wan.Impairment;

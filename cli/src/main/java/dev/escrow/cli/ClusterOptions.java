@@ -1,7 +1,7 @@
 package dev.escrow.cli;
 
-import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.local.DemoFile;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 /** Where the cluster is: the running demo, unless addresses or a cluster file are given. */
 final class ClusterOptions {
   @Option(names = "--dir", paramLabel = "DIR", description = "The demo's folder (default: .demo).")
-  Path dir = DemoCommand.DEFAULT_DIR;
+  Path dir = DemoFile.DEFAULT_FOLDER;
 
   @Option(names = "--site", paramLabel = "SITE", description = "The site to ask.")
   @Nullable String site;

@@ -1,7 +1,7 @@
 package dev.escrow.cli;
 
-import dev.escrow.bench.cluster.Layout;
 import dev.escrow.host.NodeId;
+import dev.escrow.local.Layout;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SecretFiles;

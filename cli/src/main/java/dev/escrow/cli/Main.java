@@ -1,8 +1,13 @@
 package dev.escrow.cli;
 
+import dev.escrow.server.config.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,10 +20,18 @@ import picocli.CommandLine.ScopeType;
     description = "Prepaid units that can be spent at any site, even one that is cut off.",
     footer = {"", "Start with: ./escrow demo"})
 public final class Main {
+  /** The commands that have a jar of their own, which a production node's package leaves out. */
+  private static final Map<String, String> TESTING_COMMANDS =
+      new TreeMap<>(
+          Map.of(
+              "demo", "dev.escrow.commands.DemoCommand",
+              "fault", "dev.escrow.commands.FaultCommand",
+              "bench", "dev.escrow.commands.BenchCommand",
+              "capacity", "dev.escrow.commands.CapacityCommand",
+              "simulate", "dev.escrow.commands.SimulateCommand"));
+
   static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
-          FaultCommand.class,
           BuyCommand.class,
           RedeemCommand.class,
           BalanceCommand.class,
@@ -29,15 +42,12 @@ public final class Main {
           ReopenCommand.class,
           DeclareLostCommand.class,
           ConfirmNodesCommand.class,
-          SimulateCommand.class,
-          CapacityCommand.class,
           SizeCommand.class,
           InitCommand.class,
           NodeCommand.class,
           MigrateCommand.class,
           TrainCommand.class,
-          TokenCommand.class,
-          BenchCommand.class);
+          TokenCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -46,16 +56,42 @@ public final class Main {
       description = "Show this help.")
   boolean help;
 
+  @Option(names = "--version", versionHelp = true, description = "Show this release's version.")
+  boolean version;
+
   private Main() {}
 
   public static void main(String[] args) {
+    String name = args.length > 0 ? args[0] : "";
+    if (TESTING_COMMANDS.containsKey(name) && load(TESTING_COMMANDS.get(name)).isEmpty()) {
+      System.err.printf(
+          "escrow: the package for nodes has no command %s; use escrow-%s.tar.gz%n",
+          name, Release.VERSION);
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     // Reading every command's options would add a fifth to the time that a node takes to start.
-    boolean node = args.length > 0 && args[0].equals("node");
-    System.exit(lineOf(node ? List.of(NodeCommand.class) : COMMANDS).execute(args));
+    System.exit(
+        lineOf(name.equals("node") ? List.of(NodeCommand.class) : installed()).execute(args));
+  }
+
+  /** {@link #COMMANDS}, and the testing commands if their jar is there. */
+  static List<Class<?>> installed() {
+    Stream<Class<?>> testing =
+        TESTING_COMMANDS.values().stream().map(Main::load).flatMap(Optional::stream);
+    return Stream.concat(COMMANDS.stream(), testing).toList();
+  }
+
+  private static Optional<Class<?>> load(String className) {
+    try {
+      return Optional.of(Class.forName(className));
+    } catch (ClassNotFoundException _) {
+      return Optional.empty();
+    }
   }
 
   static CommandLine lineOf(List<Class<?>> commands) {
     var line = new CommandLine(new Main());
+    line.getCommandSpec().version("escrow " + Release.VERSION);
     commands.forEach(line::addSubcommand);
     // An ID may begin with '@', which would otherwise name a file of arguments.
     return line.setExpandAtFiles(false)

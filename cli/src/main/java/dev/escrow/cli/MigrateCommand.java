@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import dev.escrow.local.DemoFile;
 import dev.escrow.server.migrate.DemoMigration;
 import dev.escrow.server.migrate.Migration;
 import dev.escrow.server.migrate.OldInstall;
@@ -95,7 +96,7 @@ final class MigrateCommand implements Callable<Integer> {
       throw new IllegalArgumentException("name a step, such as export; see --help");
     }
     Path old = required(from, "--from");
-    Path demo = Objects.requireNonNullElse(dir, DemoCommand.DEFAULT_DIR);
+    Path demo = Objects.requireNonNullElse(dir, DemoFile.DEFAULT_FOLDER);
     new DemoMigration(demo, System.out::println).run(old);
     System.out.println("Done. Start " + demo + " with ./escrow demo and the options that it had.");
   }

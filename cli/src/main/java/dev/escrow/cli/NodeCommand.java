@@ -7,6 +7,7 @@ import dev.escrow.host.Host;
 import dev.escrow.ledger.model.Digest;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.local.Rehearsal;
 import dev.escrow.node.Node;
 import dev.escrow.server.Logging;
 import dev.escrow.server.NodeBackend;
@@ -14,9 +15,9 @@ import dev.escrow.server.Server;
 import dev.escrow.server.Settings;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.Editions;
+import dev.escrow.server.config.Release;
 import dev.escrow.server.machine.DataFolder;
 import dev.escrow.server.machine.HeapPrefault;
-import dev.escrow.simulator.Rehearsal;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
 import java.lang.management.ManagementFactory;
@@ -145,6 +146,7 @@ final class NodeCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
 
     ClusterFile file = ClusterFile.read(config);
+    LoggerFactory.getLogger(Server.class).info("Starting {} on escrow {}", name, Release.VERSION);
     boolean cached = hasStartupCache();
     // A restart is urgent, and replaying the log warms the ledger's code anyway.
     if (!cached || DataFolder.isNew(data)) {

@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.api.BearerToken;
-import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.local.DemoFile;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
 import dev.escrow.server.config.ClusterFile;
@@ -61,7 +61,7 @@ final class Operator {
   private static final String LOSSES = "/v1/losses";
 
   @Option(names = "--dir", paramLabel = "DIR", description = "The demo's folder (default: .demo).")
-  Path dir = DemoCommand.DEFAULT_DIR;
+  Path dir = DemoFile.DEFAULT_FOLDER;
 
   @Option(
       names = "--config",

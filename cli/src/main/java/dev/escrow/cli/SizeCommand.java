@@ -2,10 +2,13 @@ package dev.escrow.cli;
 
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.server.config.ClusterFile;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,13 +60,20 @@ final class SizeCommand implements Runnable {
               + " file, whose IDs it keeps too.")
   double copied;
 
-  @Option(names = "--retention", paramLabel = "SECONDS", description = "retention_s.")
-  long retentionSeconds = Topology.DEFAULT_RETENTION_SECONDS;
+  @Option(
+      names = "--retention",
+      paramLabel = "SECONDS",
+      description = "retention_s (default: that of --config, or else 86400).")
+  @Nullable Long retention;
+
+  @Option(names = "--config", paramLabel = "FILE", description = "The cluster file.")
+  @Nullable Path config;
 
   @Mixin Output output = new Output();
 
   @Override
   public void run() {
+    long retentionSeconds = retentionSeconds();
     if (!(rate > 0 && average >= 0 && average <= rate && retentionSeconds > 0)) {
       throw new IllegalArgumentException(
           "the rate and retention must be positive, and the average no more than the rate");
@@ -101,13 +111,22 @@ final class SizeCommand implements Runnable {
         text.toString());
   }
 
+  private long retentionSeconds() {
+    if (retention != null) {
+      return retention;
+    }
+    return config == null
+        ? Topology.DEFAULT_RETENTION_SECONDS
+        : ClusterFile.read(config).topology().retentionSeconds();
+  }
+
   /** Other sites' load is taken to rise and fall as this site's does. */
   private double averaged(double peak) {
     return average > 0 ? peak * average / rate : peak;
   }
 
   private long ownKeptSeconds() {
-    return IdKind.OWN.keptSeconds(retentionSeconds);
+    return IdKind.OWN.keptSeconds(retentionSeconds());
   }
 
   private Machine machine(Sizing sizing, int memoryGib) {

@@ -31,7 +31,7 @@ import picocli.CommandLine.Mixin;
     },
     footer = {"", "Example: ./escrow status --site iad"})
 final class StatusCommand implements Callable<Integer> {
-  private static final String LINE = "%-12s %-22s %-10s %s";
+  private static final String LINE = "%-12s %-22s %-10s %-15s %s";
   private static final String DOWN = "down";
 
   @Mixin ClusterOptions cluster = new ClusterOptions();
@@ -50,7 +50,7 @@ final class StatusCommand implements Callable<Integer> {
           site,
           address,
           row(site, address, "fenced").put("detail", note),
-          LINE.formatted(site, address, "fenced", note),
+          LINE.formatted(site, address, "fenced", "", note),
           off ? Exit.YES : Exit.NO,
           fenced);
     }
@@ -78,7 +78,7 @@ final class StatusCommand implements Callable<Integer> {
     Set<String> fenced = seen.stream().flatMap(row -> row.fenced().stream()).collect(toSet());
     List<Row> rows =
         seen.stream().map(row -> fenced.contains(row.site()) ? row.asFenced() : row).toList();
-    String heading = LINE.formatted("NODE", "ADDRESS", "STATE", "NOTES");
+    String heading = LINE.formatted("NODE", "ADDRESS", "STATE", "VERSION", "NOTES");
     output.print(
         Map.of("nodes", rows.stream().map(Row::json).toList()),
         rows.stream().map(row -> "\n" + row.text().strip()).collect(joining("", heading, "")));
@@ -105,6 +105,7 @@ final class StatusCommand implements Callable<Integer> {
 
     ObjectNode json = row(status.getSite(), address, state);
     json.put("name", status.getName()).put("leader", status.getLeader());
+    json.put("version", status.getVersion());
     json.put("term", status.getTerm()).putPOJO("reach", reach);
     json.putPOJO("alarms", List.copyOf(status.getAlarmsList()));
     json.putPOJO("counters", new TreeMap<>(status.getCountersMap()));
@@ -112,7 +113,8 @@ final class StatusCommand implements Callable<Integer> {
         status.getSite(),
         address,
         json,
-        LINE.formatted(status.getName(), address, state, String.join("; ", notes)),
+        LINE.formatted(
+            status.getName(), address, state, status.getVersion(), String.join("; ", notes)),
         status.getReady() && notes.isEmpty() ? Exit.YES : Exit.NO,
         status.getFencedList());
   }
@@ -124,7 +126,7 @@ final class StatusCommand implements Callable<Integer> {
         site,
         address,
         row(site, address, state).put("detail", problem.detail()),
-        LINE.formatted(site, address, state, problem.detail()),
+        LINE.formatted(site, address, state, "", problem.detail()),
         silent ? Exit.NO : Exit.BAD_INPUT,
         List.of());
   }

@@ -1,8 +1,8 @@
 package dev.escrow.cli;
 
-import dev.escrow.bench.cluster.Folders;
-import dev.escrow.bench.cluster.Training;
-import dev.escrow.simulator.Rehearsal;
+import dev.escrow.local.Folders;
+import dev.escrow.local.Rehearsal;
+import dev.escrow.local.Training;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
     name = "train",
     description =
         "Make the JVM's ahead-of-time cache, with which nodes start sooner. Once after each build"
-            + " or install is enough, and bench sees to it by itself.",
+            + " or install is enough, and in a checkout bench sees to it by itself.",
     footer = {"", "Example: ./escrow train"})
 final class TrainCommand implements Callable<Void> {
   @Override

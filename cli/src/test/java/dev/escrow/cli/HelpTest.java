@@ -8,7 +8,13 @@ import picocli.CommandLine;
 final class HelpTest {
   @Test
   void everyCommandHasHelpWithAnExample() {
-    assertHelps(Main.lineOf(Main.COMMANDS));
+    assertHelps(Main.lineOf(Main.installed()));
+  }
+
+  @Test
+  void theTestingCommandsAreFoundInTheirOwnJar() {
+    assertThat(Main.lineOf(Main.installed()).getSubcommands())
+        .containsKeys("demo", "fault", "bench", "capacity", "simulate");
   }
 
   private static void assertHelps(CommandLine command) {

@@ -2,7 +2,7 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.escrow.bench.cluster.Folders;
+import dev.escrow.local.Folders;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.MintedId;
-import dev.escrow.bench.demo.DemoFile;
+import dev.escrow.local.DemoFile;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
 import dev.escrow.server.config.Address;

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Reply;
-import dev.escrow.bench.cluster.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.demo.ControlPort;
 import dev.escrow.bench.demo.Demo;
 import dev.escrow.bench.demo.Order;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.local.Layout;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

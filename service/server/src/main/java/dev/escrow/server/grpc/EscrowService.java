@@ -19,6 +19,7 @@ import dev.escrow.api.v1.RedeemRequest;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.StatusRequest;
 import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.server.config.Release;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.View;
 import io.grpc.Context;
@@ -79,6 +80,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
             .setSite(view.site())
             .setName(view.name())
             .setNumber(view.number())
+            .setVersion(Release.VERSION)
             .setReady(view.ready())
             .setLeader(view.status().leader())
             .setTerm(view.status().term())

@@ -9,6 +9,7 @@ import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.AdminApi;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.Release;
 import dev.escrow.server.ingress.HotAccounts;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.View;
@@ -163,6 +164,7 @@ final class Responses {
     out.writeStringField("site", view.site());
     out.writeStringField("name", view.name());
     out.writeNumberField("number", view.number());
+    out.writeStringField("version", Release.VERSION);
     out.writeBooleanField("ready", view.ready());
     out.writeBooleanField("leads", view.leads());
     out.writeNumberField("leader", view.status().leader());

@@ -7,6 +7,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle;
+import dev.escrow.server.config.Release;
 import dev.escrow.store.Store;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -17,6 +18,8 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSna
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -160,6 +163,11 @@ public final class Metrics {
     var status = view.status();
     var identity = gauge("escrow_node_identity", "Always 1; its labels say which node this is.");
     identity.dataPoint(point(1, "site", view.site(), "node", view.name()));
+    var build =
+        InfoSnapshot.builder()
+            .name("escrow_build")
+            .help("Always 1; its label says which release this node runs.")
+            .dataPoint(new InfoDataPointSnapshot(Labels.of("version", Release.VERSION)));
     var lag = gauge("escrow_member_lag_entries", "Log entries that a member lacks; leader only.");
     status
         .progress()
@@ -184,6 +192,7 @@ public final class Metrics {
     }
     return List.of(
         identity.build(),
+        build.build(),
         awaited.build(),
         lag.build(),
         reach.build(),

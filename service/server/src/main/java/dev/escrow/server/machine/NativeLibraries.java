@@ -24,7 +24,7 @@ public final class NativeLibraries {
   }
 
   private static String alarm(String library, String effect, Throwable cause) {
-    return "this node cannot load its native %s library, so it %s; install cli/target/lib/native on a file system that is not noexec, and restart it (%s)"
+    return "this node cannot load its native %s library, so it %s; install its folder lib/native on a file system that is not noexec, and restart it (%s)"
         .formatted(library, effect, cause.getMessage());
   }
 }

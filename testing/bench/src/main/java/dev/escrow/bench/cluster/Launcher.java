@@ -2,6 +2,7 @@ package dev.escrow.bench.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +57,9 @@ final class Launcher {
       // them.
       program.addAll(List.of("nice", "-n", "10"));
     }
-    String home = System.getenv().getOrDefault("ESCROW_HOME", ".");
-    program.add(Path.of(home, "escrow").toAbsolutePath().toString());
+    Path home = Path.of(System.getenv().getOrDefault("ESCROW_HOME", ".")).toAbsolutePath();
+    Path packaged = home.resolve("bin/escrow");
+    program.add((Files.exists(packaged) ? packaged : home.resolve("escrow")).toString());
   }
 
   /** A heap that grows under load is collected often, and each new page is a fault in a pause. */

@@ -2,6 +2,7 @@ package dev.escrow.bench.cluster;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import dev.escrow.local.Folders;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;

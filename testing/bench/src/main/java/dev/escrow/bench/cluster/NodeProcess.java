@@ -1,6 +1,8 @@
 package dev.escrow.bench.cluster;
 
 import dev.escrow.host.NodeId;
+import dev.escrow.local.Endpoint;
+import dev.escrow.local.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;

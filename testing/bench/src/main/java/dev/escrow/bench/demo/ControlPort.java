@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.escrow.local.DemoFile;
 import dev.escrow.server.config.SetupException;
 import java.io.IOException;
 import java.net.ConnectException;

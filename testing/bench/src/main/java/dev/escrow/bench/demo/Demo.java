@@ -1,8 +1,9 @@
 package dev.escrow.bench.demo;
 
-import dev.escrow.bench.cluster.Endpoint;
-import dev.escrow.bench.cluster.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
+import dev.escrow.local.DemoFile;
+import dev.escrow.local.Endpoint;
+import dev.escrow.local.Layout;
 import dev.escrow.server.config.JsonFiles;
 import java.io.IOException;
 import java.net.URI;

@@ -1,11 +1,11 @@
 package dev.escrow.bench.run;
 
-import dev.escrow.bench.cluster.Credentials;
-import dev.escrow.bench.cluster.Endpoint;
-import dev.escrow.bench.cluster.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.LocalCluster.Extra;
 import dev.escrow.bench.cluster.NodeProcess;
+import dev.escrow.local.Credentials;
+import dev.escrow.local.Endpoint;
+import dev.escrow.local.Layout;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.workload.faults.FaultSchedule;

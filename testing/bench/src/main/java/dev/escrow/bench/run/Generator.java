@@ -1,7 +1,7 @@
 package dev.escrow.bench.run;
 
-import dev.escrow.bench.cluster.Credentials;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.local.Credentials;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
 import dev.escrow.server.config.ClusterFile;

@@ -1,6 +1,6 @@
 package dev.escrow.bench.run;
 
-import dev.escrow.bench.cluster.Endpoint;
+import dev.escrow.local.Endpoint;
 import dev.escrow.workload.faults.NodeRef;
 import java.time.Duration;
 import java.util.HashMap;

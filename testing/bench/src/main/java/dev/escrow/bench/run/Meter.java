@@ -2,7 +2,7 @@ package dev.escrow.bench.run;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.escrow.bench.cluster.Endpoint;
+import dev.escrow.local.Endpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

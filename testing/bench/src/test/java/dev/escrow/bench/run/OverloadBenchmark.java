@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
-import dev.escrow.bench.cluster.Folders;
-import dev.escrow.bench.cluster.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.client.core.AttemptListener;
+import dev.escrow.local.Folders;
+import dev.escrow.local.Layout;
 import dev.escrow.workload.check.Waits;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
-package dev.escrow.cli;
+package dev.escrow.commands;
 
 import dev.escrow.bench.demo.ControlPort;
-import dev.escrow.bench.demo.DemoFile;
 import dev.escrow.bench.demo.Order;
+import dev.escrow.local.DemoFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -21,7 +21,7 @@ final class FaultCommand {
       paramLabel = "DIR",
       scope = ScopeType.INHERIT,
       description = "The demo's folder (default: .demo).")
-  Path dir = DemoCommand.DEFAULT_DIR;
+  Path dir = DemoFile.DEFAULT_FOLDER;
 
   enum Disk {
     INTACT,

@@ -1,4 +1,4 @@
-package dev.escrow.bench.cluster;
+package dev.escrow.local;
 
 import static dev.escrow.server.config.Address.loopback;
 
@@ -18,7 +18,7 @@ import java.util.List;
  * system hands to outgoing connections, in blocks that a cluster claims by listening just below the
  * block. The first block has HTTP from 8100, gRPC from 8200 and peers from 8300.
  */
-final class Ports implements Closeable {
+public final class Ports implements Closeable {
   private static final int FIRST = 8100;
   private static final int LAST = 32_000;
   private static final int NODES_PER_BLOCK = 100;
@@ -26,7 +26,7 @@ final class Ports implements Closeable {
 
   private final List<ServerSocket> claims = new ArrayList<>();
 
-  Ports(int nodes) throws IOException {
+  public Ports(int nodes) throws IOException {
     for (int base = FIRST; claims.size() * NODES_PER_BLOCK < nodes; base += BLOCK) {
       if (base > LAST) {
         close();
@@ -36,12 +36,12 @@ final class Ports implements Closeable {
     }
   }
 
-  List<ClusterFile.Site> sites(Layout layout) {
+  public List<ClusterFile.Site> sites(Layout layout) {
     List<NodeId> ids = layout.nodes();
     return layout.describe(id -> member(layout.name(id), ids.indexOf(id)));
   }
 
-  Member member(String name, int node) {
+  public Member member(String name, int node) {
     int http = claims.get(node / NODES_PER_BLOCK).getLocalPort() + 1 + node % NODES_PER_BLOCK;
     return new Member(
         name,

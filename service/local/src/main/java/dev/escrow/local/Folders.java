@@ -1,4 +1,4 @@
-package dev.escrow.bench.cluster;
+package dev.escrow.local;
 
 import java.io.IOException;
 import java.nio.file.Files;

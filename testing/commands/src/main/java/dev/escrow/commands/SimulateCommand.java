@@ -1,4 +1,4 @@
-package dev.escrow.cli;
+package dev.escrow.commands;
 
 import dev.escrow.ledger.steward.Placement;
 import dev.escrow.server.Logging;

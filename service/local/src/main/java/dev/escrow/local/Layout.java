@@ -1,4 +1,4 @@
-package dev.escrow.bench.cluster;
+package dev.escrow.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -79,7 +79,7 @@ public record Layout(List<String> sites, List<Integer> nodeCounts, int[][] rttMi
   }
 
   /** The sites as a cluster file lists them. */
-  List<ClusterFile.Site> describe(Function<NodeId, ClusterFile.Member> member) {
+  public List<ClusterFile.Site> describe(Function<NodeId, ClusterFile.Member> member) {
     List<ClusterFile.Site> described = new ArrayList<>();
     for (String name : sites) {
       var members = nodes().stream().filter(id -> id.site() == site(name)).map(member);

@@ -1,4 +1,4 @@
-package dev.escrow.bench.cluster;
+package dev.escrow.local;
 
 import dev.escrow.server.config.ClusterFile.Member;
 import java.io.IOException;

@@ -1,9 +1,9 @@
-package dev.escrow.cli;
+package dev.escrow.commands;
 
-import dev.escrow.bench.cluster.Credentials;
-import dev.escrow.bench.cluster.Folders;
 import dev.escrow.bench.run.Bench;
 import dev.escrow.bench.run.Outcome;
+import dev.escrow.local.Credentials;
+import dev.escrow.local.Folders;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.workload.load.Shard;
 import dev.escrow.workload.model.Workload;
@@ -69,7 +69,7 @@ final class BenchCommand implements Callable<Integer> {
   boolean tls;
 
   @Option(
-      names = "--cluster",
+      names = {"--cluster", "--config"},
       paramLabel = "FILE",
       description = "Aim at this running cluster, which must not have seen the workload before.")
   @Nullable Path clusterFile;

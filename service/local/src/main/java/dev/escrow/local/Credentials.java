@@ -1,4 +1,4 @@
-package dev.escrow.bench.cluster;
+package dev.escrow.local;
 
 import dev.escrow.api.BearerToken;
 import dev.escrow.client.EscrowClient;
@@ -44,7 +44,7 @@ public final class Credentials {
   }
 
   /** Credentials that allow every call, signed with the keys in a file that is made if need be. */
-  static Credentials issue(Path keys, @Nullable Path authority) {
+  public static Credentials issue(Path keys, @Nullable Path authority) {
     if (!Files.exists(keys)) {
       Keyring.fresh().write(keys);
     }

@@ -1,4 +1,4 @@
-package dev.escrow.bench.cluster;
+package dev.escrow.local;
 
 import static java.util.Objects.requireNonNull;
 

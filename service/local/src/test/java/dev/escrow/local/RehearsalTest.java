@@ -1,4 +1,4 @@
-package dev.escrow.simulator;
+package dev.escrow.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

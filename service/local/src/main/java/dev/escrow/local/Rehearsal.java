@@ -1,4 +1,4 @@
-package dev.escrow.simulator;
+package dev.escrow.local;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;

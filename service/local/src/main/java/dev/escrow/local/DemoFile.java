@@ -1,4 +1,4 @@
-package dev.escrow.bench.demo;
+package dev.escrow.local;
 
 import dev.escrow.server.config.JsonFiles;
 import dev.escrow.server.config.SetupException;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ca the PEM file to trust, if the demo uses TLS
  * @param sites each site's HTTP addresses
- * @param control where to POST an {@link Order}, with the token
+ * @param control where to POST an order for a fault, with the token
  */
 public record DemoFile(
     String token,
@@ -23,7 +23,9 @@ public record DemoFile(
     Map<String, List<String>> grpc,
     URI control) {
 
-  static Path in(Path folder) {
+  public static final Path DEFAULT_FOLDER = Path.of(".demo");
+
+  public static Path in(Path folder) {
     return folder.resolve("demo.json");
   }
 

@@ -1,10 +1,11 @@
-package dev.escrow.cli;
+package dev.escrow.commands;
 
-import dev.escrow.bench.cluster.Endpoint;
-import dev.escrow.bench.cluster.Layout;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.demo.Demo;
+import dev.escrow.local.DemoFile;
+import dev.escrow.local.Endpoint;
+import dev.escrow.local.Layout;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -22,8 +23,6 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     footer = {"", "Example: ./escrow demo --sites iad,fra,sin,syd --nodes 5"})
 final class DemoCommand implements Callable<Void> {
-  static final Path DEFAULT_DIR = Path.of(".demo");
-
   @Option(
       names = "--sites",
       split = ",",
@@ -44,7 +43,7 @@ final class DemoCommand implements Callable<Void> {
       names = "--dir",
       paramLabel = "DIR",
       description = "Holds the data and the logs. The same one resumes the same data.")
-  Path dir = DEFAULT_DIR;
+  Path dir = DemoFile.DEFAULT_FOLDER;
 
   // Shows the nodes as they are deployed. The gain was not measured. It is off so that curl and a
   // browser work without the demo's authority. Turn it on to try a caller's TLS settings. See
@@ -107,7 +106,7 @@ final class DemoCommand implements Callable<Void> {
 
         Ready. Ctrl-C stops every node.
         """,
-        dir.equals(DEFAULT_DIR) ? "" : " --dir " + dir,
+        dir.equals(DemoFile.DEFAULT_FOLDER) ? "" : " --dir " + dir,
         near,
         far,
         cluster.credentials().token(),
