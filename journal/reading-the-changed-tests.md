@@ -52,6 +52,6 @@ Of the ten that remain, none rests on either assumption, and we found no way rou
 ## A replayed ID that was not copied
 
 One story of `BeyondTheFaultModelTest` is outside the fault model only by its letter. A connected steward replays its own charge to another site, and is lost before the stream has left.
-Only one site is lost, and a survivor has a record of the charge, so a design could keep it: that site could hand the record to its own index. It is therefore listed as an open bug.
+Only one site is lost, and a survivor has a record of the charge, so a design could keep it: that site could hand the record to its own index. It was therefore listed as an open bug, and [has since been cured](replayed-charges.md).
 
 The stories of three lost sites are a chosen price and no impossibility, since more copies would cure them. Only those of sites that are destroyed while cut off cannot be cured.

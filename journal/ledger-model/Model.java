@@ -28,7 +28,8 @@ public class Model {
     RECOVER_BEFORE_FENCE_IS_KNOWN, ONLY_STEWARD_RECOVERS, SETTLE_WITH_OPEN_VOIDS, SETTLE_BEFORE_RECOVERED,
     SETTLED_AHEAD_OF_SWEEP, FORGET_ONE_EARLY, FORGET_BY_GENERATION, HEARD_BEFORE_RESTATED, SELL_WITHOUT_TOKEN, TOKEN_AHEAD_OF_IDS,
     WRITE_OFF_OMITS_DUE, GRANT_AND_ITS_COPY, RESTATE_BEFORE_COPIES,
-    REFUND_ADDS, REFUND_AT_ONE_PAYER, REFUND_UNANNOUNCED, REFUND_ANY_USE, REPORT_LEAVES_TICK, RECALL_TO_REFUSE
+    REFUND_ADDS, REFUND_AT_ONE_PAYER, REFUND_UNANNOUNCED, REFUND_ANY_USE, REPORT_LEAVES_TICK, RECALL_TO_REFUSE,
+    REPLAYS_NOT_RECOVERED
   }
 
   static final int SITES = 7, STEP = 10, URGENT = 0, BULK = 1, STREAM = 2, LANES = 3, MINTED = -1;
@@ -130,6 +131,7 @@ public class Model {
     Marks logged;
     int settled = -1, ownEnd, lastAsk;
     List<Open> asks = List.of();
+    long replayed;
     // On its disk.
     long stored, ghostOwed, ghostSecondHand;
     int[] fetched = new int[SITES];
@@ -149,6 +151,8 @@ public class Model {
       ownEnd = site.end();
       lastAsk = site.lastAsk;
       asks = List.copyOf(site.asks);
+      replayed = 0;
+      for (Charge c : site.replayNotes) if (c.gen() > site.forgotten() && bug != Bug.REPLAYS_NOT_RECOVERED) replayed |= c.bit();
       for (long rest = stored; rest != 0; rest &= rest - 1) if (first(rest).gen() <= site.forgotten()) stored &= ~Long.lowestOneBit(rest);
       compared &= stored;
       matches.removeIf(this::isDone);
@@ -173,16 +177,16 @@ public class Model {
     void store(Charge c) { if (c.id % RANGES == range) { stored |= c.bit(); ghostOwed |= c.bit(); ghostSecondHand &= ~c.bit(); } }
     boolean reaches(int s) { return sites[s].running && sites[s].active && (s == site.me || !stopped[link(s, site.me, STREAM)]); }
 
-    boolean recover(int member, int replica) { // 10: fetches what that node stores of fenced payers.
+    boolean recover(int member, int replica) { // 10: fetches what that node stores, or its site has replayed, of fenced payers.
       IndexNode source = sites[member].nodes[range][replica];
       int bit = 1 << member * REPLICAS + replica;
       if (config.fenced == 0 || !config.has(member) || (recoveredFrom & bit) != 0 || !reaches(member)) return false;
       if (!reads(config, site.me, BITS[config.fenced][0]) || bug == Bug.ONLY_STEWARD_RECOVERS && config.steward() != site.me) return false;
       if (!config.equals(source.config) && bug != Bug.RECOVER_BEFORE_FENCE_IS_KNOWN) return false;
-      long records = source.stored & paidBy(config.fenced);
+      long records = (source.stored | source.replayed) & paidBy(config.fenced);
       ghostSecondHand |= records & source.ghostOwed & ~ghostOwed;
-      ghostOwed |= records & source.ghostOwed;
-      stored |= records;
+      ghostOwed |= records & (source.ghostOwed | source.site.ghostReplayed) & ofRange(range);
+      stored |= records & ofRange(range);
       recoveredFrom |= bug == Bug.RECOVER_FROM_ONE_NODE ? (1 << REPLICAS) - 1 << member * REPLICAS : bit;
       return true;
     }
@@ -244,7 +248,7 @@ public class Model {
     boolean running, active, deciding, token, mustRestate, owesTotals;
     int gen, tick, elapsed, settled = -1, heardFrom, saleIds, barriers;
     final int[] ready = filled(-1), fencesKnownAt = new int[SITES];
-    long ghostPast;
+    long ghostPast, ghostReplayed;
     // As a payer.
     int held, sold, spent, returned, refunded, released, lastPosition, offset, ghostUnannounced;
     final int[] net = new int[SITES];
@@ -362,7 +366,13 @@ public class Model {
           }
           ghostCarriers.merge(g.grant, 1 << me, (a, b) -> a | b);
         }
-        case Verdict v -> { parked.remove(v.ask); if (v.replay != null) replayNotes.add(v.replay); ghostVerdict = v; }
+        case Verdict v -> {
+          parked.remove(v.ask);
+          ghostVerdict = v;
+          if (v.replay != null) replayNotes.add(v.replay);
+          if (v.replay != null && !config.lost(v.replay.payer)) ghostReplayed |= v.replay.bit();
+          ghostLateReplay |= v.replay != null && config.lost(v.replay.payer) && (fenced >> from & 1) != 0; // A recovery may or may not find it.
+        }
       }
       advance();
     }
@@ -729,6 +739,7 @@ public class Model {
   int[] survivors() { return BITS[(1 << size) - 1 & ~fenced]; }
   Charge first(long records) { return facts.get(Long.numberOfTrailingZeros(records)).c; }
   long paidBy(int payers) { long all = 0; for (int s : BITS[payers]) all |= chargesOf[s]; return all; }
+  long ofRange(int range) { long all = 0; for (int id = range; id < chargesFor.length; id += RANGES) all |= chargesFor[id]; return all; }
   List<Integer> anyList() {
     List<Integer> list = new ArrayList<>();
     for (int s = 0; s < SITES; s++) list.add(pick(s + 1), s);
@@ -931,7 +942,7 @@ public class Model {
   final Map<Ask, Integer> ghostCarriers = new HashMap<>();
   final Set<Ask> ghostWinners = new HashSet<>();
   long ghostEverStored;
-  boolean ghostSettledLost, ghostLongUnreported, ghostDiskLost;
+  boolean ghostSettledLost, ghostLongUnreported, ghostDiskLost, ghostLateReplay;
   int ghostFounders, ghostSaleIds, ghostVoiders;
   Verdict ghostVerdict;
   final Set<Ask> ghostOwn = new HashSet<>();
@@ -974,10 +985,11 @@ public class Model {
       check(f.c.id != a.id || now - f.time >= steps * STEP || f.afterFence || (earlier & f.c.bit()) == 0, "wrong refusal: the ID was charged");
   }
 
-  /** The records that must be honoured: members' own, and those on an intact disk at a member. */
+  /** The records that must be honoured: members' own, those that a member has replayed, and those on an intact disk at a member. */
   long owed(int lost) {
     long known = paidBy((1 << size) - 1 & ~lost);
     if (lost != 0) for (int i : BITS[(1 << size) - 1 & ~lost]) for (IndexNode[] range : sites[i].nodes) for (IndexNode n : range) known |= n.ghostOwed;
+    for (int i : BITS[(1 << size) - 1 & ~lost]) known |= sites[i].ghostReplayed;
     return known;
   }
   int coveredBy(long among, Charge c) {
@@ -1058,7 +1070,7 @@ public class Model {
     for (Fact f : facts) {
       int covered = coveredBy(known, f.c), paid = 0, most = 0, holders = 0;
       boolean isKnown = (known & f.c.bit()) != 0, lost = (fenced >> f.c.payer & 1) != 0;
-      mostKept[f.c.payer] += isKnown ? f.c.units - covered : ghostDiskLost ? f.c.units : 0;
+      mostKept[f.c.payer] += isKnown ? f.c.units - covered : ghostDiskLost || ghostLateReplay ? f.c.units : 0;
       for (int x : BITS[fenced]) ghostSettledLost |= !isKnown && f.c.gen() <= sites[x].settled && (ghostEverStored & f.c.bit()) != 0;
       exactKept[f.c.payer] += isKnown ? f.c.units - covered : 0;
       check(lost || f.returned >= covered, "paid twice: a duplicate stayed");
@@ -1089,7 +1101,7 @@ public class Model {
       check(kept <= mostKept[f], "books: the write-off is too small" + (steward.me >= ghostFounders ? " at a new site" : steward.config.version > 0 ? " after a move" : size > ghostFounders ? " after a join" : "") + (ghostDiskLost ? " with a lost disk" : ""));
       for (int i : survivors()) check(t.sold >= sites[i].latest[f].sold && (t.spent >= sites[i].latest[f].spent), "books: a lost site's totals were not passed on");
       count("fences");
-      if (ghostDiskLost || ghostLongUnreported || !refunds.isEmpty()) continue;
+      if (ghostDiskLost || ghostLateReplay || ghostLongUnreported || !refunds.isEmpty()) continue;
       check(kept >= exactKept[f] - ghostMinted[f], "books: the write-off is too large" + (steward.me >= ghostFounders ? " at a new site" : steward.config.version > 0 ? " after a move" : size > ghostFounders ? " after a join" : ""));
       count(ghostMinted[f] == 0 ? "write-offs checked exactly" : "write-offs checked but for minted spending");
     }

@@ -6,10 +6,13 @@ import dev.escrow.ledger.dedup.ChargeSource;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.IndexReport.Match;
+import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.dedup.OpenAsk;
+import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.RecountInput;
 import dev.escrow.ledger.dedup.RecountPage;
 import dev.escrow.ledger.dedup.Watermarks;
+import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Recount;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.read.Reads;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexPort implements IndexInput, Comparisons.Listener {
   private final LedgerContext site;
+  private final RequestIds ids;
   private final Claims claims;
   private final Steward steward;
   private final Reads reads;
@@ -33,12 +37,14 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
 
   IndexPort(
       LedgerContext site,
+      RequestIds ids,
       Claims claims,
       Steward steward,
       Reads reads,
       Voids voids,
       Recount recount) {
     this.site = site;
+    this.ids = ids;
     this.claims = claims;
     this.steward = steward;
     this.reads = reads;
@@ -81,6 +87,11 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   @Override
   public ChargeSource ownStreams() {
     return site.chargeStreams;
+  }
+
+  @Override
+  public IndexStorage.Page replayedCharges(int slot, Positions floors, long from, int records) {
+    return ids.replayedCharges(slot, floors, from, records);
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
-import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,22 +47,6 @@ class BeyondTheFaultModelTest extends LossStories {
     cutTheStewardOffAndSend(redeem("job", 100));
 
     assertThat(sites.settle(HEIR, redeem("job", 100))).isNotEqualTo(No.INSUFFICIENT);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A site keeps a replayed charge for its own callers, and no index reads that note",
-      withExceptions = AssertionError.class)
-  void anIdThatALostStewardHadReplayedButNotYetCopiedIsNotToldInsufficientAtAThirdSite() {
-    sites = new Sites(4, 50, new NoLoans());
-    sites.settle(STEWARD, order("order", 100));
-    sites.send(STEWARD, redeem("job", 100));
-    Pending retry = sites.send(WEST, redeem("job", 100));
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    Invariants.check(retry.isYes(), "the steward replays its charge");
-    loseAndFence(STEWARD);
-
-    assertThat(sites.settle(EAST, redeem("job", 100))).isNotEqualTo(No.INSUFFICIENT);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Two replicas of one slot's index at every site of an {@link OracleGame}. They lag, crash and lose
@@ -83,6 +84,9 @@ final class FaultyIndexes {
   private final List<Replica> replicas = new ArrayList<>();
   private final List<List<IndexReport>> unlogged = new ArrayList<>();
 
+  /** By site, the charges that it replayed before it knew their payers to be fenced. */
+  private final List<Set<ChargeRecord>> replayed = new ArrayList<>();
+
   boolean hasLostADisk;
 
   FaultyIndexes(Sites sites, int slot, SplittableRandom random) {
@@ -96,6 +100,7 @@ final class FaultyIndexes {
   void addNewSites() {
     for (int site = unlogged.size(); site < sites.count(); site++) {
       unlogged.add(new ArrayList<>());
+      replayed.add(new HashSet<>());
       for (int number = 0; number < REPLICAS; number++) {
         replicas.add(new Replica(site, number));
       }
@@ -110,15 +115,24 @@ final class FaultyIndexes {
     return sites.ledger(site).indexInput().ownStreams();
   }
 
-  /** The records that the sites other than these have on intact disks. */
+  /** The records that the sites other than these have on intact disks, or have replayed. */
   Set<ChargeRecord> copiesWithout(int lost) {
     Set<ChargeRecord> copies = new HashSet<>();
     if (lost != 0) {
       replicas.stream()
           .filter(it -> (lost >> it.site & 1) == 0)
           .forEach(it -> copies.addAll(it.owed));
+      IntStream.range(0, replayed.size())
+          .filter(site -> (lost >> site & 1) == 0)
+          .forEach(site -> copies.addAll(replayed.get(site)));
     }
     return copies;
+  }
+
+  void noteReplay(int site, ChargeRecord charge) {
+    if (!sites.ledger(site).topology().roster().isFenced(charge.payer())) {
+      replayed.get(site).add(charge);
+    }
   }
 
   List<ChargeRecord> storedAt(int site, int number) {

@@ -24,11 +24,11 @@ import dev.escrow.ledger.steward.InsufficiencyProof;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +57,9 @@ final class Oracle {
     boolean isSold;
     @Nullable Answer answer;
 
+    /** The charge with which a steward has answered it. */
+    @Nullable ChargeRecord replay;
+
     Call(int site, Request request) {
       this.site = site;
       this.request = request;
@@ -81,7 +84,7 @@ final class Oracle {
 
   private final Sites sites;
   private final Key account;
-  private final IntFunction<Set<ChargeRecord>> copiesWithout;
+  private final FaultyIndexes indexes;
   private final Map<String, Integer> counts;
   private final List<Map<Long, Call>> open = new ArrayList<>();
   private final List<Debt> debts = new ArrayList<>();
@@ -92,17 +95,10 @@ final class Oracle {
 
   private long acknowledged;
 
-  /**
-   * @param copiesWithout the records on intact index disks, leaving out those at the given sites
-   */
-  Oracle(
-      Sites sites,
-      Key account,
-      IntFunction<Set<ChargeRecord>> copiesWithout,
-      Map<String, Integer> counts) {
+  Oracle(Sites sites, Key account, FaultyIndexes indexes, Map<String, Integer> counts) {
     this.sites = sites;
     this.account = account;
-    this.copiesWithout = copiesWithout;
+    this.indexes = indexes;
     this.counts = counts;
     for (int site = 0; site < TrueBooks.SITES; site++) {
       open.add(new LinkedHashMap<>());
@@ -126,7 +122,7 @@ final class Oracle {
   }
 
   long balanceWithout(int lost) {
-    return books.balance(lost, copiesWithout.apply(lost));
+    return books.balance(lost, indexes.copiesWithout(lost));
   }
 
   private final class Watcher implements Observer {
@@ -134,6 +130,7 @@ final class Oracle {
     private final long[] skimmed = new long[TrueBooks.SITES];
     private final List<Call> answered = new ArrayList<>();
     private final List<Key> announced = new ArrayList<>();
+    private final Set<Key> saidYesTo = new HashSet<>();
     private @Nullable Entry entry;
     private long position;
 
@@ -192,6 +189,7 @@ final class Oracle {
       }
       enterCharges();
       answered.forEach(this::enterSpending);
+      answered.forEach(this::enterReplay);
       announced.forEach(this::enterSale);
       announced.clear();
       enterGain(requireNonNull(entry), ledger().held(account) - expected);
@@ -252,6 +250,20 @@ final class Oracle {
       }
     }
 
+    /** A site's first yes for a steward's replay binds the members, even if no index has a copy. */
+    private void enterReplay(Call call) {
+      ChargeRecord charge = call.replay;
+      if (charge != null
+          && new Yes(charge.units(), charge.payer(), true).equals(call.answer)
+          && !saidYesTo.contains(call.id())) {
+        indexes.noteReplay(site, charge);
+        count("replays of other sites' charges");
+      }
+      if (call.request instanceof Request.Redeem && call.answer instanceof Yes) {
+        saidYesTo.add(call.id());
+      }
+    }
+
     /** A sale may be announced again, but brings rights only once. */
     private void enterSale(Key id) {
       List<Call> calls =
@@ -298,6 +310,8 @@ final class Oracle {
     private void noteGrant(Message message, Map<Long, Call> calls) {
       if (message instanceof Message.Grant grant && calls.containsKey(grant.ticket())) {
         requireNonNull(calls.get(grant.ticket())).granter = site;
+      } else if (message instanceof Message.Replay replay && calls.containsKey(replay.ticket())) {
+        requireNonNull(calls.get(replay.ticket())).replay = replay.charge();
       } else if (message instanceof Message.GrantCopy) {
         count("copies of grants");
         aGrantWasCopied = true;
@@ -337,7 +351,7 @@ final class Oracle {
   }
 
   private boolean wasCharged(Call call) {
-    Set<ChargeRecord> copies = copiesWithout.apply(fenced);
+    Set<ChargeRecord> copies = indexes.copiesWithout(fenced);
     return books.facts.subList(0, call.chargesBefore).stream()
         .anyMatch(
             fact ->

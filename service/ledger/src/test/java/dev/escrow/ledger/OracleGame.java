@@ -66,7 +66,7 @@ final class OracleGame {
     sites = new Sites(founders, stewards, random.nextBoolean() ? 250 : 50, placement);
     account = new Key(random.nextLong(), random.nextLong());
     indexes = new FaultyIndexes(sites, sites.topology.slotOf(account), random);
-    oracle = new Oracle(sites, account, indexes::copiesWithout, counts);
+    oracle = new Oracle(sites, account, indexes, counts);
     ids = 1 + pick(5);
     amounts = 1 + 3 * pick(2);
     mostPurchased = 6 + 20 * pick(2);

@@ -48,6 +48,7 @@ class OracleTest {
             "duplicates returned",
             "IDs used again",
             "copies of grants",
+            "replays of other sites' charges",
             "refusals after a fence",
             "index disks lost",
             "joins",

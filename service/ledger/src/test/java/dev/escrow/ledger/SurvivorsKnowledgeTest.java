@@ -38,6 +38,41 @@ class SurvivorsKnowledgeTest extends LossStories {
     }
   }
 
+  // IDs that a surviving site has replayed.
+
+  @Test
+  void anIdThatALostStewardHadReplayedButNotYetCopiedIsNotToldInsufficientAtAThirdSite() {
+    sites = new Sites(4, 50, new NoLoans());
+    sites.settle(STEWARD, order("order", 100));
+    sites.send(STEWARD, redeem("job", 100));
+    Pending retry = sites.send(WEST, redeem("job", 100));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    Invariants.check(retry.isYes(), "the steward replays its charge");
+    loseAndFence(STEWARD);
+
+    assertThat(sites.settle(EAST, redeem("job", 100))).isNotEqualTo(No.INSUFFICIENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HEIR, WEST})
+  void aReplayedChargeThatWasNotCopiedIsPaidForOnceAndIsNotWrittenOff(int replayer) {
+    sites = new Sites(4, 50, new NoLoans());
+    sites.settle(STEWARD, order("order", 100));
+    sites.settle(EAST, mintedOrder(EAST, 50));
+    sites.send(STEWARD, redeem("job", 30));
+    Pending retry = sites.send(replayer, redeem("job", 30));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(retry.answer).isEqualTo(new Yes(30, STEWARD, true));
+    sites.reload(replayer);
+    loseAndFence(STEWARD);
+
+    assertThat(sites.settle(EAST, redeem("job", 30))).isInstanceOf(Yes.class);
+    pass(10_000);
+
+    assertThat(heldBySurvivors()).isEqualTo(50);
+    assertThat(sites.ledger(HEIR).books.read(ACME).lost()).isEqualTo(70);
+  }
+
   // IDs that a surviving site has charged.
 
   private void chargeAtWestAndLoseTheSteward() {

@@ -5,6 +5,7 @@ import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Roster;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,13 +221,34 @@ public final class DuplicateIndex {
       return false;
     }
     Positions cursors = storage.cursors();
-    storage.scan(
+    Positions floors =
         Positions.byPayer(
-            payer -> roster().isFenced(payer) ? request.held().of(payer) : Long.MAX_VALUE),
-        request.from(),
-        records,
-        page -> done.accept(new RecoveryPage(request, cursors, page.records(), page.next())));
+            payer -> roster().isFenced(payer) ? request.held().of(payer) : Long.MAX_VALUE);
+    Consumer<IndexStorage.Page> answer =
+        page -> done.accept(new RecoveryPage(request, cursors, page.records(), page.next()));
+    if (request.from() < 0) {
+      answer.accept(withReplayed(List.of(), floors, ~request.from(), records));
+    } else {
+      storage.scan(
+          floors,
+          request.from(),
+          records,
+          page ->
+              answer.accept(
+                  page.next() < IndexStorage.SCAN_END
+                      ? page
+                      : withReplayed(page.records(), floors, 0, records)));
+    }
     return true;
+  }
+
+  /** The charges that this site has replayed follow the stored ones, at negative points. */
+  private IndexStorage.Page withReplayed(
+      List<ChargeRecord> stored, Positions floors, long from, int records) {
+    IndexStorage.Page replayed = input.replayedCharges(slot, floors, from, records - stored.size());
+    return new IndexStorage.Page(
+        Stream.concat(stored.stream(), replayed.records().stream()).toList(),
+        replayed.next() < IndexStorage.SCAN_END ? ~replayed.next() : IndexStorage.SCAN_END);
   }
 
   private Roster roster() {

@@ -12,6 +12,13 @@ public interface IndexInput {
 
   ChargeSource ownStreams();
 
+  /**
+   * Some of the other sites' charges beyond the floors that this site has replayed to its callers.
+   * It pages as {@link IndexStorage#scan} does, but never waits for the disk, so a page may make no
+   * progress.
+   */
+  IndexStorage.Page replayedCharges(int slot, Positions floors, long from, int records);
+
   /** The watermarks that the log last took for the range. */
   Watermarks logged(int slot, int range);
 

@@ -15,7 +15,7 @@ public record RecoveryPage(
     RecoveryRequest request, Positions cursors, List<ChargeRecord> records, long next) {
   public Encoder encode(Encoder out) {
     cursors.encode(request.encode(out));
-    return out.all(records, record -> record.encode(out)).count(next);
+    return out.all(records, record -> record.encode(out)).anySigned(next);
   }
 
   public static RecoveryPage decode(Decoder in) {
@@ -23,6 +23,6 @@ public record RecoveryPage(
         RecoveryRequest.decode(in),
         Positions.decode(in),
         in.all(() -> ChargeRecord.decode(in)),
-        in.count());
+        in.anySigned());
   }
 }

@@ -10,15 +10,15 @@ import dev.escrow.ledger.model.Configuration;
  *
  * @param configuration the source answers only under the same one
  * @param held the asker already has the records up to these positions
- * @param from where in the source's {@link IndexStorage#scan} the page begins
+ * @param from where the page begins: 0, or what the last page said
  */
 public record RecoveryRequest(Configuration configuration, Positions held, long from) {
   public Encoder encode(Encoder out) {
     configuration.encode(out);
-    return held.encode(out).count(from);
+    return held.encode(out).anySigned(from);
   }
 
   public static RecoveryRequest decode(Decoder in) {
-    return new RecoveryRequest(Configuration.decode(in), Positions.decode(in), in.count());
+    return new RecoveryRequest(Configuration.decode(in), Positions.decode(in), in.anySigned());
   }
 }

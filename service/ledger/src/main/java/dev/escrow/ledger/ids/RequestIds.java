@@ -3,6 +3,8 @@ package dev.escrow.ledger.ids;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
@@ -14,6 +16,9 @@ import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.proto.RequestIdsState;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.LedgerStorage;
+import dev.escrow.ledger.state.Spools;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +30,16 @@ public final class RequestIds implements Component {
   private final LedgerContext site;
   private final TimedIds minted;
   private final OwnIds own;
+  private final List<ReplayedCharges> replayedBySlot;
 
   public RequestIds(LedgerContext site, LedgerStorage storage) {
     this.site = site;
     minted = new TimedIds(site, IdKind.MINTED, storage);
     own = new OwnIds(site, storage);
+    replayedBySlot =
+        IntStream.range(0, site.topology.slots())
+            .mapToObj(slot -> new ReplayedCharges(Spools.REPLAYED_CHARGES.on(storage, slot)))
+            .toList();
   }
 
   /** Follows the time of an entry. */
@@ -41,6 +51,9 @@ public final class RequestIds implements Component {
   public void dropForgotten() {
     own.dropForgotten();
     site.chargeStreams.dropForgotten();
+    for (int slot = 0; slot < replayedBySlot.size(); slot++) {
+      replayedBySlot.get(slot).forgetThrough(site.generations.forgotten(slot));
+    }
   }
 
   /** The largest of the ID's charges that replay at this site. */
@@ -78,6 +91,14 @@ public final class RequestIds implements Component {
   /** Keeps a charge with which a steward has answered an ask, so that retries replay it here. */
   public void noteReplay(ChargeRecord charge) {
     own.noteReplay(charge);
+    replayedBySlot
+        .get(site.topology.slotOf(charge.account()))
+        .add(charge, site.generations.current());
+  }
+
+  /** See {@link dev.escrow.ledger.dedup.IndexInput#replayedCharges}. */
+  public IndexStorage.Page replayedCharges(int slot, Positions floors, long from, int records) {
+    return replayedBySlot.get(slot).scan(floors, from, records);
   }
 
   /**
@@ -91,7 +112,11 @@ public final class RequestIds implements Component {
 
   @Override
   public RequestIdsState save() {
-    return RequestIdsState.newBuilder().setMinted(minted.save()).setOwn(own.save()).build();
+    return RequestIdsState.newBuilder()
+        .setMinted(minted.save())
+        .setOwn(own.save())
+        .addAllReplayed(replayedBySlot.stream().map(ReplayedCharges::save).toList())
+        .build();
   }
 
   @Override
@@ -99,5 +124,8 @@ public final class RequestIds implements Component {
     RequestIdsState state = RequestIdsState.parseFrom(saved);
     minted.load(state.getMinted());
     own.load(state.getOwn());
+    for (int slot = 0; slot < state.getReplayedCount(); slot++) {
+      replayedBySlot.get(slot).load(state.getReplayed(slot));
+    }
   }
 }

@@ -16,6 +16,8 @@ public enum Spools {
   /** One for each peer. */
   DEFERRALS(2),
   /** One for each slot. */
+  REPLAYED_CHARGES(4),
+  /** One for each slot. */
   CHARGES(3);
 
   private static final int PER_NAME = 1000;

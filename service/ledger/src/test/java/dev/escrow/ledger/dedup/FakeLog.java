@@ -191,4 +191,9 @@ final class FakeLog implements IndexInput, ChargeSource {
   public OptionalInt checksumAt(int slot, long position) {
     return OptionalInt.of(StreamMark.UNKNOWN);
   }
+
+  @Override
+  public IndexStorage.Page replayedCharges(int slot, Positions floors, long from, int records) {
+    return new IndexStorage.Page(List.of(), IndexStorage.SCAN_END);
+  }
 }

@@ -9,6 +9,13 @@ final class FenceBugs {
   static final List<Bug> ALL =
       List.of(
           new Bug(
+              "replays-not-recovered",
+              "A recovery misses the charges that survivors have only replayed",
+              "ledger/ids/ReplayedCharges",
+              "found.add(charge);",
+              "",
+              new TestClass("ledger/SurvivorsKnowledgeTest")),
+          new Bug(
               "joiner-serves-at-once",
               "A new site serves before every member knows of it",
               "ledger/context/Reconfiguration",
