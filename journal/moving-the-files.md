@@ -29,6 +29,7 @@ It also wrote out the graph of references, so a proposed split could be judged b
 - We expected the cycle of 57 classes to make any order impossible without surgery. The rebuilt ledger was already nearly layered. Its one real knot is `Barriers`, which both the holder and the steward use, and which itself calls `Holdings`.
 - We expected `placement` to lie below `steward`. The policy reads books and the steward knows only the `Placement` interface, so it lies above.
 - Making `base` free of every library failed at once: `Encoder` hands out Protocol Buffers' `ByteString`.
+- We took the renaming of variables for harmless. The migration passes the old log's head to the new code as JSON, so the record component `ballot` was a format. The quick tests passed, and `MigrationIT` caught it.
 
 ## The build's time
 

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 public final class LogExporter {
   /** It has the fields of the new release's LogHead. */
   private record Head(
-      Ballot ballot,
+      Ballot hardState,
       Runs runs,
       Position last,
       Membership membership,
