@@ -8,6 +8,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Reach;
+import dev.escrow.node.config.Timing;
 import dev.escrow.node.detector.LinkStateTable;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.request.Translator;
@@ -146,7 +147,7 @@ final class PacketRouter {
     // The first news of a heal must outlive the leader, or an election keepalive would report the
     // cut anew.
     if (!beacon.isOfBusySite()
-        && (log.leaderSilenceNanos() >= Node.LEADER_DOUBTED_NANOS
+        && (log.leaderSilenceNanos() >= Timing.LEADER_DOUBTED_NANOS
             || node.ledger().view().of(from.site()) == Reach.CUT)) {
       for (int other : keepalive.firstFew()) {
         if (other != host.self().number()) {
@@ -272,7 +273,7 @@ final class PacketRouter {
     switch (kind) {
       case LEADERLESS -> {
         // The first question may come before this node has quite as much reason to doubt.
-        if (node.serving() && !node.leads() && !node.hearsLeader(Node.LEADER_DOUBTED_NANOS / 2)) {
+        if (node.serving() && !node.leads() && !node.hearsLeader(Timing.LEADER_DOUBTED_NANOS / 2)) {
           keepalive.answer(from, in.word(), in.flag());
         }
       }

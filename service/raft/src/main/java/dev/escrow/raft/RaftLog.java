@@ -43,7 +43,6 @@ import dev.escrow.raft.wire.Peers;
 import dev.escrow.raft.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,14 +76,7 @@ public final class RaftLog implements ReplicatedLog {
   /** The version of what it sends to the other nodes of its site. */
   public static final int MESSAGE_FORMAT = Wire.VERSION;
 
-  /** A removed node has this long to learn of its removal, and to pass on its last calls. */
-  private static final long DRAIN_TICKS = 400;
-
   private static final int CHECK_ROOM_EVERY_TICKS = 4;
-  private static final int EXPLAIN_WAIT_AFTER_TICKS = 400;
-
-  /** Any other site that is in reach has vouched for this one by then. */
-  private static final int EXPLAIN_DOUBT_AFTER_TICKS = 60;
 
   /**
    * How the log uses its disk.
@@ -150,21 +142,18 @@ public final class RaftLog implements ReplicatedLog {
   private final CatchUpSource catchUpSource;
   private final Relay relay;
   private final Following following;
+  private final Departures departures;
+  private final Obstacles obstacles;
   private final List<Runnable> awaitingHandOver = new ArrayList<>();
 
   private @Nullable Leadership leadership;
-  private final Map<Integer, Long> lastMemberTick = new HashMap<>();
   private Runnable onLeave = () -> {};
   private Listing file = Listing.NONE;
   private Reign announced = new Reign(NOBODY, 0, false);
   private int successor = NOBODY;
   private boolean loading = true;
 
-  /** It has long heard no leader, and not caught up since, so its log may lack every member. */
-  private boolean outOfTouch;
-
   private long ticks;
-  private long waitingTicks;
   private long handOverDeadlineTick;
   private long heardNanos;
 
@@ -209,6 +198,8 @@ public final class RaftLog implements ReplicatedLog {
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints, recovery::run);
     relay = new Relay(peers, host.loop());
     following = new Following(peers, replica, syncer, consensus, recovery, catchUp, relay, machine);
+    departures = new Departures(replica, this.founders);
+    obstacles = new Obstacles(replica, recovery, rivals, following);
   }
 
   /** Restores the machine from this node's disk, and joins the site. Call it on the loop. */
@@ -382,54 +373,19 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public Optional<Obstacle> obstacle() {
-    if (ready()) {
-      return obstacleToChange();
-    }
-    if (following.cutFromLeader() && !recovery.yields()) {
-      return Optional.of(new Obstacle.BrokenLink());
-    }
-    if (recovery.yields() && rivals.ownRivalIsCertain()) {
-      return Optional.of(new Obstacle.Rival());
-    }
-    int quietTicks = recovery.awaitsWord() ? EXPLAIN_DOUBT_AFTER_TICKS : EXPLAIN_WAIT_AFTER_TICKS;
-    return loading || waitingTicks < quietTicks ? Optional.empty() : recovery.obstacle();
-  }
-
-  private Optional<Obstacle> obstacleToChange() {
-    Membership membership = replica.membership();
-    if (membership.isOutgrownBy(file.wanted())) {
-      return Optional.of(new Obstacle.Outgrown(membership.founders().nodes()));
-    }
-    Members unrecorded = membership.unrecordedReturns(file);
-    if (unrecorded.size() > 0 || membership.returns() > file.returned().size()) {
-      return Optional.of(new Obstacle.UnrecordedReturns(unrecorded.nodes()));
-    }
-    List<Integer> awaited =
-        leadership == null ? List.of() : leadership.sitesAwaitedFor(EXPLAIN_WAIT_AFTER_TICKS);
-    return awaited.isEmpty() ? Optional.empty() : Optional.of(new Obstacle.Unannounced(awaited));
+    return ready() ? obstacles.toChange(file, leadership) : obstacles.toReadiness(loading);
   }
 
   @Override
   public long departed() {
-    long known = bitsOf(founders.nodes()) | bitsOf(lastMemberTick.keySet());
-    return known & ~bitsOf(replica.members().nodes()) & ~bitsOf(replica.committedMembers().nodes());
-  }
-
-  private static long bitsOf(Iterable<Integer> nodes) {
-    long bits = 0;
-    for (int node : nodes) {
-      bits |= 1L << node;
-    }
-    return bits;
+    return departures.departed();
   }
 
   @Override
   public boolean hasLeft(int node) {
     return !file.wanted().contains(node)
-        && !replica.members().contains(node)
-        && ticks - lastMemberTick.getOrDefault(node, -DRAIN_TICKS) >= DRAIN_TICKS
         && recovery.caughtUp()
-        && !outOfTouch;
+        && departures.hasDrained(node, ticks);
   }
 
   /** The newest of the machine's entries that this node holds but has not applied, if any. */
@@ -666,11 +622,8 @@ public final class RaftLog implements ReplicatedLog {
       leadership.tick();
     }
     vouching.tick(consensus.isLeader() ? leadership : null);
-    replica.committedMembers().nodes().forEach(node -> lastMemberTick.put(node, ticks));
-    outOfTouch |= leaderSilenceNanos() >= DRAIN_TICKS * TICK_NANOS;
-    boolean waits =
-        leader() == NOBODY && !recovery.proven() && recovery.restriction() == Restriction.NONE;
-    waitingTicks = waits ? waitingTicks + 1 : 0;
+    departures.tick(ticks, leaderSilenceNanos());
+    obstacles.tick(leader() != NOBODY);
     settle();
   }
 
@@ -764,7 +717,7 @@ public final class RaftLog implements ReplicatedLog {
 
   /** The node has applied all that the leader has. That is everything, once its term has begun. */
   private void noteCaughtUp() {
-    outOfTouch = false;
+    departures.noteCaughtUp();
     if (!recovery.caughtUp() && recovery.proven() && replica.committed().term() == replica.term()) {
       if (leadership != null) {
         recovery.noteCaughtUp();

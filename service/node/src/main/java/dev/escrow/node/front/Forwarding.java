@@ -10,6 +10,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Timing;
 import dev.escrow.node.detector.Reachability;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.request.Attempt;
@@ -25,7 +26,6 @@ import dev.escrow.node.request.OtherClock;
 import dev.escrow.node.request.Questions;
 import dev.escrow.node.request.SeenEntries;
 import dev.escrow.node.request.Throttle;
-import dev.escrow.node.status.Ticker;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -314,7 +314,7 @@ public final class Forwarding {
         if (!current || !ofThisSession) {
           receiveLastAnswers(answers);
         } else if (toCurrentLeader.receive(header, host.loop().nanos())) {
-          probeAfterNanos = toCurrentLeader.hasGap() ? Ticker.TICK_NANOS : probeAfterNanos;
+          probeAfterNanos = toCurrentLeader.hasGap() ? Timing.TICK_NANOS : probeAfterNanos;
           gapNanos = nextGapNanos;
           slotNanos = nextSlotNanos;
           readClock(leaderNanos, time, host.loop().nanos());

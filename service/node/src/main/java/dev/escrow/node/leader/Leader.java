@@ -13,7 +13,6 @@ import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
-import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.View;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
@@ -28,7 +27,6 @@ import dev.escrow.node.wan.Challenges;
 import dev.escrow.node.wan.Couriers;
 import dev.escrow.node.wan.EntrySize;
 import dev.escrow.node.wan.Inbox;
-import dev.escrow.node.wan.LastingLoss;
 import dev.escrow.node.wan.SiteLink;
 import dev.escrow.node.wan.SiteLinks;
 import dev.escrow.node.wire.HandoverState;
@@ -50,27 +48,6 @@ import java.util.List;
 public final class Leader {
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
-
-  private static final long STALL_NANOS = Millis.toNanos(40);
-
-  /** The second that the contract gives a broken link to recover, less its time to resume. */
-  private static final long RECOVERY_NANOS = Millis.toNanos(750);
-
-  /** This long after a break the longest link has been there and back, so calls leave at once. */
-  private static final long RESUMING_NANOS = Millis.toNanos(400);
-
-  /**
-   * A lookup that only waited for a stalled loop gets this long to end before it counts as slow.
-   */
-  private static final long AFTER_STALL_NANOS = Millis.toNanos(250);
-
-  /** All of a site's nodes may be as slow, so each leads for this long before it hands over. */
-  private static final long LEAST_TERM_NANOS = Millis.toNanos(5_000);
-
-  /** So many long stalls, with no time between them to meet another site, are no accident. */
-  private static final int CHRONIC_STALLS = 3;
-
-  private static final long STALLS_APART_NANOS = Millis.toNanos(1_000);
 
   private record Proposal(Entry entry, EntryBatcher.Draft draft, List<Attempt> attempts) {}
 
@@ -95,7 +72,8 @@ public final class Leader {
   private final StaleAttempts stale;
   private final TopUpDelays topUps;
   private final PendingReplies pendingReplies;
-  private final LastingLoss loss;
+  private final LinkTrouble trouble;
+  private final LeaderFitness fitness;
   private final ReplicaComparison replicas;
   private final EntryGap entryGap;
   private final EntrySize entrySize = new EntrySize();
@@ -116,9 +94,6 @@ public final class Leader {
   private long proposedNanos;
   private long ledgerClockNanos;
   private long appliedClockNanos;
-  private long runningNanos;
-  private long resumedNanos;
-  private int longStallsInARow;
   private boolean proposalScheduled;
   private boolean deposed;
   private View proposedView;
@@ -175,7 +150,6 @@ public final class Leader {
             this::forward,
             this::doubtNanos);
     proposedView = ledger.view();
-    loss = new LastingLoss(loop.nanos());
     links =
         new SiteLinks(
             host,
@@ -196,16 +170,16 @@ public final class Leader {
             new Indexes());
     router = indexes.lead(links, this::proposeSoon);
     challenges = new Challenges(host, ledger, links, router);
-    runningNanos = loop.nanos();
-    electedNanos = runningNanos;
+    electedNanos = loop.nanos();
+    trouble = new LinkTrouble(self, ledger, links, electedNanos);
+    fitness = new LeaderFitness(log, electedNanos);
     electedMillis = ledger.nowMillis();
-    appliedClockNanos = runningNanos;
-    resumedNanos = runningNanos;
+    appliedClockNanos = electedNanos;
     departed = log.departed();
-    ledgerClockNanos = runningNanos;
-    proposedNanos = runningNanos;
+    ledgerClockNanos = electedNanos;
+    proposedNanos = electedNanos;
     // If the whole site has gone back in time, let the others say so before it spends anything.
-    holdUntilNanos = runningNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
+    holdUntilNanos = electedNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
   }
 
   private View allSilent() {
@@ -310,10 +284,7 @@ public final class Leader {
 
   /** Whether it knows what became of all its entries, and has missed no news of the links. */
   private boolean isInGoodOrder() {
-    return inTouch
-        && inFlight.isEmpty()
-        && loop.nanos() - runningNanos < STALL_NANOS
-        && links.canBrief();
+    return inTouch && inFlight.isEmpty() && fitness.hasRunLately(loop.nanos()) && links.canBrief();
   }
 
   public void takeBriefing(HandoverState handoverState) {
@@ -385,16 +356,18 @@ public final class Leader {
     inTouch = backed && overdueNanos == 0;
     router.tick(now);
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
-    noteLoss(now);
+    trouble.tick(now);
     challenges.tick(now);
     if (view().cut() != 0) {
       batcher.expectBacklog();
     }
     batcher.watchSpace(log.majoritySpace(), log.marginBytes(), log.isTrimmed());
     replicas.tick(now);
-    handOverIfLookupIsSlow(now);
+    if (batcher.lookupsAreSlow(now)) {
+      fitness.onSlowLookups(now);
+    }
     stale.tick(now);
-    handOverIfStallsRecur(backed, now);
+    fitness.handOverIfStallsRecur(isIsolated(backed), now);
     pendingReplies.settleEarlyRefusals(view().cut() != 0);
     pendingReplies.settleRepeatedRefusals();
     pendingReplies.forgetExpired();
@@ -410,79 +383,29 @@ public final class Leader {
     }
   }
 
-  /**
-   * Whether trouble on some link is about to make the attempt late. Without trouble it waits on,
-   * since then only added travel can be the cause, which the promise allows for. After a break on
-   * the attempt's own way it allows for no forwarding, unless packets are being lost all the time.
-   */
+  /** See {@link LinkTrouble#holdsUp}. */
   public boolean isHeldUp(Attempt attempt, long nowNanos) {
-    Topology topology = ledger.topology();
-    int decider = attempt.request.decidedBy(topology, self);
-    boolean ownPurchase = attempt.request instanceof Request.Purchase p && !p.id().minted();
-    long forwardingNanos = ownPurchase ? 0 : Millis.toNanos(topology.rttMillis(self, decider));
-    attempt.delayedNanos = Math.max(attempt.delayedNanos, links.addedDelayNanos());
-    long patienceNanos = Attempts.CONNECTED_PATIENCE_NANOS + attempt.delayedNanos;
-    long overdueNanos = nowNanos - attempt.askedNanos - patienceNanos;
-    if (overdueNanos >= forwardingNanos) {
-      return calmNanosBefore(attempt, ~0, nowNanos) < RECOVERY_NANOS;
-    }
-    int way = 1 << decider | 1 << topology.stewardOf(attempt.request.account());
-    return overdueNanos >= 0
-        && !loss.prevails()
-        && calmNanosBefore(attempt, way, nowNanos) < RESUMING_NANOS;
+    return trouble.holdsUp(attempt, nowNanos);
   }
 
-  private long calmNanosBefore(Attempt attempt, int sites, long nowNanos) {
-    return attempt.askedNanos - links.reachability().lastBreakNanos(sites, nowNanos);
-  }
-
-  /** A break is reported for only so long, and one that seems that old may be none. */
-  private void noteLoss(long nowNanos) {
-    long breakNanos = links.reachability().lastBreakNanos(~0, nowNanos);
-    if (nowNanos - breakNanos < RECOVERY_NANOS) {
-      loss.noteBreak(breakNanos);
-    }
-  }
-
-  /** The log would not notice a disk that reads slowly, since no entry is waiting for a sync. */
-  private void handOverIfLookupIsSlow(long nowNanos) {
-    if (batcher.lookupsAreSlow(nowNanos)
-        && nowNanos - electedNanos >= LEAST_TERM_NANOS
-        && nowNanos - resumedNanos >= AFTER_STALL_NANOS
-        && !log.paused()
-        && log.progress().voters().size() > 1) {
-      log.handOver(() -> {});
-    }
-  }
-
-  /** Its pulse would keep it in place, although after each it must meet the other sites anew. */
-  private void handOverIfStallsRecur(boolean backed, long nowNanos) {
-    int others = ledger.topology().roster().members() & ~(1 << self);
-    if (others == 0
-        || (backed && (others & ~view().notUp()) != 0)
-        || nowNanos - resumedNanos >= STALLS_APART_NANOS) {
-      longStallsInARow = 0;
-    } else if (longStallsInARow >= CHRONIC_STALLS && !log.followersInTouch().isEmpty()) {
-      longStallsInARow = 0;
-      log.handOver(() -> {});
-    }
-  }
-
+  /** Returns the time. Silence during a stall of this node says nothing about other sites. */
   private long noticeStall() {
     long now = loop.nanos();
-    long stalledNanos = now - runningNanos;
-    runningNanos = now;
-    resumedNanos = stalledNanos >= STALL_NANOS ? now : resumedNanos;
-
+    long stalledNanos = fitness.noteRunning(now);
     if (stalledNanos >= Reachability.AWAY_NANOS) {
       links.startOver(allSilent(), now);
       wasAway = true;
       mayBeDeserted = true;
-      longStallsInARow++;
-    } else if (stalledNanos >= STALL_NANOS) {
+    } else if (stalledNanos >= LeaderFitness.STALL_NANOS) {
       links.reachability().excuse(stalledNanos, now);
     }
     return now;
+  }
+
+  /** Whether the site has others, and this leader has yet to meet any since it last stalled. */
+  private boolean isIsolated(boolean backed) {
+    int others = ledger.topology().roster().members() & ~(1 << self);
+    return others != 0 && !(backed && (others & ~view().notUp()) != 0);
   }
 
   private boolean pressing() {

@@ -5,6 +5,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.ledger.context.Quota;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Timing;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,26 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts that wait at this node. Each is answered once, and in time. */
 public final class Attempts {
-  /**
-   * How long the contract has a partitioned site wait for a reachable one. The rest of the promised
-   * 200 ms is for a tick, the trips to and from a caller, and a pause of either.
-   */
-  static final long PARTITIONED_PATIENCE_NANOS = Millis.toNanos(150);
-
-  /** The promised 200 ms with no slack, for one that could never be answered otherwise. */
-  public static final long LAST_MOMENT_NANOS = Millis.toNanos(186);
-
   /** A call that is owed a cut's first refusal waits 170 ms for it at most, and then a tick. */
   private static final long LONGEST_HOLD_NANOS = Millis.toNanos(172);
-
-  /** The promised 500 ms, less a tick and the trips to and from a caller. */
-  public static final long CONNECTED_PATIENCE_NANOS = Millis.toNanos(460);
-
-  /**
-   * A write that may be in a log gets the promised 500 ms and some slack, however short its
-   * deadline. Its retry could only start the same wide-area wait again.
-   */
-  private static final long ENTERED_PATIENCE_NANOS = Millis.toNanos(600);
 
   /** Senders' windows keep a queue short, so it comes and goes for as long as a flood lasts. */
   private static final long BACKLOG_NANOS = Millis.toNanos(1_000);
@@ -276,19 +259,20 @@ public final class Attempts {
     if (nowNanos - soonestDueNanos < 0 && oldestFirst.size() <= 2 * waiting) {
       return;
     }
-    soonestDueNanos = nowNanos + PARTITIONED_PATIENCE_NANOS;
+    soonestDueNanos = nowNanos + Timing.PARTITIONED_PATIENCE_NANOS;
     boolean backlog = backlogEndNanos - nowNanos > 0;
     for (Attempt attempt : oldestFirst) {
       long waitedNanos = nowNanos - attempt.askedNanos;
-      boolean young = waitedNanos < PARTITIONED_PATIENCE_NANOS;
+      boolean young = waitedNanos < Timing.PARTITIONED_PATIENCE_NANOS;
       if (attempt.done || (young && nowNanos - attempt.deadlineNanos < 0)) {
         continue;
       }
       boolean queued = backlog && !attempt.needsAnotherSite();
       boolean timed = !attempt.isRead() && attempt.source != Attempt.Source.OTHER_SITE && !queued;
       boolean spared =
-          attempt.passedOn && !attempt.isRead() && waitedNanos < ENTERED_PATIENCE_NANOS;
-      long patienceNanos = attempt.patient ? LAST_MOMENT_NANOS : PARTITIONED_PATIENCE_NANOS;
+          attempt.passedOn && !attempt.isRead() && waitedNanos < Timing.ENTERED_PATIENCE_NANOS;
+      long patienceNanos =
+          attempt.patient ? Timing.LAST_MOMENT_NANOS : Timing.PARTITIONED_PATIENCE_NANOS;
       if ((nowNanos - attempt.deadlineNanos >= 0 && !spared)
           || (attempt.awaitsDecision
               ? !attempt.origin.isWaiting()
@@ -301,7 +285,7 @@ public final class Attempts {
   }
 
   private void noteDue(Attempt attempt) {
-    long impatientNanos = attempt.askedNanos + PARTITIONED_PATIENCE_NANOS;
+    long impatientNanos = attempt.askedNanos + Timing.PARTITIONED_PATIENCE_NANOS;
     long dueNanos =
         attempt.deadlineNanos - impatientNanos < 0 ? attempt.deadlineNanos : impatientNanos;
     if (dueNanos - soonestDueNanos < 0) {

@@ -2,11 +2,10 @@ package dev.escrow.node.status;
 
 import dev.escrow.host.Loop;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Timing;
 
 /** A node's tick, which dozes while there is nothing to do, and tells when the node was paused. */
 public final class Ticker {
-  public static final long TICK_NANOS = Millis.toNanos(10);
-
   /** A tick that is this late shows that the node was not running. */
   private static final long PAUSE_NANOS = Millis.toNanos(200);
 
@@ -35,8 +34,8 @@ public final class Ticker {
       counters.stalledMillis += lateNanos / Millis.toNanos(1);
     }
     resuming = isOverdue();
-    long delayNanos = resuming ? TICK_NANOS : wantedNanos;
-    dozing = delayNanos > TICK_NANOS;
+    long delayNanos = resuming ? Timing.TICK_NANOS : wantedNanos;
+    dozing = delayNanos > Timing.TICK_NANOS;
     dueNanos = loop.nanos() + delayNanos;
     long number = ++ticksSet;
     loop.schedule(
@@ -50,7 +49,7 @@ public final class Ticker {
 
   public void wake() {
     if (dozing) {
-      set(TICK_NANOS);
+      set(Timing.TICK_NANOS);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Timing;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.Forwarded;
@@ -152,7 +153,7 @@ final class RemoteCalls implements Attempt.Origin {
       attempts.answer(attempt, known);
       return;
     }
-    attempt.patient = late != null && rttNanos < Attempts.LAST_MOMENT_NANOS;
+    attempt.patient = late != null && rttNanos < Timing.LAST_MOMENT_NANOS;
     if (early != null) {
       dispatch(attempt, nowNanos); // It is over there already, so it cannot be turned away here.
     } else {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Timing;
 import dev.escrow.world.Machine;
 import dev.escrow.world.World;
 import java.time.Duration;
@@ -39,6 +40,6 @@ class TickerTest {
   }
 
   private void tick() {
-    tickers.getFirst().set(Ticker.TICK_NANOS);
+    tickers.getFirst().set(Timing.TICK_NANOS);
   }
 }

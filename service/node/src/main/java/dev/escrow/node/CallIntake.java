@@ -1,0 +1,161 @@
+package dev.escrow.node;
+
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Priority;
+import dev.escrow.api.Reply;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.node.front.UnavailableDetail;
+import dev.escrow.node.request.Attempt;
+import dev.escrow.node.request.Attempts;
+import dev.escrow.node.request.Caller;
+import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.Submission;
+import dev.escrow.node.request.Translator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Turns callers' submissions into attempts, and the attempts' answers into replies. */
+final class CallIntake {
+  private final Node node;
+  private final Loop loop;
+  private final int site;
+  private final Translator translator;
+  private final Attempts attempts;
+  private final CallRouter router;
+
+  CallIntake(Node node, Host host, Translator translator, Attempts attempts, CallRouter router) {
+    this.node = node;
+    this.translator = translator;
+    this.attempts = attempts;
+    this.router = router;
+    loop = host.loop();
+    site = host.self().site();
+  }
+
+  /** For any thread. */
+  Intake open(Caller caller) {
+    return new Batch(caller);
+  }
+
+  void submit(Submission submission, long deadlineNanos, Caller caller, long tag) {
+    var offer = new Offer(submission, loop.nanos(), false, deadlineNanos, tag);
+    submit(offer, new Replying(caller, this), loop.nanos(), loop.wallMillis());
+  }
+
+  private void submit(Offer offer, Replying origin, long nowNanos, long wallMillis) {
+    switch (offer.submission) {
+      case Submission.Invalid(String problem) -> {
+        origin.caller.reply(offer.tag, new Reply.Problem(Code.INVALID, problem));
+        origin.flush();
+      }
+      case Submission.ForUnknownSite(String name) -> {
+        Consumer<Boolean> reply =
+            current -> {
+              origin.caller.reply(
+                  offer.tag, translator.replyForUnknownSite(name, current, node.ledger()));
+              origin.flush();
+            };
+        if (node.isLed()) {
+          // A node that wakes from a pause takes itself for led, though it may have missed a join.
+          node.orders().catchUp(reply);
+        } else {
+          reply.accept(false);
+        }
+      }
+      case Submission.Valid(Request request, boolean awaitsDecision, boolean retry) -> {
+        var attempt =
+            new Attempt(
+                attempts.nextNumber() | (awaitsDecision ? Attempt.REPEATABLE : 0),
+                request,
+                nowNanos,
+                offer.deadlineNanos,
+                Attempt.Source.CALLER,
+                origin,
+                offer.tag);
+        attempt.awaitedNanos = offer.earliestNanos;
+        attempt.datedByCaller = offer.dated;
+        attempt.revivable = origin.caller.answersQuestions();
+        attempt.awaitsDecision = awaitsDecision;
+        RequestId id = request.id();
+        if (retry) {
+          attempt.priority = Priority.OVERDUE;
+        } else if (id != null && id.minted() && !attempt.isRead()) {
+          attempt.priority = Priority.ofMinted(id.mintedMillis(), wallMillis);
+        }
+        router.admit(attempt);
+      }
+    }
+  }
+
+  private Reply reply(Attempt attempt, Answer answer) {
+    if (answer != Answer.No.UNDECIDED
+        && translator.canName(answer, node.ledger().topology().roster())) {
+      return translator.reply(answer, site, node.ledger().topology().roster());
+    }
+    var detail = new UnavailableDetail(translator, node.ledger(), site, node.view(), node.isLed());
+    return new Reply.Problem(Code.UNAVAILABLE, detail.of(attempt));
+  }
+
+  private record Offer(
+      Submission submission, long earliestNanos, boolean dated, long deadlineNanos, long tag) {}
+
+  private final class Batch implements Intake {
+    private final Replying origin;
+    private final List<Offer> offers = new ArrayList<>();
+
+    Batch(Caller caller) {
+      origin = new Replying(caller, CallIntake.this);
+    }
+
+    @Override
+    public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
+      offers.add(new Offer(translator.prepare(call), earliestNanos, false, deadlineNanos, tag));
+    }
+
+    @Override
+    public void addDated(Call call, long earliestNanos, long deadlineNanos, long tag) {
+      offers.add(new Offer(translator.prepare(call), earliestNanos, true, deadlineNanos, tag));
+    }
+
+    @Override
+    public void submit() {
+      long now = loop.nanos();
+      long wallMillis = loop.wallMillis();
+      for (Offer offer : offers) {
+        CallIntake.this.submit(offer, origin, now, wallMillis);
+      }
+    }
+  }
+
+  private record Replying(Caller caller, CallIntake intake) implements Attempt.Origin {
+    @Override
+    public void answer(Attempt attempt, Answer answer) {
+      if (attempt.needsAnotherSite() && intake.node.ledger().topology().size() > 1) {
+        caller.waitedOnWan(attempt.tag);
+      }
+      caller.reply(attempt.tag, intake.reply(attempt, answer));
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return caller.isWaiting();
+    }
+
+    @Override
+    public void confirmWaiting(Attempt attempt, Consumer<Boolean> reply) {
+      caller.confirmWaiting(attempt.tag, reply);
+    }
+
+    @Override
+    public void flush() {
+      caller.flush();
+    }
+  }
+}

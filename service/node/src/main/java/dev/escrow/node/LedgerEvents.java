@@ -1,0 +1,66 @@
+package dev.escrow.node;
+
+
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.node.leader.Leader;
+import dev.escrow.node.leader.RecentCharges;
+import dev.escrow.node.status.Counters;
+
+/**
+ * Passes what the ledger announces to the parts of the node that wait for it. Only the leader
+ * counts events, so that the figures of a site's nodes add up to the site's.
+ */
+record LedgerEvents(
+    Node node, Observer observer, Barriers barriers, RecentCharges recent, Counters counters)
+    implements Observer {
+  @Override
+  public void applying(long number, Entry entry) {
+    observer.applying(number, entry);
+    barriers.applying(entry);
+  }
+
+  @Override
+  public void applied() {
+    observer.applied();
+  }
+
+  @Override
+  public void answered(long ticket, Answer answer) {
+    observer.answered(ticket, answer);
+    recent.answered(ticket, answer);
+    Leader leader = node.leader();
+    if (leader != null) {
+      leader.answered(ticket, answer);
+    }
+  }
+
+  @Override
+  public void toppedUp(Key purchaseId) {
+    observer.toppedUp(purchaseId);
+    Leader leader = node.leader();
+    if (leader != null) {
+      leader.toppedUp(purchaseId);
+    }
+  }
+
+  @Override
+  public void transferred(int to, Key account, long units) {
+    observer.transferred(to, account, units);
+    if (node.leads()) {
+      counters.transfers++;
+      counters.movedUnits += units;
+    }
+  }
+
+  @Override
+  public void waited(Request.Redeem request) {
+    observer.waited(request);
+    if (node.leads()) {
+      counters.wanWaits++;
+    }
+  }
+}

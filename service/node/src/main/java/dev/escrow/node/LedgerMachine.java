@@ -1,0 +1,172 @@
+package dev.escrow.node;
+
+import static dev.escrow.base.Invariants.check;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.EntryIds;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.node.leader.EntryBatcher;
+import dev.escrow.node.leader.IdPrefetch;
+import dev.escrow.node.leader.Leader;
+import dev.escrow.node.leader.RecentCharges;
+import dev.escrow.node.leader.ReplicaSummary;
+import dev.escrow.node.request.OtherClock;
+import dev.escrow.node.request.SeenEntries;
+import dev.escrow.node.request.Translator;
+import dev.escrow.node.wan.FarLeader;
+import dev.escrow.raft.model.StateMachine;
+import dev.escrow.store.Store;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger and its store, as the state machine that the site's log drives. */
+final class LedgerMachine implements StateMachine {
+  /** What the log says of the site's leader, which concerns the node and not its ledger. */
+  interface LeaderNews {
+    void heardLeader(long term, long leaderNanos);
+
+    void leadershipChanged();
+  }
+
+  private final Node node;
+  private final Loop loop;
+  private final Store store;
+  private final Translator translator;
+  private final RecentCharges recent;
+  private final SeenEntries seen;
+  private final OtherClock ledgerClock;
+  private final Alarm clockAlarm;
+  private final Supplier<Ledger> emptyLedger;
+  private final LeaderNews news;
+  private Ledger ledger;
+
+  LedgerMachine(
+      Node node,
+      Loop loop,
+      Store store,
+      Translator translator,
+      RecentCharges recent,
+      SeenEntries seen,
+      OtherClock ledgerClock,
+      Alarm clockAlarm,
+      Supplier<Ledger> emptyLedger,
+      LeaderNews news) {
+    this.node = node;
+    this.loop = loop;
+    this.store = store;
+    this.translator = translator;
+    this.recent = recent;
+    this.seen = seen;
+    this.ledgerClock = ledgerClock;
+    this.clockAlarm = clockAlarm;
+    this.emptyLedger = emptyLedger;
+    this.news = news;
+    ledger = emptyLedger.get();
+  }
+
+  /** Each restoration replaces it. */
+  Ledger ledger() {
+    return ledger;
+  }
+
+  @Override
+  public void apply(byte[] entry) {
+    Leader leader = node.leader();
+    if (leader != null) {
+      leader.applyCommitted();
+    } else {
+      follow(new Decoder(entry));
+    }
+    seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
+    if (node.log().ready()) {
+      ledgerClock.note(loop.nanos(), ledger.nowMillis());
+    }
+    translator.learnSites(ledger.topology().sites());
+    node.indexes().advance();
+  }
+
+  private void follow(Decoder in) {
+    Entry entry = Entry.decode(in);
+    IdPrefetch.decode(EntryIds.of(entry), in).prime(store);
+    long errorMinutes = MILLISECONDS.toMinutes(entry.wallMillis() - loop.wallMillis());
+    if (Math.abs(errorMinutes) > FarLeader.MAX_CLOCK_ERROR_MINUTES && node.serving()) {
+      clockAlarm.raise("this node's clock and its leader's differ by over an hour; set them right");
+    }
+    recent.applying(in.all(() -> RecentCharges.Run.decode(in)), ledger.nextTicket(), loop.nanos());
+    ledger.apply(entry);
+  }
+
+  @Override
+  public void checkpoint(String folder, Runnable done) {
+    store.checkpoint(folder, ledger.image(), done);
+  }
+
+  @Override
+  public void verify(String folder, Predicate<String> chosenNames, Consumer<Boolean> sound) {
+    store.verify(folder, chosenNames, sound);
+  }
+
+  @Override
+  public boolean isNamedUniquely(String name) {
+    return Store.isNamedUniquely(name);
+  }
+
+  @Override
+  public byte[] summary() {
+    return new ReplicaSummary(ledger.digest(), node.cluster().topology().retentionSeconds())
+        .encode();
+  }
+
+  @Override
+  public long imageBytes() {
+    return ledger.imageBytes();
+  }
+
+  @Override
+  public long workingBytesExcept(Set<String> names) {
+    return store.workingBytesExcept(names);
+  }
+
+  @Override
+  public long promisedBytes() {
+    return store.promisedBytes();
+  }
+
+  @Override
+  public boolean cannotWaitForSpace() {
+    return EntryBatcher.canFreeSpace(ledger);
+  }
+
+  @Override
+  public boolean congested() {
+    return store.congested();
+  }
+
+  @Override
+  public void restore(@Nullable String folder) {
+    check(!node.leads(), "a leader's ledger is never replaced");
+    Iterator<byte[]> image = store.restore(folder);
+    ledger = emptyLedger.get();
+    ledger.load(image);
+    seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
+    translator.learnSites(ledger.topology().sites());
+    recent.forgetAll(loop.nanos());
+  }
+
+  @Override
+  public void heardLeader(long term, long leaderNanos) {
+    news.heardLeader(term, leaderNanos);
+  }
+
+  @Override
+  public void leadershipChanged() {
+    news.leadershipChanged();
+  }
+}
