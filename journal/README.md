@@ -64,6 +64,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Own IDs expire by generations](generations.md) | Stands |
 | [A payer's records and streams](charge-streams.md) | Stands |
 | [Carrying charge streams outside the log](carrying-charge-streams.md) | Stands |
+| [Packing charge streams](packing-charge-streams.md) | Stands |
 | [A stream's position says which history it belongs to](stream-checksums.md) | Stands |
 | [A charge that a site has replayed outlives its payer](replayed-charges.md) | Stands |
 | [Comparing IDs outside the log](duplicate-index.md) | Stands |

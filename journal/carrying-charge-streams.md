@@ -18,9 +18,8 @@ leader keeps a `Feed` for each replica, and addresses a batch to all the feeds t
 reader's leader passes the bytes on unopened. The cost is that the payer's leader reads and encodes
 each record once for each reader.
 
-A record takes 21 bytes, or 37 if its account is new in the batch (`BatchCodecTest`). So two readers
-cost 42 to 74 bytes, where the design estimated 48. Short names for accounts that outlast a batch
-would close the gap, but each replica would then need the same table.
+A record first took 21 bytes, or 37 if its account was new in the batch. [It is now packed](packing-charge-streams.md)
+into 13 to 15, or 29 if its account has not been charged lately.
 
 ## No timer guesses at a loss
 

@@ -55,7 +55,7 @@ class EncodingsTest {
     "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
     "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, fff8afd7",
     "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, 78749a27",
-    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 35d67db7",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 8422e66a",
     "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",
     "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, Formats.VERSION, bf421848",
   })

@@ -5,74 +5,189 @@ import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.ChargeRecord.Kind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Topology;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Packs a {@link StreamBatch} for the WAN. Positions and ticks are written as differences, and each
- * account is spelled out once. A record takes about 21 bytes, and 16 more with a new account.
+ * One end of one charge stream, which packs or unpacks its {@link StreamBatch}es for the WAN.
+ *
+ * <p>A usual record takes a byte of flags, 12 bytes of ID, and up to 2 bytes that point back at its
+ * account in an {@link AccountWindow}. An account that has not been charged lately takes 16.
  */
 final class BatchCodec {
   static final int MAX_RECORDS = 2048;
 
-  private static final ChargeRecord.Kind[] KINDS = ChargeRecord.Kind.values();
+  /**
+   * A receiver may be up to a batch ahead of a record that it is sent, and its window with it. So a
+   * pointer stops that far short of the window's size.
+   */
+  private static final int MAX_DISTANCE = AccountWindow.CAPACITY - MAX_RECORDS - 1;
 
-  private BatchCodec() {}
+  // The lowest two flags say how the account is written.
+  private static final int ACCOUNT_MASK = 3;
+  private static final int SAME_ACCOUNT = 0;
+  private static final int ONE_BYTE_POINTER = 1;
+  private static final int TWO_BYTE_POINTER = 2;
+  private static final int FULL_ACCOUNT = 3;
 
-  static void encode(StreamBatch batch, Encoder out) {
-    out.count(batch.payer()).count(batch.slot());
-    out.count(batch.after()).count(batch.through()).count(batch.records().size());
-    out.checksum(batch.checksumAfter()).checksum(batch.checksumThrough());
-    Map<Key, Integer> accounts = HashMap.newHashMap(batch.records().size());
-    long position = batch.after();
-    long tick = 0;
-    for (ChargeRecord record : batch.records()) {
-      record.id().encode(out.count(record.kind().ordinal()));
-      Integer number = accounts.putIfAbsent(record.account(), accounts.size() + 1);
-      if (number == null) {
-        record.account().encode(out.count(0));
-      } else {
-        out.count(number);
+  /** The units follow. Otherwise there is one. */
+  private static final int HAS_UNITS = 4;
+
+  /**
+   * The kind, the step to the position and 16 bytes of ID follow. Otherwise it is a redemption at
+   * the next position, with a {@linkplain Key#shortened short} ID.
+   */
+  private static final int IS_UNUSUAL = 8;
+
+  // The highest four flags are the rise of the tick, or 0 if that follows.
+  private static final int TICK_SHIFT = 4;
+  private static final int MAX_SHORT_RISE = 15;
+
+  private static final int USUAL_BYTES = 20;
+  private static final Kind[] KINDS = Kind.values();
+
+  /** The start of a batch, which can be read without any window. */
+  record Header(int payer, int slot, long after, long through, int size) {
+    static Header of(byte[] message) {
+      return decode(new Decoder(message));
+    }
+
+    private static Header decode(Decoder in) {
+      in.tag();
+      int payer = in.below(Topology.MAX_SITES);
+      int slot = in.below(Topology.MAX_SITES);
+      long after = in.count();
+      long through = after + in.count();
+      if (through < 0) {
+        throw new MalformedException("a batch that ends beyond every position");
       }
-      out.count(record.units()).count(record.position() - position).signed(record.tick() - tick);
-      position = record.position();
-      tick = record.tick();
+      return new Header(payer, slot, after, through, in.below(MAX_RECORDS + 1));
+    }
+
+    private void encode(Encoder out) {
+      out.tag(IndexMessage.CHARGES_TAG).count(payer).count(slot);
+      out.count(after).count(through - after).count(size);
     }
   }
 
-  static StreamBatch decode(Decoder in) {
-    int payer = in.below(Topology.MAX_SITES);
-    int slot = in.below(Topology.MAX_SITES);
-    long after = in.count();
-    long through = in.count();
-    int size = in.below(MAX_RECORDS + 1);
+  private final AccountWindow window = new AccountWindow();
+
+  /**
+   * @param sharedAfter every receiver has decoded the records from after this position up to the
+   *     batch, so pointers may reach those
+   */
+  byte[] encode(StreamBatch batch, long sharedAfter) {
+    int size = batch.records().size();
+    var out = new Encoder(USUAL_BYTES * (size + 2));
+    new Header(batch.payer(), batch.slot(), batch.after(), batch.through(), size).encode(out);
+    out.checksum(batch.checksumAfter()).checksum(batch.checksumThrough());
+    long floor = Math.min(sharedAfter, batch.after());
+    long position = batch.after();
+    long tick = 0;
+    for (ChargeRecord record : batch.records()) {
+      long step = record.position() - position;
+      int distance = step == 1 ? window.distanceBack(record.position(), record.account()) : 0;
+      boolean reaches = distance <= MAX_DISTANCE && record.position() - distance > floor;
+      encode(record, step, record.tick() - tick, reaches ? distance : 0, out);
+      position = record.position();
+      tick = record.tick();
+      window.put(position, record.account());
+    }
+    return out.take();
+  }
+
+  private static void encode(ChargeRecord record, long step, long rise, int distance, Encoder out) {
+    Key id = record.id();
+    boolean unusual = record.kind() != Kind.REDEMPTION || step != 1 || id.low() != (int) id.low();
+    int shortRise = rise > 0 && rise <= MAX_SHORT_RISE ? (int) rise : 0;
+    int accountForm = accountForm(distance);
+    out.tag(
+        shortRise << TICK_SHIFT
+            | (unusual ? IS_UNUSUAL : 0)
+            | (record.units() == 1 ? 0 : HAS_UNITS)
+            | accountForm);
+    if (unusual) {
+      id.encode(out.count(record.kind().ordinal()).count(step));
+    } else {
+      out.word(id.high()).checksum((int) id.low());
+    }
+    switch (accountForm) {
+      case ONE_BYTE_POINTER -> out.tag(distance);
+      case TWO_BYTE_POINTER -> out.tag(distance).tag(distance >> Byte.SIZE);
+      case FULL_ACCOUNT -> record.account().encode(out);
+      default -> {}
+    }
+    if (record.units() != 1) {
+      out.count(record.units());
+    }
+    if (shortRise == 0) {
+      out.signed(rise);
+    }
+  }
+
+  private static int accountForm(int distance) {
+    return switch (distance) {
+      case 0 -> FULL_ACCOUNT;
+      case 1 -> SAME_ACCOUNT;
+      default -> distance < 1 << Byte.SIZE ? ONE_BYTE_POINTER : TWO_BYTE_POINTER;
+    };
+  }
+
+  /** Returns null if the batch points at a record that this end has missed. */
+  @Nullable StreamBatch decode(byte[] message) {
+    var in = new Decoder(message);
+    Header header = Header.decode(in);
     int checksumAfter = in.checksum();
     int checksumThrough = in.checksum();
-    List<ChargeRecord> records = new ArrayList<>(size);
-    List<Key> accounts = new ArrayList<>();
-    long position = after;
+    List<ChargeRecord> records = new ArrayList<>(header.size);
+    long position = header.after;
     long tick = 0;
-    while (records.size() < size) {
-      ChargeRecord.Kind kind = in.oneOf(KINDS);
-      Key id = Key.decode(in);
-      int number = in.below(accounts.size() + 1);
-      if (number == 0) {
-        accounts.add(Key.decode(in));
+    while (records.size() < header.size) {
+      ChargeRecord record = decodeRecord(in, header, position, tick);
+      if (record == null) {
+        return null;
       }
-      Key account = number == 0 ? accounts.getLast() : accounts.get(number - 1);
-      long units = in.count();
-      long step = in.count();
-      tick += in.signed();
-      if (step == 0 || step > through - position || tick < 0) {
-        throw new MalformedException("a charge that lies outside its batch");
-      }
-      position += step;
-      records.add(new ChargeRecord(kind, id, account, units, payer, position, tick));
+      position = record.position();
+      tick = record.tick();
+      window.put(position, record.account());
+      records.add(record);
     }
-    return new StreamBatch(payer, slot, after, through, records, checksumAfter, checksumThrough);
+    return new StreamBatch(
+        header.payer,
+        header.slot,
+        header.after,
+        header.through,
+        records,
+        checksumAfter,
+        checksumThrough);
+  }
+
+  private @Nullable ChargeRecord decodeRecord(
+      Decoder in, Header header, long lastPosition, long lastTick) {
+    int flags = in.tag();
+    boolean unusual = (flags & IS_UNUSUAL) != 0;
+    Kind kind = unusual ? in.oneOf(KINDS) : Kind.REDEMPTION;
+    long step = unusual ? in.count() : 1;
+    var id = new Key(in.word(), unusual ? in.word() : in.checksum());
+    long position = lastPosition + step;
+    Key account =
+        switch (flags & ACCOUNT_MASK) {
+          case SAME_ACCOUNT -> window.get(position - 1);
+          case ONE_BYTE_POINTER -> window.get(position - in.tag());
+          case TWO_BYTE_POINTER -> window.get(position - (in.tag() | in.tag() << Byte.SIZE));
+          default -> Key.decode(in);
+        };
+    long units = (flags & HAS_UNITS) == 0 ? 1 : in.count();
+    long tick = lastTick + (flags >> TICK_SHIFT == 0 ? in.signed() : flags >> TICK_SHIFT);
+    if (step == 0 || step > header.through - lastPosition || tick < 0) {
+      throw new MalformedException("a charge that lies outside its batch");
+    }
+    return account == null
+        ? null
+        : new ChargeRecord(kind, id, account, units, header.payer, position, tick);
   }
 }

@@ -17,11 +17,18 @@ final class Feed {
   private int unacknowledgedBytes;
   private long acknowledged;
   private long sent;
+  private long start;
 
   Feed(int epoch, long cursor) {
     this.epoch = epoch;
     acknowledged = cursor;
     sent = cursor;
+    start = cursor;
+  }
+
+  /** Every record after this position, up to {@link #sent}, has gone through this feed. */
+  long start() {
+    return start;
   }
 
   long acknowledged() {
@@ -52,7 +59,10 @@ final class Feed {
 
   void acknowledge(long cursor) {
     acknowledged = cursor;
-    sent = Math.max(sent, cursor);
+    if (cursor > sent) {
+      start = cursor;
+      sent = cursor;
+    }
     while (!unacknowledged.isEmpty() && unacknowledged.getFirst().through <= cursor) {
       unacknowledgedBytes -= unacknowledged.removeFirst().bytes;
     }

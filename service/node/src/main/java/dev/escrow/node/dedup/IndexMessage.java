@@ -6,13 +6,15 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.RecoveryPage;
 import dev.escrow.ledger.dedup.RecoveryRequest;
-import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Configuration;
 import java.util.List;
 
 /** What replicas and leaders say to each other about one slot. */
 sealed interface IndexMessage {
+  /** Begins a payer's batch of charges, which only its stream's {@link BatchCodec} can read. */
+  int CHARGES_TAG = 0;
+
   /** From the leader, at each poll: the node is one of the slot's replicas. */
   record Poll() implements IndexMessage {}
 
@@ -41,9 +43,6 @@ sealed interface IndexMessage {
   /** From a payer's new leader, which knows no cursors. */
   record FetchAgain() implements IndexMessage {}
 
-  /** From a payer's leader. */
-  record Charges(StreamBatch batch) implements IndexMessage {}
-
   /** From a recovering replica to a member's leader, which answers under that configuration. */
   record ListSources(Configuration configuration, long round) implements IndexMessage {}
 
@@ -56,15 +55,14 @@ sealed interface IndexMessage {
   /** That node's answer. */
   record Page(RecoveryPage page) implements IndexMessage {}
 
-  /** Whether the bytes hold {@link Charges}, which a replica queues before it decodes them. */
+  /** Whether the bytes hold a batch of charges, which a replica queues before it decodes it. */
   static boolean holdsCharges(byte[] encoded) {
-    return encoded.length > 0 && encoded[0] == 0;
+    return encoded.length > 0 && encoded[0] == CHARGES_TAG;
   }
 
   default byte[] encode() {
     var out = new Encoder();
     switch (this) {
-      case Charges m -> BatchCodec.encode(m.batch, out.tag(0));
       case Poll _ -> out.tag(1);
       case Status m -> out.tag(2).all(m.cursors, cursor -> cursor.encode(out)).flag(m.hasRoom);
       case Report m -> m.report.encode(out.tag(3));
@@ -83,7 +81,6 @@ sealed interface IndexMessage {
   static IndexMessage decode(byte[] encoded) {
     var in = new Decoder(encoded);
     return switch (in.tag()) {
-      case 0 -> new Charges(BatchCodec.decode(in));
       case 1 -> new Poll();
       case 2 -> new Status(in.all(() -> StreamMark.decode(in)), in.flag());
       case 3 -> new Report(IndexReport.decode(in));

@@ -12,7 +12,6 @@ import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Topology;
-import dev.escrow.node.dedup.IndexMessage.Charges;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.FetchAgain;
 import dev.escrow.node.dedup.IndexMessage.Page;
@@ -51,6 +50,7 @@ final class IndexReplica {
   private static final class Inflow {
     final int payer;
     final ArrayDeque<byte[]> batches = new ArrayDeque<>();
+    final BatchCodec codec = new BatchCodec();
     int bytes;
     int unacknowledgedBytes;
     @Nullable Fetch lastFetch;
@@ -223,17 +223,26 @@ final class IndexReplica {
 
   /** Returns false if the index has no room for the batch, or its payer is not a member here. */
   private boolean accept(int payer, byte[] encoded) {
+    BatchCodec.Header header;
     StreamBatch batch;
     try {
-      batch = ((Charges) IndexMessage.decode(encoded)).batch();
-      if (batch.payer() != payer || batch.slot() != slot) {
+      header = BatchCodec.Header.of(encoded);
+      if (header.payer() != payer || header.slot() != slot) {
         throw new MalformedException("a batch of another stream");
       }
+      batch = inflows.get(payer).codec.decode(encoded);
     } catch (MalformedException _) {
       onMalformed.run();
       return true;
     }
-    return index.accept(batch);
+    if (batch != null) {
+      return index.accept(batch);
+    }
+    // A batch beyond the cursor follows a loss, for which an epoch has begun already.
+    if (header.after() <= index.cursor(payer) && index.cursor(payer) < header.through()) {
+      beginEpoch();
+    }
+    return true;
   }
 
   private void followLedger() {

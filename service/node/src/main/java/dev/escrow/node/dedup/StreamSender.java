@@ -6,7 +6,6 @@ import dev.escrow.host.Loop;
 import dev.escrow.ledger.dedup.ChargeSource;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.model.Position;
-import dev.escrow.node.dedup.IndexMessage.Charges;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -36,6 +35,7 @@ final class StreamSender {
   private final Pipes pipes;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final BacklogPace pace;
+  private final BatchCodec codec = new BatchCodec();
   private long sentUnasked;
   private long dueNanos;
 
@@ -91,7 +91,7 @@ final class StreamSender {
     if (batch.through() <= after) {
       return false; // The source is reading its disk in the background.
     }
-    byte[] message = new Charges(batch).encode();
+    byte[] message = codec.encode(batch, sharedAfter(batch));
     Letter letter =
         feeds.isEmpty()
             ? new Letter(slot, author, Letter.Audience.REPLICAS, 0, message)
@@ -123,6 +123,15 @@ final class StreamSender {
       }
     }
     return start;
+  }
+
+  /** After this position, all the feeds that will take the batch have carried every record. */
+  private long sharedAfter(StreamBatch batch) {
+    return feeds.values().stream()
+        .filter(feed -> feed.canTake(batch.after(), batch.through()))
+        .mapToLong(Feed::start)
+        .max()
+        .orElse(batch.after());
   }
 
   /** Adds the batch to each feed that can take it, and returns their nodes. */
