@@ -146,7 +146,6 @@ final class NodeCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
 
     ClusterFile file = ClusterFile.read(config);
-    LoggerFactory.getLogger(Server.class).info("Starting {} on escrow {}", name, Release.VERSION);
     boolean cached = hasStartupCache();
     // A restart is urgent, and replaying the log warms the ledger's code anyway.
     if (!cached || DataFolder.isNew(data)) {
@@ -159,6 +158,7 @@ final class NodeCommand implements Callable<Void> {
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
     HeapPrefault.start();
+    LoggerFactory.getLogger(Server.class).info("Started {} on escrow {}", name, Release.VERSION);
     if (!cached) {
       LoggerFactory.getLogger(Server.class)
           .info("This node has no start-up cache, so it starts slowly; run: escrow train");
