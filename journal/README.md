@@ -251,7 +251,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 
 | Entry | Status |
 |---|---|
-| [Tokens, certificates, and whom a node believes](security.md) | Stands |
+| [Tokens, certificates, and whom a node believes](security.md) | Partly superseded by [public-token-keys](public-token-keys.md) |
+| [Checking tokens with public keys](public-token-keys.md) | Stands |
 | Bug: [A fenced or retired machine kept its power](bug-dismissed-machines.md) | Fixed |
 | Bug: [One token could take a node's memory or all of its streams, even after its revocation](bug-one-token-takes-all.md) | Fixed |
 | Bug: [A revoked token still spent, when two were revoked at once](bug-revocations-at-once.md) | Fixed |

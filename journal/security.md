@@ -1,5 +1,7 @@
 # Tokens, certificates, and whom a node believes
 
+**Partly superseded** by [public token keys](public-token-keys.md): nodes can now check RS256 tokens too.
+
 **Decision.** Callers carry HS256 tokens. A peer must hold the key that one file, `nodes.pem`, lists for it. That file revokes certificates, and gives each two nodes
 a key for datagrams and relayed packets. A site that is told to stop does so at once, but only until the other site's log denies it. Beyond that, current members are trusted.
 

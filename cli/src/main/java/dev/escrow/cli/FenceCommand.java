@@ -118,7 +118,7 @@ final class FenceCommand implements Callable<Integer> {
         report.json().put("fenced", site).putPOJO("suspended", suspended),
         "%s is fenced.%n%s%nTo give them back at your own cost, see ./escrow credit --help%s"
                 .formatted(site, report.text("written off"), suspended.isEmpty() ? "" : SUSPENDED)
-            + "\nIts machines can mint any token until you run: ./escrow init DIR --dismiss "
+            + "\nIts machines keep their certificates and any shared token keys until you run: ./escrow init DIR --dismiss "
             + site);
     return Exit.YES;
   }

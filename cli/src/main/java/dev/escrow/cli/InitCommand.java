@@ -10,6 +10,7 @@ import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Authority;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
+import dev.escrow.server.security.Signer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ final class InitCommand implements Callable<Void> {
   private static final int GRPC_PORT = 8200;
   private static final Duration TOKEN_LIFE = Duration.ofDays(365);
   private static final List<String> SECRETS =
-      List.of("/cluster.json", "/token-keys.json", "/tls/", "/tokens/");
+      List.of("/cluster.json", "/token-keys.json", "/" + Signer.FILE, "/tls/", "/tokens/");
 
   @Parameters(paramLabel = "DIR", description = "Where to put them.")
   Path dir;
@@ -96,6 +97,16 @@ final class InitCommand implements Callable<Void> {
           "Take all power from machines that are retired, fenced or stolen: revoke their certificates, and replace the token keys that they hold and the tokens in DIR.")
   List<String> dismissed = new ArrayList<>();
 
+  // Keeps a stolen or retired machine from minting tokens. It is off because the previous release's
+  // documents let callers sign their own tokens with the secret that init writes. Turn it on unless
+  // yours do, or a proxy sends a different token with each request. See
+  // journal/public-token-keys.md.
+  @Option(
+      names = "--public-key",
+      description =
+          "For a new cluster: sign tokens with a private key that goes to no node, so that no node can mint one.")
+  boolean publicKey;
+
   @Override
   public Void call() throws IOException {
     Path clusterFile = dir.resolve("cluster.json");
@@ -104,6 +115,10 @@ final class InitCommand implements Callable<Void> {
           hostsBySite.isEmpty()
               ? "name each site, as in --site iad=10.0.0.1,10.0.0.2,10.0.0.3"
               : clusterFile + " exists already; edit it, and run this again without --site");
+    }
+    if (publicKey && hostsBySite.isEmpty()) {
+      throw new SetupException(
+          "--public-key is for a new cluster; for this one, run: escrow token rotate --public-key");
     }
     if (!hostsBySite.isEmpty()) {
       describeCluster().write(clusterFile);
@@ -138,7 +153,7 @@ final class InitCommand implements Callable<Void> {
           tls/NAME.pem, tls/NAME.key                  for that node alone
           tls/ca.pem, tokens/ROLE                     for callers; the tokens last a year
           tls/ca.key                                  for no node: lock it away
-
+        %3$s
         Start each node like this:
           ./escrow node --config %1$s/cluster.json --name %2$s --data DATA \\
               --tls %1$s/tls --token-keys %1$s/token-keys.json
@@ -147,7 +162,11 @@ final class InitCommand implements Callable<Void> {
           ESCROW_TOKEN=$(cat %1$s/tokens/admin) ./escrow confirm-nodes SITE \\
               --config %1$s/cluster.json --ca %1$s/tls/ca.pem
         """,
-        dir, example.nodeNames().get(example.members().getFirst()));
+        dir,
+        example.nodeNames().get(example.members().getFirst()),
+        Files.exists(dir.resolve(Signer.FILE))
+            ? "  %-43s for no node: it signs the tokens%n".formatted(Signer.FILE)
+            : "");
     return null;
   }
 
@@ -171,9 +190,32 @@ final class InitCommand implements Callable<Void> {
     nodes.forEach(node -> Authority.revoke(dir.resolve("tls"), file, node));
     Path keys = dir.resolve("token-keys.json");
     Keyring keyring = Keyring.read(keys).afterExposure();
+    String names = String.join(", ", nodes.stream().map(node -> file.member(node).name()).toList());
+    if (keyring.exposedIds().isEmpty()) {
+      System.out.printf(
+          """
+          Dismissed %2$s. Callers keep their tokens, since nodes hold only public keys. To finish:
+            1. Copy %1$s/tls/nodes.pem to every node that you keep, at every site.
+            2. Take the dismissed machines' addresses out of callers' lists.
+          """,
+          dir, names);
+    } else {
+      replaceExposedKeys(keys, keyring, names);
+    }
+    for (ClusterFile.Site site : file.sites()) {
+      for (String node : dismissedMembers(site)) {
+        System.out.printf(
+            "A machine that replaces %2$s needs the new %1$s/tls/%2$s.pem and .key. If it runs already,"
+                + " restart it with them right after step 1, since it is shut out until then.%n",
+            dir, node);
+      }
+    }
+  }
+
+  private void replaceExposedKeys(Path keys, Keyring keyring, String dismissedNames) {
     keyring.write(keys);
     for (Role role : Role.values()) {
-      issue(keyring, role);
+      issue(keys, role);
     }
     System.out.printf(
         """
@@ -184,18 +226,10 @@ final class InitCommand implements Callable<Void> {
              dismissed machines' addresses out of their lists.
           3. Run this, and copy %1$s/token-keys.json again. The nodes raise an alarm until then.
         """,
-        dir, String.join(", ", nodes.stream().map(node -> file.member(node).name()).toList()));
+        dir, dismissedNames);
     keyring
         .exposedIds()
         .forEach(id -> System.out.printf("     ./escrow token retire %s %s%n", keys, id));
-    for (ClusterFile.Site site : file.sites()) {
-      for (String node : dismissedMembers(site)) {
-        System.out.printf(
-            "A machine that replaces %2$s needs the new %1$s/tls/%2$s.pem and .key. If it runs already,"
-                + " restart it with them right after step 1, since it is shut out until then.%n",
-            dir, node);
-      }
-    }
   }
 
   /** The node of that name, or all of the site's, retired ones included. */
@@ -297,19 +331,25 @@ final class InitCommand implements Callable<Void> {
       if (Files.exists(dir.resolve("tokens"))) {
         throw new SetupException("put " + keys + " back; every node has a copy");
       }
-      Keyring.fresh().write(keys);
+      if (publicKey) {
+        Signer.create(keys);
+      } else {
+        Keyring.fresh().write(keys);
+      }
     }
-    Keyring keyring = Keyring.read(keys);
+    if (!Signer.canIssue(Keyring.read(keys))) {
+      return;
+    }
     for (Role role : Role.values()) {
       if (!Files.exists(tokenFile(role))) {
-        issue(keyring, role);
+        issue(keys, role);
       }
     }
   }
 
-  private void issue(Keyring keyring, Role role) {
+  private void issue(Path keys, Role role) {
     var grant = new Access.Granted(EnumSet.of(role), null, Instant.now().plus(TOKEN_LIFE));
-    SecretFiles.write(tokenFile(role), keyring.issue(grant));
+    SecretFiles.write(tokenFile(role), Signer.issue(keys, grant));
   }
 
   private Path tokenFile(Role role) {

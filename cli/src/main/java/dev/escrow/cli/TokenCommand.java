@@ -1,16 +1,20 @@
 package dev.escrow.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Jwks;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
+import dev.escrow.server.security.Signer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,7 +63,7 @@ final class TokenCommand {
       throw new SetupException("a token lasts at least a day");
     }
     Instant expiry = Instant.now().plus(Duration.ofDays(days));
-    System.out.println(Keyring.read(keys).issue(new Access.Granted(roles, accounts, expiry)));
+    System.out.println(Signer.issue(keys, new Access.Granted(roles, accounts, expiry)));
   }
 
   @Command(
@@ -77,11 +81,62 @@ final class TokenCommand {
   @Command(
       description = "Add a key, which signs from now on. Older tokens stay good.",
       footer = {"", "Example:", "  ./escrow token rotate prod/token-keys.json"})
-  void rotate(@Parameters(paramLabel = "FILE", description = KEYS) Path keys) {
-    Keyring before = edit(keys, Keyring::withNewKey);
+  void rotate(
+      @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
+      // See InitCommand.publicKey for what it gains, why it is off and when to turn it on.
+      @Option(
+              names = "--public-key",
+              description =
+                  "Sign with a private key from now on, which is kept beside FILE and goes to no"
+                      + " node. Later rotations keep to that.")
+          boolean publicKey) {
+    Keyring before =
+        whileLocked(
+            keys,
+            keyring -> {
+              if (publicKey || keyring.keys().isEmpty() || Signer.isUsedBy(keyring)) {
+                Signer.rotate(keys, keyring);
+              } else {
+                keyring.withNewKey().write(keys);
+              }
+            });
     System.out.printf(
         "Now copy %s to every node, give callers new tokens, and then retire the old keys %s.%n",
-        keys, before.keys());
+        keys, before.ownIds());
+  }
+
+  @Command(
+      description =
+          "Accept the tokens of an identity provider, by its public keys. They replace its earlier"
+              + " keys, so run this again whenever it rotates them.",
+      footer = {
+        "",
+        "Example:",
+        "  ./escrow token trust prod/token-keys.json jwks.json --issuer https://id.example"
+      })
+  void trust(
+      @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
+      @Parameters(paramLabel = "JWKS", description = "The provider's JSON Web Key Set.") Path jwks,
+      @Option(
+              names = "--issuer",
+              required = true,
+              paramLabel = "ISS",
+              description = "Exactly what its tokens have in iss.")
+          String issuer,
+      @Option(
+              names = "--audience",
+              paramLabel = "AUD",
+              description = "What their aud must include (default: FILE's audience, or escrow).")
+          @Nullable String audience) {
+    edit(
+        keys,
+        before ->
+            before.trusting(
+                issuer,
+                Jwks.read(jwks, issuer, requireNonNullElse(audience, before.ownAudience()))));
+    System.out.printf(
+        "Trusted the keys %s. Now copy %s to every node.%n",
+        Keyring.read(keys).keysOf(issuer), keys);
   }
 
   @Command(
@@ -94,13 +149,17 @@ final class TokenCommand {
     System.out.println("Retired. Now copy " + keys + " to every node.");
   }
 
+  private static void edit(Path keys, UnaryOperator<Keyring> change) {
+    whileLocked(keys, before -> change.apply(before).write(keys));
+  }
+
   /** Returns the keys as they were before. */
-  private static Keyring edit(Path keys, UnaryOperator<Keyring> change) {
+  private static Keyring whileLocked(Path keys, Consumer<Keyring> change) {
     return SecretFiles.whileLocked(
         requireNonNull(keys.toAbsolutePath().getParent()),
         () -> {
           Keyring before = Keyring.read(keys);
-          change.apply(before).write(keys);
+          change.accept(before);
           return before;
         });
   }

@@ -29,7 +29,8 @@ class InitCommandTest {
     init(secrets);
 
     assertThat(Files.readAllLines(secrets.resolve(".gitignore")))
-        .containsExactly("/cluster.json", "/token-keys.json", "/tls/", "/tokens/");
+        .containsExactly(
+            "/cluster.json", "/token-keys.json", "/token-signer.key", "/tls/", "/tokens/");
   }
 
   /** Machines that have replaced them under their names would be shut out too. */
@@ -53,7 +54,13 @@ class InitCommandTest {
     assertThat(Main.lineOf(Main.COMMANDS).execute("init", project.toString())).isZero();
 
     assertThat(Files.readAllLines(project.resolve(".gitignore")))
-        .containsExactly("target/", "/cluster.json", "/token-keys.json", "/tls/", "/tokens/");
+        .containsExactly(
+            "target/",
+            "/cluster.json",
+            "/token-keys.json",
+            "/token-signer.key",
+            "/tls/",
+            "/tokens/");
   }
 
   private int run(String... options) {

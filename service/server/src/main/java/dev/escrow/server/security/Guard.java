@@ -1,11 +1,14 @@
 package dev.escrow.server.security;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.machine.ConnectionLimit;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -27,14 +30,18 @@ public final class Guard {
   private final InstantSource clock;
   private final Expiries expiries = new Expiries();
   private final LongAdder expiredRefusals = new LongAdder();
-  private volatile @Nullable Keyring keyring;
+
+  /** Signs only {@link #tokenForNoAccount}, since the file may have no secret. No file holds it. */
+  private final Keyring.Key rehearsalKey = Keyring.Key.fresh();
+
+  private volatile @Nullable Verifier verifier;
   private volatile @Nullable String trouble;
 
   /** With no file, every caller may do everything. */
   public Guard(@Nullable Path file, InstantSource clock) {
     this.file = file;
     this.clock = clock;
-    this.keyring = file == null ? null : Keyring.read(file);
+    this.verifier = file == null ? null : new Verifier(Keyring.read(file).withKey(rehearsalKey));
   }
 
   /** Reads the file again. If it cannot be used, the keys stay as they were. */
@@ -43,9 +50,9 @@ public final class Guard {
       return;
     }
     try {
-      Keyring latest = Keyring.read(file);
-      if (!latest.equals(keyring)) {
-        keyring = latest;
+      Keyring latest = Keyring.read(file).withKey(rehearsalKey);
+      if (!latest.equals(requireNonNull(verifier).keyring)) {
+        verifier = new Verifier(latest);
       }
       trouble = null;
     } catch (SetupException e) {
@@ -62,9 +69,9 @@ public final class Guard {
    * for no account, so it does not count as in use.
    */
   public String tokenForNoAccount() {
-    Keyring current = keyring;
+    Verifier current = verifier;
     var grant = new Access.Granted(Set.of(Role.REDEEM), Set.of(), clock.instant().plusSeconds(60));
-    return current == null ? "" : current.issue(grant);
+    return current == null ? "" : current.keyring.issue(grant);
   }
 
   public boolean checksTokens() {
@@ -76,13 +83,14 @@ public final class Guard {
     if (trouble != null) {
       return Optional.of("Mend the token keys; the last good ones stay in use. The log says more.");
     }
-    Keyring current = keyring;
-    return current == null || current.exposedIds().isEmpty()
+    Verifier current = verifier;
+    List<String> exposed = current == null ? List.of() : current.keyring.exposedIds();
+    return exposed.isEmpty()
         ? Optional.empty()
         : Optional.of(
             "a dismissed machine can still mint tokens; give callers new ones, and then retire the"
                 + " token keys "
-                + current.exposedIds()
+                + exposed
                 + " with escrow token retire");
   }
 
@@ -105,7 +113,7 @@ public final class Guard {
    */
   public final class Checker {
     private String lastHeader = "";
-    private @Nullable Keyring lastKeyring;
+    private @Nullable Verifier lastVerifier;
     private Access lastAccess = MISSING;
     private Instant noteAfter = Instant.MIN;
 
@@ -124,7 +132,7 @@ public final class Guard {
 
     @SuppressWarnings("ReferenceEquality") // A reload that changes nothing keeps the old object.
     public Access check(@Nullable String authorization) {
-      Keyring current = keyring;
+      Verifier current = verifier;
       if (current == null) {
         return Access.Granted.EVERYTHING;
       }
@@ -132,10 +140,10 @@ public final class Guard {
           || !authorization.regionMatches(/* ignoreCase= */ true, 0, SCHEME, 0, SCHEME.length())) {
         return MISSING;
       }
-      if (current != lastKeyring || !isLastHeader(authorization)) {
+      if (current != lastVerifier || !isLastHeader(authorization)) {
         lastAccess = current.verify(authorization.substring(SCHEME.length()).strip());
         lastHeader = authorization;
-        lastKeyring = current;
+        lastVerifier = current;
         noteAfter = Instant.MIN;
       }
       if (!(lastAccess instanceof Access.Granted grant)) {

@@ -4,35 +4,35 @@ import static dev.escrow.server.config.JsonFiles.required;
 import static java.lang.Boolean.TRUE;
 import static java.util.Objects.requireNonNullElse;
 
-import com.auth0.jwt.JWT;
-import com.auth0.jwt.JWTCreator;
 import com.auth0.jwt.algorithms.Algorithm;
-import com.auth0.jwt.exceptions.SignatureVerificationException;
-import com.auth0.jwt.interfaces.Claim;
-import com.auth0.jwt.interfaces.DecodedJWT;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.escrow.server.config.JsonFiles;
 import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.config.SetupException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that sign and verify tokens, which are JWTs under HS256 with the claims {@code jti},
- * {@code roles}, {@code exp}, and perhaps {@code nbf}, {@code aud} and {@code accounts}.
+ * The file of keys that every node checks tokens with, and the edits that an operator makes to it.
  *
- * @param keys any of them verifies, and the last signs
+ * @param keys shared secrets for HS256, with which any node could sign too. The last one signs
+ * @param publicKeys keys with which a node can only check
  * @param revoked the {@code jti} of each token that is no longer good
- * @param audience what a token's {@code aud} must include, if it has one; by default {@code escrow}
+ * @param audience what the {@code aud} of our own tokens must include, if they have one; by default
+ *     {@code escrow}
  */
-public record Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable String audience) {
-  private static final String DEFAULT_AUDIENCE = "escrow";
+public record Keyring(
+    List<Key> keys,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<IssuerKey> publicKeys,
+    SortedSet<String> revoked,
+    @Nullable String audience) {
+  static final String DEFAULT_AUDIENCE = "escrow";
   private static final int MIN_SECRET_LENGTH = 32;
   private static final String ISSUED_ID = "[0-9a-f]{16}";
 
@@ -65,10 +65,22 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable Strin
   }
 
   public Keyring {
-    if (required(keys, "keys").isEmpty()) {
+    keys = requireNonNullElse(keys, List.of());
+    publicKeys = requireNonNullElse(publicKeys, List.of());
+    revoked = requireNonNullElse(revoked, new TreeSet<>());
+    if (keys.isEmpty() && publicKeys.isEmpty()) {
       throw new SetupException("there must be at least one key");
     }
-    revoked = requireNonNullElse(revoked, new TreeSet<>());
+    Set<String> ids = new HashSet<>(keys.stream().map(Key::id).toList());
+    for (IssuerKey key : publicKeys) {
+      if (!ids.add(key.id())) {
+        throw new SetupException("two keys have the ID '" + key.id() + "'");
+      }
+    }
+  }
+
+  public Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable String audience) {
+    this(keys, List.of(), revoked, audience);
   }
 
   public static Keyring fresh() {
@@ -83,16 +95,47 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable Strin
     JsonFiles.write(path, this);
   }
 
-  public Keyring withNewKey() {
-    var more = new ArrayList<>(keys);
-    more.add(Key.fresh());
-    return new Keyring(more, revoked, audience);
+  public String ownAudience() {
+    return requireNonNullElse(audience, DEFAULT_AUDIENCE);
   }
 
-  /** Marks every key as exposed, and adds one that is not. */
+  public List<IssuerKey> keysOf(String issuer) {
+    return publicKeys.stream().filter(key -> key.issuer().equals(issuer)).toList();
+  }
+
+  /** The IDs of the keys that sign escrow's own tokens, and not another issuer's. */
+  public List<String> ownIds() {
+    return concat(
+        keys.stream().map(Key::id).toList(),
+        keysOf(Signer.ISSUER).stream().map(IssuerKey::id).toList());
+  }
+
+  public Keyring withNewKey() {
+    return withKey(Key.fresh());
+  }
+
+  Keyring withKey(Key key) {
+    return new Keyring(concat(keys, List.of(key)), publicKeys, revoked, audience);
+  }
+
+  Keyring withPublicKey(IssuerKey key) {
+    return new Keyring(keys, concat(publicKeys, List.of(key)), revoked, audience);
+  }
+
+  /** Puts these in place of the issuer's earlier keys, so that one it has withdrawn is gone. */
+  public Keyring trusting(String issuer, List<IssuerKey> current) {
+    if (issuer.equals(Signer.ISSUER)) {
+      throw new SetupException("the issuer '" + issuer + "' is escrow's own; give your provider's");
+    }
+    var others = publicKeys.stream().filter(key -> !key.issuer().equals(issuer)).toList();
+    return new Keyring(keys, concat(others, current), revoked, audience);
+  }
+
+  /** Marks every shared secret as exposed. If one of those was signing, a new one takes over. */
   public Keyring afterExposure() {
     List<Key> exposed = keys.stream().map(key -> new Key(key.id(), key.secret(), true)).toList();
-    return new Keyring(exposed, revoked, audience).withNewKey();
+    var marked = new Keyring(exposed, publicKeys, revoked, audience);
+    return keys.isEmpty() || Signer.isUsedBy(this) ? marked : marked.withNewKey();
   }
 
   public List<String> exposedIds() {
@@ -100,11 +143,13 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable Strin
   }
 
   public Keyring withoutKey(String id) {
-    List<Key> rest = keys.stream().filter(key -> !key.id().equals(id)).toList();
-    if (rest.size() == keys.size()) {
-      throw new SetupException("there is no key '" + id + "', only " + keys);
+    var shared = keys.stream().filter(key -> !key.id().equals(id)).toList();
+    var issuers = publicKeys.stream().filter(key -> !key.id().equals(id)).toList();
+    if (shared.equals(keys) && issuers.equals(publicKeys)) {
+      throw new SetupException(
+          "there is no key '" + id + "', only " + Keyring.<Object>concat(keys, publicKeys));
     }
-    return new Keyring(rest, revoked, audience);
+    return new Keyring(shared, issuers, revoked, audience);
   }
 
   /** Takes a token that one of these keys has signed, or the {@code jti} of one issued here. */
@@ -112,8 +157,7 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable Strin
     if (token.matches(ISSUED_ID)) {
       return revokingId(token);
     }
-    if (new Keyring(keys, new TreeSet<>(), audience).verify(token)
-        instanceof Access.Granted grant) {
+    if (new Verifier(this).verify(token, Set.of()) instanceof Access.Granted grant) {
       return revokingId(grant.id());
     }
     throw new SetupException(
@@ -124,98 +168,16 @@ public record Keyring(List<Key> keys, SortedSet<String> revoked, @Nullable Strin
   public Keyring revokingId(String id) {
     var more = new TreeSet<>(revoked);
     more.add(id);
-    return new Keyring(keys, more, audience);
+    return new Keyring(keys, publicKeys, more, audience);
   }
 
+  /** Signs with the last shared secret. {@link Signer#issue} also knows the operator's own key. */
   public String issue(Access.Granted grant) {
     Key key = keys.getLast();
-    JWTCreator.Builder token =
-        JWT.create()
-            .withKeyId(key.id())
-            .withJWTId(grant.id())
-            .withClaim("roles", grant.roles().stream().sorted().map(Role::text).toList())
-            .withExpiresAt(grant.expiry());
-    if (grant.start().isAfter(Instant.MIN)) {
-      token.withNotBefore(grant.start());
-    }
-    if (grant.accounts() != null) {
-      token.withClaim("accounts", grant.accounts().stream().sorted().toList());
-    }
-    return token.sign(Algorithm.HMAC256(key.secret()));
+    return Claims.of(grant).withKeyId(key.id()).sign(Algorithm.HMAC256(key.secret()));
   }
 
-  /** Checks all but the start and the expiry, which must be checked again at each use anyway. */
-  Access verify(String text) {
-    try {
-      DecodedJWT token = JWT.decode(text);
-      if (!"HS256".equals(token.getAlgorithm())) {
-        return new Access.Denied("a token must be signed with HS256");
-      }
-      if (!token.getHeaderClaim("crit").isMissing()) {
-        return new Access.Denied(
-            "this token's crit header names an extension that is unknown here");
-      }
-      if (token.getKeyId() == null) {
-        return new Access.Denied("a token's header must name its key in kid");
-      }
-      for (Key key : keys) {
-        if (key.id().equals(token.getKeyId())) {
-          Algorithm.HMAC256(key.secret()).verify(token);
-          String mistake = mistakeInClaims(token);
-          return mistake == null ? grantOf(token, key) : new Access.Denied(mistake);
-        }
-      }
-      return new Access.Denied("this token's key is unknown here, or has been retired");
-    } catch (SignatureVerificationException e) {
-      return new Access.Denied("this token's signature is wrong");
-    } catch (RuntimeException e) { // The library throws several kinds at malformed input.
-      return new Access.Denied(
-          "this token is malformed: it is no JWT, or its exp, nbf, iat or aud has the wrong type");
-    }
-  }
-
-  private @Nullable String mistakeInClaims(DecodedJWT token) {
-    String ownAudience = requireNonNullElse(audience, DEFAULT_AUDIENCE);
-    if (!token.getClaim("aud").isMissing()
-        && (token.getAudience() == null || !token.getAudience().contains(ownAudience))) {
-      return "this token is for another audience: its aud lacks '" + ownAudience + "'";
-    }
-    if (token.getId() == null) {
-      return "a token must have a jti, by which it can be revoked";
-    }
-    if (revoked.contains(token.getId())) {
-      return "this token has been revoked";
-    }
-    if (token.getExpiresAtAsInstant() == null) {
-      return "a token must have an expiry in exp";
-    }
-    if (!isListOfStrings(token.getClaim("roles"))) {
-      return "a token must have roles, as an array of strings";
-    }
-    Claim accounts = token.getClaim("accounts");
-    return accounts.isMissing() || isListOfStrings(accounts)
-        ? null
-        : "a token's accounts must be an array of strings";
-  }
-
-  private static boolean isListOfStrings(Claim claim) {
-    List<Object> items = claim.asList(Object.class);
-    return items != null && items.stream().allMatch(String.class::isInstance);
-  }
-
-  private static Access grantOf(DecodedJWT token, Key key) {
-    List<String> named = token.getClaim("roles").asList(String.class);
-    Set<Role> roles = EnumSet.allOf(Role.class);
-    roles.removeIf(role -> !named.contains(role.text()));
-    if (TRUE.equals(key.exposed()) && roles.remove(Role.ADMIN)) {
-      roles.addAll(EnumSet.complementOf(EnumSet.of(Role.ADMIN)));
-    }
-    Claim accounts = token.getClaim("accounts");
-    return new Access.Granted(
-        token.getId(),
-        roles,
-        accounts.isMissing() ? null : Set.copyOf(accounts.asList(String.class)),
-        requireNonNullElse(token.getNotBeforeAsInstant(), Instant.MIN),
-        token.getExpiresAtAsInstant());
+  private static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
   }
 }
