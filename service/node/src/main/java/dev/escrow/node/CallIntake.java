@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Priority;

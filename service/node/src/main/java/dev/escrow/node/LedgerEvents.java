@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.model.Answer;

@@ -1,6 +1,5 @@
 package dev.escrow.node;
 
-
 import dev.escrow.host.Host;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Objections;

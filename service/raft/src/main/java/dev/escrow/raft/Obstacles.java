@@ -1,6 +1,5 @@
 package dev.escrow.raft;
 
-
 import dev.escrow.raft.model.Listing;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Membership;
