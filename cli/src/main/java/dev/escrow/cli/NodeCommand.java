@@ -3,12 +3,15 @@ package dev.escrow.cli;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.escrow.api.Call;
 import dev.escrow.host.Host;
+import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.model.Digest;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.local.Rehearsal;
 import dev.escrow.node.Node;
+import dev.escrow.raft.RaftLog;
 import dev.escrow.server.Logging;
 import dev.escrow.server.NodeBackend;
 import dev.escrow.server.Server;
@@ -16,6 +19,7 @@ import dev.escrow.server.Settings;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.Editions;
 import dev.escrow.server.config.Release;
+import dev.escrow.server.machine.ClassInitializer;
 import dev.escrow.server.machine.DataFolder;
 import dev.escrow.server.machine.HeapPrefault;
 import dev.escrow.store.Sizing;
@@ -147,6 +151,7 @@ final class NodeCommand implements Callable<Void> {
 
     ClusterFile file = ClusterFile.read(config);
     boolean cached = hasStartupCache();
+    initializeClasses();
     // A restart is urgent, and replaying the log warms the ledger's code anyway.
     if (!cached || DataFolder.isNew(data)) {
       rehearse();
@@ -200,6 +205,11 @@ final class NodeCommand implements Callable<Void> {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     return !jvm.getVMOption("AOTCache").getValue().isEmpty()
         && System.getProperty("java.vm.info", "").contains("sharing");
+  }
+
+  static void initializeClasses() {
+    ClassInitializer.initializeJarsOf(
+        Call.class, Ledger.class, RaftLog.class, Store.class, Node.class);
   }
 
   /** The rehearsal's log is discarded, since its imaginary elections would mislead a reader. */

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
 final class TrainCommand implements Callable<Void> {
   @Override
   public Void call() throws IOException, InterruptedException {
+    NodeCommand.initializeClasses();
     var _ = Rehearsal.run();
     Path folder = Files.createTempDirectory("escrow-training-");
     try {

@@ -37,6 +37,7 @@ import dev.escrow.ledger.state.Restatement;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.state.Table.Row;
 import dev.escrow.ledger.state.UnsettledColumns;
+import dev.escrow.ledger.state.Widths;
 import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Placement;
 import java.util.ArrayList;
@@ -93,7 +94,13 @@ public final class Holdings implements Component {
   /** The account is among the {@link Deferrals} for its steward. */
   private static final int DEFERRED = 4;
 
-  public final Table table = new Table();
+  private static final Widths WIDTHS =
+      Widths.inGroupsOf(UNSETTLED + UnsettledColumns.COLUMNS)
+          .with(Widths.UNITS, SPENT, SPENT_LATELY, REQUESTS)
+          .with(Widths.POSITION, POSITION)
+          .withUnsettled(UNSETTLED);
+
+  public final Table table = new Table(WIDTHS);
   public final Gifts gifts = new Gifts();
 
   /** A column for each site: its grants, and what was borrowed from it while it was the steward. */

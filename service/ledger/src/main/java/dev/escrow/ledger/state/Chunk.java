@@ -115,10 +115,69 @@ public final class Chunk {
     return true;
   }
 
-  /** A copy in which the value {@link #fits}. */
-  static byte[] fitted(byte[] chunk, int column, long value) {
-    byte[] wide = column < columns(chunk) ? chunk : withColumns(chunk, column + 1);
-    return widened(wide, column, value);
+  /** How many bytes a column needs for the value. */
+  static int bytesFor(long value) {
+    int spareBits = Long.numberOfLeadingZeros(value < 0 ? ~value : value) - 1;
+    return Long.BYTES - spareBits / Byte.SIZE;
+  }
+
+  /** A copy in which the columns from the first on have at least so many bytes each. */
+  static byte[] widened(byte[] chunk, int first, int[] leastBytes) {
+    int columns = first + leastBytes.length;
+    byte[] narrow = columns <= columns(chunk) ? chunk : withColumns(chunk, columns);
+    int[] more = new int[leastBytes.length];
+    Arrays.setAll(more, i -> Math.max(0, leastBytes[i] - width(narrow, first + i)));
+    byte[] wide = blankWider(narrow, first, more);
+    int rows = rows(narrow);
+    int copied = 0;
+    int shift = 0;
+    for (int i = 0; i < more.length; i++) {
+      if (more[i] > 0) {
+        int end = layout(narrow, EDGES + first + i + 1);
+        copyStrip(narrow, copied, end, wide, shift, rows);
+        if (width(narrow, first + i) > 0) {
+          extendSigns(wide, end + shift, more[i], rows);
+        }
+        copied = end;
+        shift += more[i];
+      }
+    }
+    copyStrip(narrow, copied, rowBytes(narrow), wide, shift, rows);
+    return wide;
+  }
+
+  /** One of zeros with as many rows, and so many more bytes in the columns from the first on. */
+  private static byte[] blankWider(byte[] chunk, int first, int[] more) {
+    int added = Arrays.stream(more).sum();
+    byte[] wide = new byte[chunk.length + rows(chunk) * added];
+    System.arraycopy(chunk, 0, wide, 0, start(chunk, 0));
+    setLayout(wide, ROW_BYTES, rowBytes(chunk) + added);
+    for (int column = first, shift = 0; column < columns(chunk); column++) {
+      shift += column - first < more.length ? more[column - first] : 0;
+      setLayout(wide, EDGES + column + 1, layout(chunk, EDGES + column + 1) + shift);
+    }
+    return wide;
+  }
+
+  /** Copies the bytes between two places in each row, to places that are later by the shift. */
+  private static void copyStrip(byte[] from, int start, int end, byte[] to, int shift, int rows) {
+    int fromStep = rowBytes(from);
+    int toStep = rowBytes(to);
+    int fromAt = start(from, 0) + start;
+    int toAt = start(to, 0) + start + shift;
+    for (int row = 0; row < rows && end > start; row++, fromAt += fromStep, toAt += toStep) {
+      System.arraycopy(from, fromAt, to, toAt, end - start);
+    }
+  }
+
+  /** Fills so many bytes at a place in each row with the sign of the byte before them. */
+  private static void extendSigns(byte[] chunk, int place, int bytes, int rows) {
+    int step = rowBytes(chunk);
+    for (int row = 0, at = start(chunk, 0) + place; row < rows; row++, at += step) {
+      if (chunk[at - 1] < 0) {
+        Arrays.fill(chunk, at, at + bytes, (byte) -1);
+      }
+    }
   }
 
   private static byte[] withColumns(byte[] chunk, int columns) {
@@ -130,28 +189,6 @@ public final class Chunk {
       setLayout(wide, edge + 1, rowBytes);
     }
     System.arraycopy(chunk, start(chunk, 0), wide, start(wide, 0), rows(chunk) * rowBytes);
-    return wide;
-  }
-
-  private static byte[] widened(byte[] chunk, int column, long value) {
-    int spare = Long.numberOfLeadingZeros(value < 0 ? ~value : value) - 1;
-    int more = spareBits(chunk, column) / Byte.SIZE - spare / Byte.SIZE;
-    int rows = rows(chunk);
-    int firstRow = start(chunk, 0);
-    byte[] wide = new byte[chunk.length + rows * more];
-    System.arraycopy(chunk, 0, wide, 0, firstRow);
-    setLayout(wide, ROW_BYTES, rowBytes(chunk) + more);
-    for (int edge = EDGES + column + 1; edge < firstRow / Character.BYTES; edge++) {
-      setLayout(wide, edge, layout(chunk, edge) + more);
-    }
-    int end = layout(chunk, EDGES + column + 1);
-    for (int row = 0; row < rows; row++) {
-      int from = start(chunk, row);
-      int to = start(wide, row);
-      System.arraycopy(chunk, from, wide, to, end);
-      System.arraycopy(chunk, from + end, wide, to + end + more, rowBytes(chunk) - end);
-      set(wide, row, column, get(chunk, row, column));
-    }
     return wide;
   }
 
@@ -188,8 +225,11 @@ public final class Chunk {
 
   /** How many bits of that word belong to the columns before. */
   private static int spareBits(byte[] chunk, int column) {
-    int bytes = layout(chunk, EDGES + column + 1) - layout(chunk, EDGES + column);
-    return Long.SIZE - Byte.SIZE * bytes;
+    return Long.SIZE - Byte.SIZE * width(chunk, column);
+  }
+
+  private static int width(byte[] chunk, int column) {
+    return layout(chunk, EDGES + column + 1) - layout(chunk, EDGES + column);
   }
 
   static int columns(byte[] chunk) {

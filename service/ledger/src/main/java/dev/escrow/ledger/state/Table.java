@@ -58,7 +58,7 @@ public final class Table {
     public void set(int column, long value) {
       byte[] bytes = table.chunks[chunk];
       if (!Chunk.fits(bytes, column, value)) {
-        table.chunks[chunk] = Chunk.fitted(bytes, column, value);
+        table.chunks[chunk] = table.widths.fit(bytes, column, value);
       }
       Chunk.set(table.toChange(chunk, row), row, column, value);
     }
@@ -90,6 +90,16 @@ public final class Table {
   /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
   @SuppressWarnings("UnusedVariable")
   private long touched;
+
+  private final Widths widths;
+
+  public Table() {
+    this(Widths.AS_NEEDED);
+  }
+
+  public Table(Widths widths) {
+    this.widths = widths;
+  }
 
   public int size() {
     return size;

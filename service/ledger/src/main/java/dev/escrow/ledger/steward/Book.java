@@ -9,6 +9,7 @@ import dev.escrow.ledger.model.Message.Report;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.state.UnsettledColumns;
+import dev.escrow.ledger.state.Widths;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,12 @@ public final class Book {
   private static final int UNSETTLED = 6;
 
   private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
+
+  static final Widths WIDE_ROW_WIDTHS =
+      Widths.inGroupsOf(COLUMNS_PER_SITE)
+          .with(Widths.UNITS, SPENT)
+          .with(Widths.POSITION, POSITION)
+          .withUnsettled(UNSETTLED);
 
   // The columns of the rare figures, which are repeated likewise.
   private static final int GRANTED = 0;

@@ -32,7 +32,7 @@ public final class Books implements Component {
   public final Table table;
 
   /** Each site's rights and spending, for the books that hold more than sales. */
-  final Table wideRows = new Table();
+  final Table wideRows = new Table(Book.WIDE_ROW_WIDTHS);
 
   /** The figures that most books never have. */
   final Table rareFigures = new Table();

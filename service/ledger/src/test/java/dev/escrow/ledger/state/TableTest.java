@@ -32,6 +32,38 @@ class TableTest {
   }
 
   @Test
+  void valuesSurviveTheWideningOfAWholeGroupOfColumns() {
+    SplittableRandom random = new SplittableRandom(1);
+    long[][] expected = new long[1_500][12];
+    Table table = new Table(Widths.inGroupsOf(4).with(2, 0, 3).with(5, 2));
+    for (int bits = 1; bits <= Long.SIZE; bits++) {
+      for (int i = 0; i < 40; i++) {
+        int row = random.nextInt(expected.length);
+        int column = random.nextInt(12);
+        expected[row][column] = random.nextLong() >> (Long.SIZE - bits);
+        table.findOrAdd(Sites.key("a" + row)).set(column, expected[row][column]);
+      }
+      for (int row = 0; row < expected.length; row++) {
+        Table.Row found = table.findOrAdd(Sites.key("a" + row));
+        assertThat(IntStream.range(0, 12).mapToLong(found::get).toArray()).isEqualTo(expected[row]);
+      }
+    }
+  }
+
+  @Test
+  void theFirstUseOfAListedColumnWidensItsGroupAndNoOther() {
+    Table table = new Table(Widths.inGroupsOf(3).with(2, 1).with(6, 2));
+    for (int i = 0; i < Chunk.ROWS; i++) {
+      table.findOrAdd(Sites.key("a" + i)).set(3, 1);
+    }
+    assertThat(table.rowBytes() / Chunk.ROWS).isEqualTo(2 * Long.BYTES + 1);
+
+    table.findOrAdd(Sites.key("a0")).set(4, 1);
+
+    assertThat(table.rowBytes() / Chunk.ROWS).isEqualTo(2 * Long.BYTES + 1 + 2 + 6);
+  }
+
+  @Test
   void aColumnThatHasHeldOnlyZerosTakesNoRoomInTheRows() {
     Table table = new Table();
     for (int i = 0; i < Chunk.ROWS; i++) {
