@@ -177,7 +177,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Where request IDs are kept](request-id-store.md) | Superseded by [a-day-of-ids](a-day-of-ids.md) |
 | [Routed slices](routed-slices.md) | Not shipped |
 | Bug: [A damaged frame length made a node allocate gigabytes](bug-damaged-length.md) | Fixed |
-| Bug: [A full index stopped its site](bug-full-index.md) | Fixed in part |
+| Bug: [A full index stopped its site](bug-full-index.md) | Partly superseded by [evicting-from-a-full-index](evicting-from-a-full-index.md) |
+| [A full index reads on, and evicts what nothing can match](evicting-from-a-full-index.md) | Stands |
 | Bug: [A steward that other sites had filled did not recover by itself](bug-full-steward-stops.md) | Partly superseded by [bug-full-index](bug-full-index.md) |
 | Bug: [A long cut exhausted the file handles, and stalled every checkpoint](bug-long-backlog.md) | Fixed |
 | Bug: [A merge could take a node below its reserve](bug-merge-room.md) | Fixed |

@@ -31,6 +31,8 @@ The image now stays at 20 KB, the leader stays in place, and no node touches its
 
 ## What remains
 
+This section and the next describe the time before [eviction](evicting-from-a-full-index.md) was built.
+
 **A steward whose backlog is larger than its index's room needs an operator.** It may forget a record only after it has compared everything within 17 generations of it, and it has no room to compare those.
 Nothing is lost, and the payers keep their IDs. It raises an alarm, its balances still have totals, and it caught up within 10 s of getting more space (`aStewardThatOtherSitesFillLeavesTheirIdsWithThemUntilItHasRoom`).
 Six tests are expected to fail for this. [A cure has been designed](#how-a-full-steward-could-recover), but not built.

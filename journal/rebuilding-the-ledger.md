@@ -22,9 +22,10 @@ Clocks decided whether two charges were one request, and a steward's memory deci
 | 10 | Fences and joins are one procedure | [reconfiguration](reconfiguration.md) |
 | 11 | A write-off follows from the totals and the surviving charges | [recounting-a-lost-site](recounting-a-lost-site.md) |
 | 13 | Refunds | In the model only |
+| 14, 15 | A full index reads on and evicts, and a node without space sheds its newest records | [evicting-from-a-full-index](evicting-from-a-full-index.md) |
 
 The model was changed three times while the code was written: for claims and past ceilings, for a recovery that outlives a restart, and for the recount. The three were tried apart, and then together in 20,000 games with no failure.
-The migration's rules are not in it. `full-index.patch` is a proposal against the model from before those changes: see [bug-full-index](bug-full-index.md).
+The migration's rules are not in it. 
 
 ## One slot for each steward
 The design had 16 slots for each founding steward, and spread 30 hash ranges over a site's nodes. Both were cut down before any code was written, by argument.

@@ -29,7 +29,8 @@ public class Model {
     SETTLED_AHEAD_OF_SWEEP, FORGET_ONE_EARLY, FORGET_BY_GENERATION, HEARD_BEFORE_RESTATED, SELL_WITHOUT_TOKEN, TOKEN_AHEAD_OF_IDS,
     WRITE_OFF_OMITS_DUE, GRANT_AND_ITS_COPY, RESTATE_BEFORE_COPIES,
     REFUND_ADDS, REFUND_AT_ONE_PAYER, REFUND_UNANNOUNCED, REFUND_ANY_USE, REPORT_LEAVES_TICK, RECALL_TO_REFUSE,
-    REPLAYS_NOT_RECOVERED
+    REPLAYS_NOT_RECOVERED,
+    NO_READING_ON, EVICT_WITHOUT_READING_ON, EVICT_ONE_EARLY, EVICT_BEFORE_MATCHES_ARE_LOGGED, EVICT_BEFORE_RECOUNT, PASS_OUTLIVES_STORING, EVICTION_OUTLIVES_CONFIG, CURSOR_OUTLIVES_SHEDDING, MATCH_LEAVES_TWINS
   }
 
   static final int SITES = 7, STEP = 10, URGENT = 0, BULK = 1, STREAM = 2, LANES = 3, MINTED = -1;
@@ -132,10 +133,15 @@ public class Model {
     int settled = -1, ownEnd, lastAsk;
     List<Open> asks = List.of();
     long replayed;
+    boolean knowsAllPayers;
     // On its disk.
     long stored, ghostOwed, ghostSecondHand;
     int[] fetched = new int[SITES];
+    Config evictedUnder;
+    int evictedGen = -1;
     // In its memory.
+    /** How far a full index has read each stream without storing it, since it last stored a record. */
+    int[] readOn;
     long compared;
     int[] cursor = new int[SITES];
     int recoveredFrom;
@@ -144,8 +150,14 @@ public class Model {
     IndexNode(Site site, int range) { this.site = site; this.range = range; }
 
     void applyLog() {
-      if (!site.config.equals(config)) recoveredFrom = 0;
+      if (!site.config.equals(config)) { recoveredFrom = 0; readOn = null; }
       config = site.config;
+      knowsAllPayers = site.complete() && site.recovered() && (config.fenced == 0 || site.recounted || bug == Bug.EVICT_BEFORE_RECOUNT);
+      if (evictedUnder != null && evictedGen > site.forgotten() && !evictedUnder.equals(config) && bug != Bug.EVICTION_OUTLIVES_CONFIG) { // 14: a recount, or another steward, may need what has gone.
+        evictedUnder = null;
+        fetched = new int[SITES];
+        cursor = new int[SITES];
+      }
       logged = site.marks[range];
       settled = site.settled;
       ownEnd = site.end();
@@ -155,7 +167,7 @@ public class Model {
       for (Charge c : site.replayNotes) if (c.gen() > site.forgotten() && bug != Bug.REPLAYS_NOT_RECOVERED) replayed |= c.bit();
       for (long rest = stored; rest != 0; rest &= rest - 1) if (first(rest).gen() <= site.forgotten()) stored &= ~Long.lowestOneBit(rest);
       compared &= stored;
-      matches.removeIf(this::isDone);
+      matches.removeIf(m -> isDone(m) || site.lastLoggedMatches.get(range).contains(m));
     }
     boolean isDone(Match m) {
       if (bug == Bug.REBUILD_SKIPS_IF_EITHER_IS_OLD && logged.cover(m.later)) return true;
@@ -166,15 +178,53 @@ public class Model {
       if (!config.has(payer) || payer != site.me && (!reads(config, site.me, payer) || !reaches(payer))) return false;
       int end = payer == site.me ? ownEnd : sites[payer].end();
       if (end <= fetched[payer]) return false;
+      int before = fetched[payer], streamEnd = end;
       for (Charge c : sites[payer].stream) {
         if (c.position <= fetched[payer] || c.position > end) continue;
+        if (c.id % RANGES == range && isFull() && (stored & c.bit()) == 0) { end = c.position - 1; break; }
         store(c);
         if (!all && pick(2) == 0) end = c.position;
       }
       fetched[payer] = end;
+      return end > before || readOn(payer, streamEnd, all);
+    }
+    boolean isFull() { return config.steward() == site.me && Long.bitCount(stored) >= room; }
+
+    /** 14: a full index compares the rest of the stream with what it has, and stores none of it. */
+    boolean readOn(int payer, int end, boolean all) {
+      if (!isFull() || stored != compared || bug == Bug.NO_READING_ON) return false;
+      if (readOn == null) readOn = new int[SITES];
+      if (end <= readOn[payer]) return false;
+      for (Charge c : sites[payer].stream) {
+        if (c.position <= Math.max(fetched[payer], readOn[payer]) || c.position > end) continue;
+        if (bug != Bug.EVICT_WITHOUT_READING_ON) match(c, false);
+        ghostUnsure |= c.bit();
+        if (!all && pick(2) == 0) end = c.position;
+      }
+      readOn[payer] = end;
       return true;
     }
-    void store(Charge c) { if (c.id % RANGES == range) { stored |= c.bit(); ghostOwed |= c.bit(); ghostSecondHand &= ~c.bit(); } }
+    /** 14: it then evicts the records that nothing more can match. */
+    boolean evict() {
+      if (readOn == null || !knowsAllPayers || stored != compared || !config.equals(report().marks.recovered)) return false;
+      if ((!matches.isEmpty() || !report().askMatches.isEmpty()) && bug != Bug.EVICT_BEFORE_MATCHES_ARE_LOGGED) return false;
+      int lowest = Integer.MAX_VALUE;
+      for (int p : BITS[config.members()]) lowest = Math.min(lowest, Math.max(fetched[p], readOn[p]) / GEN);
+      long gone = 0;
+      for (long rest = stored; rest != 0; rest &= rest - 1)
+        if (first(rest).gen() + window < lowest + (bug == Bug.EVICT_ONE_EARLY ? 1 : 0)) gone |= Long.lowestOneBit(rest);
+      if (gone == 0) return false;
+      if (tracing) trace("index node of " + site.me + ", range " + range + " evicts " + Long.toBinaryString(gone));
+      count(playing ? "evictions amid faults" : "evictions afterwards");
+      evictedUnder = config;
+      evictedGen = Math.max(evictedGen, lowest - window - 1);
+      compared = stored &= ~gone;
+      ghostUnsure |= gone;
+      for (Site s : sites) for (IndexNode n : s.nodes[range]) n.ghostOwed &= ~(gone & n.ghostSecondHand);
+      ghostOwed &= ~gone;
+      return true;
+    }
+    void store(Charge c) { if (c.id % RANGES == range) { if (bug != Bug.PASS_OUTLIVES_STORING) readOn = null; stored |= c.bit(); ghostOwed |= c.bit(); ghostSecondHand &= ~c.bit(); } }
     boolean reaches(int s) { return sites[s].running && sites[s].active && (s == site.me || !stopped[link(s, site.me, STREAM)]); }
 
     boolean recover(int member, int replica) { // 10: fetches what that node stores, or its site has replayed, of fenced payers.
@@ -187,6 +237,7 @@ public class Model {
       ghostSecondHand |= records & source.ghostOwed & ~ghostOwed;
       ghostOwed |= records & (source.ghostOwed | source.site.ghostReplayed) & ofRange(range);
       stored |= records & ofRange(range);
+      readOn = null;
       recoveredFrom |= bug == Bug.RECOVER_FROM_ONE_NODE ? (1 << REPLICAS) - 1 << member * REPLICAS : bit;
       return true;
     }
@@ -195,17 +246,21 @@ public class Model {
       int end = fetched[payer];
       for (long rest = stored & ~compared & chargesOf[payer]; rest != 0; rest &= rest - 1) {
         Charge c = first(rest);
-        if (c.position > end && !config.lost(payer)) break;
-        for (long others = compared & chargesFor[c.id]; others != 0; others &= others - 1) {
-          Charge o = first(others);
-          Match m = before(o, c) || bug == Bug.VOID_SECOND_ARRIVAL ? new Match(o, c) : new Match(c, o);
-          if (duplicates(o, c) && !isDone(m)) matches.add(m);
-        }
+        if (c.position > end && !config.lost(payer) && !isFull()) break;
+        match(c, bug == Bug.VOID_SECOND_ARRIVAL);
         compared |= c.bit();
         ghostEverStored |= c.bit();
         if (!all && pick(2) == 0) { end = Math.min(end, c.position); break; }
       }
       cursor[payer] = Math.max(cursor[payer], end);
+    }
+
+    void match(Charge c, boolean asLater) {
+      for (long others = compared & chargesFor[c.id] & ~c.bit(); others != 0; others &= others - 1) {
+        Charge o = first(others);
+        Match m = before(o, c) || asLater ? new Match(o, c) : new Match(c, o);
+        if (duplicates(o, c) && !isDone(m)) matches.add(m);
+      }
     }
 
     IndexReport report() { // 5
@@ -224,6 +279,23 @@ public class Model {
       return r;
     }
 
+    /** 15: a node without space gives up its newest generation, unless a fenced payer has records in it. */
+    void shed() {
+      int newest = -1;
+      for (long rest = stored; rest != 0; rest &= rest - 1) newest = Math.max(newest, first(rest).gen());
+      long gone = 0;
+      for (long rest = stored; rest != 0; rest &= rest - 1) if (first(rest).gen() == newest) gone |= Long.lowestOneBit(rest);
+      if (gone == 0 || (gone & paidBy(config.fenced)) != 0) return;
+      if (tracing) trace("index node of " + site.me + ", range " + range + " sheds " + Long.toBinaryString(gone));
+      count("generations shed");
+      ghostUnsure |= gone;
+      for (Site s : sites) for (IndexNode n : s.nodes[range]) n.ghostOwed &= ~(gone & n.ghostSecondHand);
+      ghostOwed &= ~gone;
+      stored &= ~gone;
+      if (bug != Bug.CURSOR_OUTLIVES_SHEDDING) for (int p : BITS[config.members()]) fetched[p] = Math.min(fetched[p], newest * GEN);
+      crash(false);
+    }
+
     void crash(boolean losesDisk) {
       if (tracing) trace("index node of " + site.me + ", range " + range + (losesDisk ? " loses its disk" : " crashes"));
       count(losesDisk ? "index disks lost" : "index crashes");
@@ -235,6 +307,7 @@ public class Model {
         if (bug != Bug.CURSOR_OUTLIVES_DISK) fetched = new int[SITES];
       }
       matches.clear();
+      readOn = null;
       if (losesDisk || config == null || Integer.bitCount(recoveredFrom) < REPLICAS * Integer.bitCount(config.members())) recoveredFrom = 0;
       compared = 0;
       if (bug != Bug.CURSOR_OUTLIVES_MATCHES || losesDisk) Arrays.setAll(cursor, s -> Math.min(fetched[s], logged.at[s]));
@@ -263,6 +336,7 @@ public class Model {
     final Map<Charge, Integer> due = new LinkedHashMap<>(), writtenOff = new HashMap<>();
     final List<Open> asks = new ArrayList<>();
     int lastAsk;
+    final List<List<Match>> lastLoggedMatches = new ArrayList<>(Collections.nCopies(RANGES, List.of()));
     // Outside the log.
     final IndexNode[][] nodes = new IndexNode[RANGES][REPLICAS];
     final List<IndexReport> reports = new ArrayList<>();
@@ -371,7 +445,7 @@ public class Model {
           ghostVerdict = v;
           if (v.replay != null) replayNotes.add(v.replay);
           if (v.replay != null && !config.lost(v.replay.payer)) ghostReplayed |= v.replay.bit();
-          ghostLateReplay |= v.replay != null && config.lost(v.replay.payer) && (fenced >> from & 1) != 0; // A recovery may or may not find it.
+          else if (v.replay != null) ghostUnsure |= v.replay.bit(); // A recovery may or may not find it.
         }
       }
       advance();
@@ -384,12 +458,13 @@ public class Model {
       if (bug == Bug.WATERMARKS_MERGED_BY_MAX) {
         next = new Marks(new int[SITES + 1], next.recovered);
         Arrays.setAll(next.at, s -> Math.max(old.at[s], r.marks.at[s]));
-      } else if (falls && bug != Bug.WATERMARKS_MAY_FALL) return false;
+      } else if (falls && bug != Bug.WATERMARKS_MAY_FALL) next = old; // Its matches still count.
       boolean changed = !Arrays.equals(old.at, next.at) || !Objects.equals(old.recovered, next.recovered);
       if (tracing && changed) trace("site " + me + " logs " + r);
       marks[r.range] = next;
       if (bug != Bug.REPORT_LEAVES_TICK) tick = Math.max(tick, r.tick);
       if (r.gen > gen) { enter(r.gen); tellAll(URGENT, new Ready(ready[me])); }
+      if (!r.matches.isEmpty()) changed |= !lastLoggedMatches.set(r.range, r.matches).equals(r.matches);
       for (Match m : r.matches) { // 6
         int upTo = bug == Bug.VOID_IN_FULL ? m.later.units : Math.min(m.earlier.units, m.later.units);
         if (old.cover(m) || due.getOrDefault(m.later, 0) >= upTo) continue;
@@ -401,6 +476,8 @@ public class Model {
         if (m.ask.granted && bug == Bug.CLAIM_OUTLIVES_MATCH || !asks.remove(m.ask)) continue;
         if (m.ask.granted && gen - m.c.gen() > window && !omit("lapsed")) forget();
         if (!m.ask.granted) send(m.ask.ask.asker, URGENT, new Verdict(m.ask.ask, m.c));
+        else if (bug != Bug.MATCH_LEAVES_TWINS) for (Open twin : List.copyOf(asks)) // The replica may not have seen these yet.
+          if (!twin.granted && twin.ask.id == m.c.id && m.c.gen() >= twin.position / GEN - window && asks.remove(twin)) send(twin.ask.asker, URGENT, new Verdict(twin.ask, m.c));
         changed = true;
       }
       advance();
@@ -731,7 +808,7 @@ public class Model {
   final boolean[] stopped = new boolean[SITES * SITES * LANES];
   final long[] chargesOf = new long[SITES], chargesFor = new long[8];
   final int steps, window, copies, ids, restateDelay, indexPace;
-  int now, size, fenced;
+  int now, size, fenced, room;
   boolean playing = true, standIns, recalls, racing;
 
   static int link(int from, int to, int lane) { return (from * SITES + to) * LANES + lane; }
@@ -770,6 +847,7 @@ public class Model {
       Arrays.fill(s.restated, first);
       s.release(s.sold = pick(most));
     }
+    room = pick(2) == 0 ? 1 + pick(6) : Long.SIZE;
     for (int i : survivors()) { for (int j : survivors()) sites[i].learn(j, sites[j].totals()); sites[i].advance(); }
   }
 
@@ -811,6 +889,7 @@ public class Model {
     }
     if (n.config.steward() != s.me && pick(3) != 0) return;
     for (int p = 0; p < n.config.size; p++) if (all || pick(2) == 0) n.compare(p, all);
+    n.evict();
     s.recount(pick(REPLICAS), pick(20));
     s.reports.add(n.report());
     while (!s.reports.isEmpty() && pick(4) != 0) {
@@ -833,6 +912,7 @@ public class Model {
           }
         if (sites[i].config.steward() != i) continue;
         for (int p = 0; p < size; p++) range[replica].compare(p, true);
+        any |= range[replica].evict();
         any |= sites[i].log(range[replica].report());
         any |= sites[i].recount(replica, 1000);
       }
@@ -889,7 +969,7 @@ public class Model {
         Site at = pick(3) == 0 ? s : sites[s.config.steward()];
         if (dice - 100 >= crashes) continue;
         if (pick(3) == 0) at.reports.clear(); // A change of leader.
-        for (IndexNode n : at.nodes[pick(RANGES)]) if (n.config != null && pick(3) != 0) n.crash(pick(2) == 0);
+        for (IndexNode n : at.nodes[pick(RANGES)]) if (n.config != null && pick(3) != 0) { if (pick(4) == 0) n.shed(); else n.crash(pick(2) == 0); }
       } else if (dice - 106 < refunding) s.refund(pick(ids - 1));
       probe(s);
     }
@@ -942,7 +1022,9 @@ public class Model {
   final Map<Ask, Integer> ghostCarriers = new HashMap<>();
   final Set<Ask> ghostWinners = new HashSet<>();
   long ghostEverStored;
-  boolean ghostSettledLost, ghostLongUnreported, ghostDiskLost, ghostLateReplay;
+  /** The records that a recovery may or may not find, though some member has known them. */
+  long ghostUnsure;
+  boolean ghostSettledLost, ghostLongUnreported, ghostDiskLost;
   int ghostFounders, ghostSaleIds, ghostVoiders;
   Verdict ghostVerdict;
   final Set<Ask> ghostOwn = new HashSet<>();
@@ -1041,6 +1123,15 @@ public class Model {
       drain(false);
       check(heldInAll() == 0, "stall: behind a backlog, the remainder cannot be redeemed");
     }
+    if (room < Long.SIZE && pick(2) == 0) { // Only a recount needs room for all of its records.
+      drain(true);
+      int through = steward.gen;
+      boolean mayRecover = fenced == 0 || steward.recounted && steward.recovered();
+      for (int step = 0; step < window + 3; step++) { pass(STEP, false); drain(true); }
+      check(steward.settled >= through || !mayRecover, "stall: a full steward needs an operator");
+      count(steward.settled >= through ? "recoveries without more room" : "recounts that need more room");
+    }
+    room = Long.SIZE;
     drain(true);
     int held = heldInAll();
     ghostVerdict = null;
@@ -1070,7 +1161,7 @@ public class Model {
     for (Fact f : facts) {
       int covered = coveredBy(known, f.c), paid = 0, most = 0, holders = 0;
       boolean isKnown = (known & f.c.bit()) != 0, lost = (fenced >> f.c.payer & 1) != 0;
-      mostKept[f.c.payer] += isKnown ? f.c.units - covered : ghostDiskLost || ghostLateReplay ? f.c.units : 0;
+      mostKept[f.c.payer] += isKnown ? f.c.units - covered : ghostDiskLost || (ghostUnsure & f.c.bit()) != 0 ? f.c.units : 0;
       for (int x : BITS[fenced]) ghostSettledLost |= !isKnown && f.c.gen() <= sites[x].settled && (ghostEverStored & f.c.bit()) != 0;
       exactKept[f.c.payer] += isKnown ? f.c.units - covered : 0;
       check(lost || f.returned >= covered, "paid twice: a duplicate stayed");
@@ -1101,7 +1192,7 @@ public class Model {
       check(kept <= mostKept[f], "books: the write-off is too small" + (steward.me >= ghostFounders ? " at a new site" : steward.config.version > 0 ? " after a move" : size > ghostFounders ? " after a join" : "") + (ghostDiskLost ? " with a lost disk" : ""));
       for (int i : survivors()) check(t.sold >= sites[i].latest[f].sold && (t.spent >= sites[i].latest[f].spent), "books: a lost site's totals were not passed on");
       count("fences");
-      if (ghostDiskLost || ghostLateReplay || ghostLongUnreported || !refunds.isEmpty()) continue;
+      if (ghostDiskLost || (ghostUnsure & ~known) != 0 || ghostLongUnreported || !refunds.isEmpty()) continue;
       check(kept >= exactKept[f] - ghostMinted[f], "books: the write-off is too large" + (steward.me >= ghostFounders ? " at a new site" : steward.config.version > 0 ? " after a move" : size > ghostFounders ? " after a join" : ""));
       count(ghostMinted[f] == 0 ? "write-offs checked exactly" : "write-offs checked but for minted spending");
     }

@@ -14,6 +14,7 @@ import dev.escrow.ledger.dedup.RecountPage;
 import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Recount;
+import dev.escrow.ledger.membership.Settlement;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.steward.Claims;
@@ -34,6 +35,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   private final Reads reads;
   private final Voids voids;
   private final Recount recount;
+  private final Settlement settlement;
 
   IndexPort(
       LedgerContext site,
@@ -42,7 +44,8 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
       Steward steward,
       Reads reads,
       Voids voids,
-      Recount recount) {
+      Recount recount,
+      Settlement settlement) {
     this.site = site;
     this.ids = ids;
     this.claims = claims;
@@ -50,6 +53,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
     this.reads = reads;
     this.voids = voids;
     this.recount = recount;
+    this.settlement = settlement;
   }
 
   @Override
@@ -107,6 +111,11 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   @Override
   public @Nullable RecountInput awaitedRecount(int slot) {
     return recount.awaitsIndex(slot) ? recount : null;
+  }
+
+  @Override
+  public boolean knowsAllPayers(int slot) {
+    return settlement.knowsAllPayers(slot);
   }
 
   @Override

@@ -235,7 +235,8 @@ public final class Ledger {
     components.add("subscriptions", subscriptions);
     components.add("digest", site.digest);
     components.add("comparisons", site.comparisons);
-    indexPort = new IndexPort(site, redemptionIds, claims, steward, reads, voids, recount);
+    indexPort =
+        new IndexPort(site, redemptionIds, claims, steward, reads, voids, recount, settlement);
   }
 
   private Holdings holdings() {

@@ -1,6 +1,7 @@
 package dev.escrow.ledger;
 
 import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.model.ChargeRecord;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -41,10 +43,10 @@ final class FaultyIndexes {
     }
 
     boolean takeFrom(int other, int records) {
-      long before = node.index.cursor(other);
+      long before = node.index.held(other).position();
       boolean moved = node.fetch(other, streamsOf(other), records);
       if (moved) {
-        long after = node.index.cursor(other);
+        long after = node.index.held(other).position();
         node.storage.records().stream()
             .filter(it -> it.payer() == other && it.position() > before && it.position() <= after)
             .forEach(this::oweFirstHand);
@@ -66,15 +68,42 @@ final class FaultyIndexes {
       secondHand.remove(charge);
     }
 
-    /** What others had only from this disk may be missed by a recovery that is under way. */
     void loseDisk() {
-      List<ChargeRecord> lost = node.storage.records();
+      excuse(node.storage.records());
+      node.storage.lose();
+    }
+
+    void shed() {
+      List<ChargeRecord> gone = new ArrayList<>(node.storage.records());
+      node.index.shed();
+      gone.removeAll(node.storage.records());
+      if (!gone.isEmpty()) {
+        excuse(gone);
+      }
+    }
+
+    /** Lets the index work. What it evicts is excused, as the records of a lost disk are. */
+    void work(Consumer<IndexInput> work) {
+      List<ChargeRecord> before =
+          new ArrayList<>(node.storage.isFull() ? node.storage.records() : List.of());
+      hasDroppedRecords |= node.storage.isFull();
+      IndexInput input = sites.ledger(site).indexInput();
+      work.accept(input);
+      before.removeAll(node.storage.records());
+      before.removeIf(it -> it.generation() <= input.settled(slot) - ChargeRecord.WINDOW);
+      if (!before.isEmpty()) {
+        excuse(before);
+        evictions++;
+      }
+    }
+
+    /** What others had only from this disk may be missed by a recovery that is under way. */
+    private void excuse(List<ChargeRecord> lost) {
       for (Replica other : replicas) {
         lost.stream().filter(other.secondHand::contains).forEach(other.owed::remove);
       }
       lost.forEach(owed::remove);
-      node.storage.lose();
-      hasLostADisk = true;
+      hasDroppedRecords = true;
     }
   }
 
@@ -87,7 +116,10 @@ final class FaultyIndexes {
   /** By site, the charges that it replayed before it knew their payers to be fenced. */
   private final List<Set<ChargeRecord>> replayed = new ArrayList<>();
 
-  boolean hasLostADisk;
+  /** Whether a replica has lost its disk or been full. */
+  boolean hasDroppedRecords;
+
+  int evictions;
 
   FaultyIndexes(Sites sites, int slot, SplittableRandom random) {
     this.sites = sites;
@@ -144,7 +176,7 @@ final class FaultyIndexes {
     Replica replica = at(site).get(random.nextInt(REPLICAS));
     boolean thorough = random.nextBoolean();
     replica.hasStarted = true;
-    replica.node.step(sites.ledger(site).indexInput());
+    replica.work(replica.node::step);
     for (int other = 0; other < sites.count(); other++) {
       if (reaches.test(other) && (thorough || random.nextBoolean())) {
         replica.takeFrom(other, thorough ? ALL : 1 + random.nextInt(3));
@@ -169,7 +201,7 @@ final class FaultyIndexes {
   boolean run(int[] members, int reporter) {
     boolean moved = false;
     for (int site : members) {
-      at(site).forEach(replica -> replica.node.catchUp(sites.ledger(site).indexInput()));
+      at(site).forEach(replica -> replica.work(replica.node::catchUp));
     }
     for (int site : members) {
       for (Replica replica : at(site)) {
@@ -191,10 +223,18 @@ final class FaultyIndexes {
     long position = charge.position();
     StreamBatch batch = streamsOf(charge.payer()).read(slot, position - 1, 1);
     for (Replica replica : at(site)) {
-      if (site != charge.payer() && replica.hasStarted && replica.node.index.accept(batch)) {
+      if (site != charge.payer()
+          && replica.hasStarted
+          && replica.node.index.accept(batch)
+          && replica.node.storage.records().contains(charge)) {
         replica.oweFirstHand(charge);
       }
     }
+  }
+
+  /** Each of the site's replicas has room for records of at most so many IDs. */
+  void limitRoom(int site, int ids) {
+    at(site).forEach(replica -> replica.node.storage.setRoom(ids));
   }
 
   /** Returns whether any disk was lost. */
@@ -204,8 +244,10 @@ final class FaultyIndexes {
     }
     boolean anyDiskIsLost = false;
     for (Replica replica : at(site)) {
-      int fate = random.nextInt(3);
-      if (fate == 0) {
+      int fate = random.nextInt(4);
+      if (fate == 3) {
+        replica.shed();
+      } else if (fate == 0) {
         replica.loseDisk();
         anyDiskIsLost = true;
       } else if (fate == 1) {

@@ -88,6 +88,9 @@ final class OracleGame {
     int time = 1 + pick(21);
     int cuts = pick(5);
     int crashes = pick(3) * pick(4);
+    if (pick(3) == 0) {
+      IntStream.range(0, sites.count()).forEach(site -> indexes.limitRoom(site, 1 + pick(3)));
+    }
     for (int turn = 40 + pick(260); turn > 0; turn--) {
       deliver(pick(pace));
       for (int steps = pick(indexPace); steps > 0; steps--) {
@@ -318,6 +321,10 @@ final class OracleGame {
       }
     }
     auditBehindABacklog();
+    IntStream.range(0, sites.count()).forEach(site -> indexes.limitRoom(site, Integer.MAX_VALUE));
+    if (indexes.evictions > 0) {
+      oracle.count("games with evictions");
+    }
     auditRefusals();
     auditBooks();
     auditExpiry();
@@ -374,7 +381,7 @@ final class OracleGame {
           "books: the write-off is too small");
       check(
           runs(site)
-              || indexes.hasLostADisk
+              || indexes.hasDroppedRecords
               || kept >= oracle.books.copiedCostOf(site, destroyed, copies),
           "books: the write-off is too large");
       check(!runs(site) || !sites.ledger(site).isCounting(), "stall: losses are not final");

@@ -51,6 +51,7 @@ class OracleTest {
             "replays of other sites' charges",
             "refusals after a fence",
             "index disks lost",
+            "games with evictions",
             "joins",
             "games with three fences");
   }

@@ -166,9 +166,18 @@ public final class Node {
             host,
             log,
             this::ledger,
-            slot -> store.index(slot, () -> log.marginBytes() / 2),
+            slot -> store.index(slot, () -> bytesKeptFromIndex(slot)),
             () -> counters.malformedMessages++);
     ledNanos = loop.nanos() - Timing.SITE_DOWN_NANOS;
+  }
+
+  /**
+   * A steward's index may grow until its site could only just answer retries and reads. A mere copy
+   * stops half a margin before its site would turn its own callers away.
+   */
+  private long bytesKeptFromIndex(int slot) {
+    boolean compares = ledger().topology().stewardOfSlot(slot) == host.self().site();
+    return (compares ? 1 : 5) * log.marginBytes() / 2;
   }
 
   public void start() {

@@ -14,7 +14,6 @@ import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -159,15 +158,55 @@ class FullDisksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A full index compares no backlog, and forgets nothing until it has",
-      withExceptions = AssertionError.class)
   void aStewardThatOtherSitesFillRecoversWithoutAnOperator() {
     Story story = withAStewardThatFraHasFilled();
 
     story.pass(3 * FORGOTTEN_MILLIS);
     story.redeem("iad", story.ownId(), 10_000_000 - 12 * 5000).gets("yes", 500);
     story.redeem("iad", story.ownId(), 1).gets("insufficient", 500);
+  }
+
+  @Test
+  void aStewardThatCatchesUpWithoutRoomReturnsDuplicatesFromBothEndsOfTheBacklog() {
+    Story story = storyOf(3, "iad", "ord", "fra");
+    story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(2 * CAPACITY));
+    story.buy("fra", story.mintedId("fra"), 10_000_000).gets("yes", 500);
+    story.buy("ord", story.mintedId("ord"), 10_000_000).gets("yes", 500);
+    story.redeem("ord", "first", 7).gets("yes", 500);
+    for (int second = 0; second < 12; second++) {
+      assertThat(spendAtFra(story)).containsOnly("yes");
+    }
+    story.redeem("fra", "first", 7).gets("yes", 500);
+    story.redeem("fra", "last", 9).gets("yes", 500);
+    story.redeem("ord", "last", 9).gets("yes", 500);
+
+    story.pass(FORGOTTEN_MILLIS);
+
+    assertThat(story.ask(story.leader("iad"), Call.balance(Story.ACCOUNT)).reply())
+        .isInstanceOfSatisfying(
+            Reply.Balance.class,
+            balance -> assertThat(balance.redeemed()).isEqualTo(12 * 5000 + 7 + 9));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A recount needs all unsettled records at once, so the index evicts none before it",
+      withExceptions = AssertionError.class)
+  void aFullStewardRecoversWithoutAnOperatorThoughASiteIsFencedMeanwhile() {
+    Story story = storyOf(3, "iad", "ord", "fra");
+    story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(2 * CAPACITY));
+    story.buy("fra", story.mintedId("fra"), 10_000_000).answer();
+    for (int second = 0; second < 12; second++) {
+      spendAtFra(story);
+    }
+    var _ = story.isolate("ord");
+    story.pass(3000);
+    var leader = requireNonNull(story.cluster.node(story.leader("fra")).running());
+    leader.loop().execute(() -> leader.node().orders().fence("ord", false, _ -> {}));
+
+    story.pass(FORGOTTEN_MILLIS);
+
+    assertThat(story.ask(story.leader("fra"), Call.balance(Story.ACCOUNT)).complete()).isTrue();
   }
 
   private static Story withAStewardThatFraHasFilled() {
@@ -205,9 +244,6 @@ class FullDisksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A full index compares no backlog, and forgets nothing until it has",
-      withExceptions = AssertionError.class)
   void itRecoversThoughTheOtherSiteGoesOnForLonger() {
     Story story = storyWithSmallDisks("iad");
     story.buy("fra", story.mintedId("fra"), 10_000_000).answer();
@@ -221,17 +257,11 @@ class FullDisksTest {
 
   /** The backlog is several times what the disks hold, so it is taken over several periods. */
   @Test
-  @ExpectedToFail(
-      value = "A full index compares no backlog, and forgets nothing until it has",
-      withExceptions = AssertionError.class)
   void aStewardOfOneNodeRecoversFromTheBacklogOfACut() {
     recoverFromTheBacklogOfACut(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A full index compares no backlog, and forgets nothing until it has",
-      withExceptions = AssertionError.class)
   void aStewardOfThreeNodesRecoversFromTheBacklogOfACut() {
     recoverFromTheBacklogOfACut(3);
   }
@@ -260,9 +290,6 @@ class FullDisksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its IDs are in its index, which cannot be trimmed, so the site has no leader",
-      withExceptions = NoSuchElementException.class)
   void aStewardThatIsJustBelowItsReserveGoesOnOnceOtherSitesIdsAreOld() {
     assertItServesJustBelowItsReserve("iad");
   }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises that must hold while disks are nearly full. */
 @Tag("long")
@@ -94,9 +93,6 @@ class TightDisksTest {
 
   /** It can forget nothing during the cut, and has no room to take at once what then queues up. */
   @Test
-  @ExpectedToFail(
-      value = "A full index compares no backlog, and forgets nothing until it has",
-      withExceptions = AssertionError.class)
   void aFullStewardOutlastsALongCutAndThenForgetsItsIds() {
     Story story = afterABacklogOfAsksAtAFullSteward();
 
@@ -112,10 +108,7 @@ class TightDisksTest {
     long entries = story.ledger("iad").entries();
     story.pass(10_000);
     assertThat(story.ledger("iad").entries()).isGreaterThan(entries);
-    story.redeem("iad", story.ownId(), 1).gets("overloaded", 200);
 
-    disksOf(story, "iad").forEach(disk -> disk.setCapacity(ROOMY));
-    story.pass(10_000);
     story.redeem("iad", story.ownId(), 1).gets("yes", 500);
     assertThat(story.ask(story.leader("iad"), Call.balance(Story.ACCOUNT)).complete()).isTrue();
   }
@@ -261,9 +254,6 @@ class TightDisksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A stream's reader stores its records until it has no room for its own callers' IDs",
-      withExceptions = AssertionError.class)
   void otherSitesCopiesLeaveAnIdleSiteRoomForItsOwnCallers() {
     Story story = storyOf("iad", "ord", "fra");
     disksOf(story, "fra").forEach(disk -> disk.setCapacity(2 << 20));
@@ -292,9 +282,6 @@ class TightDisksTest {
    * backlog is taken in over several periods.
    */
   @Test
-  @ExpectedToFail(
-      value = "A full index compares no backlog, and forgets nothing until it has",
-      withExceptions = AssertionError.class)
   void aStewardOnAVerySmallDiskRecoversFromABacklogThatIsLargerThanItsRoom() {
     recoverOnAVerySmallDisk(600_000, 400, 600_000);
   }
@@ -365,10 +352,12 @@ class TightDisksTest {
       var _ = story.redeem("ord", story.ownId(), 1);
       story.pass(job % 50 == 0 ? 10 : 0);
     }
-    story.redeem("fra", story.ownId(), 1).gets("overloaded", 200);
+    story.pass(12_000);
+    assertThat(story.alarms("fra")).anyMatch(alarm -> alarm.contains("duplicate index"));
 
     story.pass(FORGOTTEN_MILLIS);
 
+    assertThat(story.alarms("fra")).isEmpty();
     story.redeem("fra", story.ownId(), 1).gets("yes", 500);
   }
 

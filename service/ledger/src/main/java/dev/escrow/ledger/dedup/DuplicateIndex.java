@@ -1,5 +1,8 @@
 package dev.escrow.ledger.dedup;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.ledger.dedup.IndexStorage.Eviction;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Roster;
@@ -26,6 +29,9 @@ public final class DuplicateIndex {
   private Recovery recovery;
   private @Nullable Matcher matcher;
   private @Nullable Recounter recounter;
+  private @Nullable Overflow overflow;
+  private boolean hasOverflowed;
+  private int rewinds;
 
   /**
    * @param wake asks the host to call {@link #advance} and {@link #report} soon. It may be run
@@ -42,31 +48,75 @@ public final class DuplicateIndex {
 
   private void startAgain() {
     recovery = new Recovery(recovery.configuration(), storage);
-    matcher = null;
+    setMatcher(null);
     recounter = null;
+    rewinds++;
     wake.run();
+  }
+
+  private void setMatcher(@Nullable Matcher next) {
+    endOverflow();
+    matcher = next;
   }
 
   /** Catches up with the node's ledger, own stream included, and does a bounded step of work. */
   public void advance(IndexInput latest) {
     follow(latest);
     if (input.topology().stewardOfSlot(slot) != input.self()) {
-      matcher = null;
+      setMatcher(null);
     } else if (matcher == null || matcher.isAheadOf(input)) {
-      matcher = new Matcher(slot, storage, input, () -> recovery.finishedUnder(), wake);
+      setMatcher(new Matcher(slot, storage, input, () -> recovery.finishedUnder(), wake));
     }
     if (matcher != null) {
       matcher.advance(input);
     }
+    followRoom();
     if (lacksOwnRecords()) {
       // Without room, the cursor still follows the generations, or no record would ever expire.
-      int most = hasRoom() ? OWN_RECORDS_PER_STEP : 0;
+      int most = takesRecords() ? OWN_RECORDS_PER_STEP : 0;
       StreamBatch own = input.ownStreams().read(slot, cursor(input.self()), most);
       if (accept(own) && !own.records().isEmpty() && lacksOwnRecords()) {
         wake.run();
       }
     }
     recount();
+    evict();
+  }
+
+  /** A steward's index reads on for as long as its storage is full. */
+  private void followRoom() {
+    if (matcher == null || !storage.isFull()) {
+      endOverflow();
+    } else if (overflow == null) {
+      overflow = new Overflow(matcher, storage);
+      hasOverflowed = true;
+    }
+  }
+
+  private void endOverflow() {
+    if (overflow != null) {
+      overflow = null;
+      rewinds++;
+    }
+  }
+
+  private void evict() {
+    if (overflow != null && recovery.isFinished() && input.knowsAllPayers(slot)) {
+      long generation = overflow.evictable(roster().members());
+      if (generation > forgotten()) {
+        storage.evict(new Eviction(generation, recovery.configuration()));
+      }
+    }
+  }
+
+  private long forgotten() {
+    return input.settled(slot) - ChargeRecord.WINDOW;
+  }
+
+  /** The last eviction, unless all of its records would have been forgotten by now. */
+  private @Nullable Eviction missing() {
+    Eviction evicted = storage.evicted();
+    return evicted != null && evicted.generation() > forgotten() ? evicted : null;
   }
 
   private void recount() {
@@ -89,8 +139,20 @@ public final class DuplicateIndex {
    */
   public void standBy(IndexInput latest) {
     follow(latest);
-    matcher = null;
+    setMatcher(null);
     recounter = null;
+  }
+
+  /**
+   * Frees its newest generation, which the payers still have and which it will fetch again. It
+   * never gives up a fenced payer's records, since those may be the last copies.
+   */
+  public void shed() {
+    Configuration recovered = storage.recoveredUnder();
+    int fenced = roster().fenced() | (recovered == null ? 0 : recovered.roster().fenced());
+    if (storage.shedNewestGeneration(~fenced)) {
+      startAgain();
+    }
   }
 
   private void follow(IndexInput latest) {
@@ -99,8 +161,15 @@ public final class DuplicateIndex {
     if (!configuration.equals(recovery.configuration())) {
       recovery = new Recovery(configuration, storage);
       recounter = null;
+      endOverflow();
     }
-    storage.forgetThrough(input.settled(slot) - ChargeRecord.WINDOW);
+    Eviction missing = missing();
+    if (missing != null && !missing.configuration().equals(configuration)) {
+      // A recount reads every unsettled record, so the evicted ones must be fetched again.
+      storage.rewind();
+      startAgain();
+    }
+    storage.forgetThrough(forgotten());
   }
 
   private boolean reads(int payer) {
@@ -114,9 +183,15 @@ public final class DuplicateIndex {
         && cursor(input.self()) < input.ownStreams().end(slot);
   }
 
-  /** The position after which to fetch the payer's stream. It falls if the storage is lost. */
+  /**
+   * The position after which to fetch the payer's stream. It falls at each of the {@link #rewinds}.
+   */
   public long cursor(int payer) {
-    return storage.cursors().of(payer);
+    return read(payer).position();
+  }
+
+  private StreamMark read(int payer) {
+    return overflow == null ? held(payer) : overflow.cursor(payer);
   }
 
   /** How far it has stored the payer's stream, and which history of it. */
@@ -124,9 +199,19 @@ public final class DuplicateIndex {
     return storage.cursor(payer);
   }
 
-  /** Whether it takes records now. If not, it is waiting for its disk or for the log. */
+  /** How often the cursors may have fallen. Batches that it has taken are then needed again. */
+  public int rewinds() {
+    return rewinds;
+  }
+
+  /** Whether it stores records now. If not, it is waiting for its disk or for the log. */
   public boolean hasRoom() {
     return storage.hasRoom() && (matcher == null || matcher.hasRoom());
+  }
+
+  /** Whether it takes a batch of records now, if only to compare them. */
+  public boolean takesRecords() {
+    return hasRoom() || (overflow != null && storage.isFull() && requireNonNull(matcher).hasRoom());
   }
 
   /**
@@ -137,19 +222,24 @@ public final class DuplicateIndex {
    *     because its payer has gone back in time. The cursor then keeps the proof of that
    */
   public boolean accept(StreamBatch batch) {
-    if (!roster().has(batch.payer()) || !(batch.records().isEmpty() || hasRoom())) {
+    followRoom();
+    int payer = batch.payer();
+    if (!roster().has(payer)
+        || !(batch.records().isEmpty() || takesRecords())
+        || (payer != input.self() && batch.contradicts(read(payer)))) {
       return false;
     }
-    if (batch.payer() != input.self() && batch.contradicts(held(batch.payer()))) {
-      return false;
+    if (hasOverflowed && batch.after() > cursor(payer)) {
+      return false; // It was on its way when a pass ended, and would take the backlog's room.
     }
-    long cursor = cursor(batch.payer());
-    store(
-        batch.after() >= cursor
-            ? batch.records()
-            : batch.records().stream().filter(record -> record.position() > cursor).toList());
-    if (batch.after() <= cursor) {
-      storage.advance(batch.payer(), batch.end());
+    long stored = held(payer).position();
+    if (overflow == null) {
+      store(batch.recordsAfter(stored));
+    } else {
+      overflow.take(batch);
+    }
+    if (batch.after() <= stored && (overflow == null || batch.records().isEmpty())) {
+      storage.advance(payer, batch.end());
     }
     return true;
   }
@@ -158,6 +248,7 @@ public final class DuplicateIndex {
     if (records.isEmpty()) {
       return;
     }
+    endOverflow();
     if (matcher != null) {
       matcher.compare(records);
     }
@@ -220,7 +311,7 @@ public final class DuplicateIndex {
     if (!request.configuration().equals(recovery.configuration())) {
       return false;
     }
-    Positions cursors = storage.cursors();
+    Positions cursors = missing() == null ? storage.cursors() : Positions.START;
     Positions floors =
         Positions.byPayer(
             payer -> roster().isFenced(payer) ? request.held().of(payer) : Long.MAX_VALUE);

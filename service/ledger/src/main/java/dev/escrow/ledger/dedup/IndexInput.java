@@ -28,6 +28,9 @@ public interface IndexInput {
   /** It is null unless the ledger waits for the slot's {@link RecountPage}s. */
   @Nullable RecountInput awaitedRecount(int slot);
 
+  /** Whether this site is the slot's steward, and every fence and join is fully accounted for. */
+  boolean knowsAllPayers(int slot);
+
   /** No charge of this generation or an earlier one is voided again. It starts at -1. */
   long settled(int slot);
 

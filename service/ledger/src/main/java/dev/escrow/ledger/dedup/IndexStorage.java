@@ -25,7 +25,14 @@ public interface IndexStorage {
    */
   record Page(List<ChargeRecord> records, long next) {}
 
-  /** Every record up to these positions is stored or forgotten. */
+  /**
+   * Records up to this generation may be missing, though the cursors cover them.
+   *
+   * @param configuration the one under which nothing more could match those records
+   */
+  record Eviction(long generation, Configuration configuration) {}
+
+  /** Every record up to these positions is stored, forgotten or evicted. */
   Positions cursors();
 
   /** One of those, with the checksum that it was raised with. */
@@ -39,6 +46,9 @@ public interface IndexStorage {
 
   /** Whether the caller may add more. If not, the disk is full or has fallen behind. */
   boolean hasRoom();
+
+  /** Whether it has no room, and will have none until records go or the disk grows. */
+  boolean isFull();
 
   /** Adding a record again changes nothing. */
   void add(List<ChargeRecord> records);
@@ -57,6 +67,27 @@ public interface IndexStorage {
 
   /** Allows the records of this generation and earlier ones to go. */
   void forgetThrough(long generation);
+
+  /**
+   * Frees as many of the records up to that generation as it can at once. Unlike forgetting, this
+   * does not keep records of those generations from being added later.
+   */
+  void evict(Eviction eviction);
+
+  /**
+   * What covers every eviction since the last {@link #rewind}. It outlives any crash that they do.
+   */
+  @Nullable Eviction evicted();
+
+  /**
+   * Frees the newest generation, and sets these payers' cursors back to its start.
+   *
+   * @return false if nothing has changed, as when another payer has records in that generation
+   */
+  boolean shedNewestGeneration(int payers);
+
+  /** Sets the cursors back to the start and drops both marks, but keeps the records. */
+  void rewind();
 
   /** Finds every record of these IDs. */
   void find(List<Key> ids, Consumer<List<ChargeRecord>> done);

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +125,17 @@ final class Matcher {
   /** Compares records that are about to be stored. */
   void compare(List<ChargeRecord> records) {
     records.forEach(asks::compare);
-    Map<Key, List<ChargeRecord>> byId = pairUp(records, this::keep);
+    compareWithStored(records, pairUp(records, this::keep));
+  }
+
+  /** Compares records that will not be stored, and that a later call will therefore bring again. */
+  void compareWithStored(List<ChargeRecord> records) {
+    if (!records.isEmpty()) {
+      compareWithStored(records, pairUp(records, _ -> {}));
+    }
+  }
+
+  private void compareWithStored(List<ChargeRecord> records, Map<Key, List<ChargeRecord>> byId) {
     lookUp(
         arrived(),
         records.stream().map(ChargeRecord::id).toList(),
@@ -178,6 +189,31 @@ final class Matcher {
           idsInLookups -= ids.size();
           wake.run();
         });
+  }
+
+  /** How many lookups have begun. */
+  long lookups() {
+    return lookups;
+  }
+
+  /** Whether the first so many lookups have finished, and the scan too. */
+  boolean hasFinished(long count) {
+    return !isScanning()
+        && (marksBeforeLookup.isEmpty() || marksBeforeLookup.firstEntry().getKey() >= count);
+  }
+
+  boolean watchesEveryAsk() {
+    return asks.last() >= input.lastAsk(slot);
+  }
+
+  /** The earliest generation of a record in any match that the log may lack. */
+  long earliestUnloggedGeneration() {
+    return Stream.concat(
+            neededMatches(Integer.MAX_VALUE).stream().map(Match::earlier),
+            asks.matches(input, Integer.MAX_VALUE).stream().map(AskMatch::charge))
+        .mapToLong(ChargeRecord::generation)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The watermarks that hold once every lookup so far has finished. */

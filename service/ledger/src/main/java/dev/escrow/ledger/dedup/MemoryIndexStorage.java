@@ -3,6 +3,7 @@ package dev.escrow.ledger.dedup;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An {@link IndexStorage} in plain collections. Tests use it, and hold the real one against it. */
@@ -31,6 +33,8 @@ public final class MemoryIndexStorage implements IndexStorage {
   private long highestGeneration;
   private long highestTick;
   private long forgotten = -1;
+  private @Nullable Eviction evicted;
+  private int room = Integer.MAX_VALUE;
   private int losses;
   private Runnable lossListener = () -> {};
 
@@ -51,9 +55,7 @@ public final class MemoryIndexStorage implements IndexStorage {
   /** Acts as a damaged disk does. */
   public void lose() {
     byId.clear();
-    Arrays.fill(checksums, StreamMark.UNKNOWN);
-    cursors = Positions.START;
-    recoveredUnder = null;
+    rewind();
     losses++;
     lossListener.run();
   }
@@ -80,7 +82,53 @@ public final class MemoryIndexStorage implements IndexStorage {
 
   @Override
   public boolean hasRoom() {
+    return !isFull();
+  }
+
+  @Override
+  public boolean isFull() {
+    return byId.size() >= room;
+  }
+
+  /** It is full once it has records of so many IDs. */
+  public void setRoom(int ids) {
+    room = ids;
+  }
+
+  @Override
+  public void evict(Eviction eviction) {
+    if (remove(record -> record.generation() <= eviction.generation())
+        && (evicted == null || evicted.generation() < eviction.generation())) {
+      evicted = eviction;
+    }
+  }
+
+  @Override
+  public @Nullable Eviction evicted() {
+    return evicted;
+  }
+
+  @Override
+  public boolean shedNewestGeneration(int payers) {
+    long newest = records().stream().mapToLong(ChargeRecord::generation).max().orElse(-1);
+    if (newest < 0
+        || records().stream()
+            .anyMatch(
+                record -> record.generation() == newest && (payers >> record.payer() & 1) == 0)) {
+      return false;
+    }
+    remove(record -> record.generation() == newest);
+    cursors = cursors.lowered(payers, Position.of(newest, 0));
+    Arrays.fill(checksums, StreamMark.UNKNOWN);
     return true;
+  }
+
+  @Override
+  public void rewind() {
+    cursors = Positions.START;
+    Arrays.fill(checksums, StreamMark.UNKNOWN);
+    recoveredUnder = null;
+    evicted = null;
   }
 
   @Override
@@ -121,9 +169,17 @@ public final class MemoryIndexStorage implements IndexStorage {
   public void forgetThrough(long generation) {
     if (generation > forgotten) {
       forgotten = generation;
-      byId.values().forEach(all -> all.removeIf(record -> record.generation() <= generation));
-      byId.values().removeIf(Set::isEmpty);
+      remove(record -> record.generation() <= generation);
     }
+  }
+
+  private boolean remove(Predicate<ChargeRecord> which) {
+    boolean any = false;
+    for (Set<ChargeRecord> all : byId.values()) {
+      any |= all.removeIf(which);
+    }
+    byId.values().removeIf(Set::isEmpty);
+    return any;
   }
 
   @Override

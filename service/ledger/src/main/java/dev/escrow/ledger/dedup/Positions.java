@@ -70,6 +70,11 @@ public final class Positions {
     return new Positions(all);
   }
 
+  /** The same, with those payers' positions no higher than this. */
+  public Positions lowered(int payers, long position) {
+    return byPayer(payer -> (payers >> payer & 1) != 0 ? Math.min(of(payer), position) : of(payer));
+  }
+
   public Encoder encode(Encoder out) {
     out.count(byPayer.length);
     for (long position : byPayer) {

@@ -24,6 +24,12 @@ public record StreamBatch(
     return new StreamMark(through, checksumThrough);
   }
 
+  List<ChargeRecord> recordsAfter(long position) {
+    return after >= position
+        ? records
+        : records.stream().filter(record -> record.position() > position).toList();
+  }
+
   /** Whether the batch spans the reader's cursor, and has other charges up to there. */
   boolean contradicts(StreamMark cursor) {
     if (cursor.position() < after

@@ -34,7 +34,8 @@ public final class Settlement {
     }
   }
 
-  private boolean knowsAllPayers(int slot) {
+  /** See {@link dev.escrow.ledger.dedup.IndexInput#knowsAllPayers}. */
+  public boolean knowsAllPayers(int slot) {
     return site.topology.stewardOfSlot(slot) == site.self
         && site.reconfiguration.isComplete(slot)
         && site.comparisons.isRecovered(slot)

@@ -196,4 +196,10 @@ final class FakeLog implements IndexInput, ChargeSource {
   public IndexStorage.Page replayedCharges(int slot, Positions floors, long from, int records) {
     return new IndexStorage.Page(List.of(), IndexStorage.SCAN_END);
   }
+
+  @Override
+  public boolean knowsAllPayers(int slot) {
+    return topology.roster().fenced() == 0
+        || topology.configuration().equals(marks.recoveredUnder());
+  }
 }

@@ -14,12 +14,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Three replicas report to one log, while they crash and lose their disks, their reads finish in
- * any order, and their reports and pages are lost, repeated and reordered. Whatever the logged
+ * Three replicas report to one log, while they crash, fill or lose their disks, their reads finish
+ * in any order, and their reports and pages are lost, repeated and reordered. Whatever the logged
  * watermarks cover must have been matched, and in the end they must cover everything.
  */
 class IndexGameTest {
@@ -38,6 +39,7 @@ class IndexGameTest {
     private final FakeLog log;
     private final int doomed;
     private final int ids;
+    private final boolean isTight;
 
     /** Reads, which finish once, and messages, which may arrive any number of times. */
     private final List<Runnable> reads = new ArrayList<>();
@@ -64,6 +66,10 @@ class IndexGameTest {
       ids = 2 + random.nextInt(40);
       replicas = Stream.generate(Replica::new).limit(3).toList();
       source = new DuplicateIndex(0, elsewhere, log, () -> {});
+      isTight = seed % 7 < 3;
+      if (isTight) {
+        replicas.forEach(each -> each.storage.setRoom(1 + random.nextInt(8)));
+      }
     }
 
     void play() {
@@ -75,13 +81,28 @@ class IndexGameTest {
         }
         move(replicas.get(random.nextInt(1 + seed % 3)));
       }
+      replicas.forEach(each -> each.storage.setRoom(Integer.MAX_VALUE));
       drain();
+      if (isTight) {
+        catchUpWithoutMoreRoom();
+      }
       assertThat(log.marks.recoveredUnder()).as("seed %d", seed).isNotNull();
       assertThat(log.marks.asks()).as("seed %d", seed).isEqualTo(log.lastAsk(0));
       for (int member : log.members()) {
         assertThat(log.marks.of(member)).as("seed %d", seed).isEqualTo(log.endOf(member));
       }
       replicas.forEach(each -> assertThat(each.index.report()).as("seed %d", seed).isNull());
+    }
+
+    /** A backlog that no replica has room for is compared once it is a window old. */
+    private void catchUpWithoutMoreRoom() {
+      replicas.forEach(each -> each.storage.setRoom(2 + random.nextInt(8)));
+      for (int charges = random.nextInt(25); charges > 0; charges--) {
+        log.charge(log.members()[random.nextInt(log.members().length)], random.nextInt(ids));
+        log.generation += random.nextInt(4) == 0 ? random.nextInt(WINDOW) : 0;
+      }
+      log.generation += WINDOW + 1;
+      drain();
     }
 
     private void move(Replica replica) {
@@ -95,7 +116,7 @@ class IndexGameTest {
       } else if (dice < 14) {
         log.asks.pollFirstEntry();
       } else if (dice < 15) {
-        log.generation += 1 + random.nextInt(WINDOW);
+        log.generation += 1 + random.nextInt(WINDOW) + (isTight ? random.nextInt(WINDOW) : 0);
       } else if (dice < 30) {
         index.advance(log);
       } else if (dice < 48) {
@@ -113,6 +134,8 @@ class IndexGameTest {
         replica.index = new DuplicateIndex(0, replica.storage, log, () -> {});
       } else if (dice < 68 && seed % 5 < 2) {
         replica.storage.lose();
+      } else if (dice < 68 && seed % 5 == 2) {
+        index.shed();
       } else if (dice < 85 && !reads.isEmpty()) {
         reads.remove(random.nextInt(reads.size())).run();
       } else if (!messages.isEmpty()) {
@@ -153,19 +176,32 @@ class IndexGameTest {
       }
     }
 
+    private boolean isBehind() {
+      return IntStream.of(log.members())
+          .anyMatch(
+              member ->
+                  replicas.stream()
+                      .anyMatch(
+                          each ->
+                              each.index.held(member).position() < log.endOf(member)
+                                  || each.index.report() != null));
+    }
+
     private void drain() {
       source.standBy(log);
-      for (int round = 0; round < 30; round++) {
+      for (int round = 0; round < 30 || (round < 1000 && isBehind()); round++) {
         for (Replica replica : replicas) {
           replica.index.advance(log);
           for (int member : log.members()) {
-            log.feed(replica.index, member);
+            replica.index.accept(
+                log.batch(member, replica.index.cursor(member), isTight ? 3 : 1000));
           }
           recover(replica);
           report(replica);
           while (!reads.isEmpty() || !messages.isEmpty()) {
             (reads.isEmpty() ? messages : reads).removeFirst().run();
           }
+          replica.index.advance(log); // A node follows every entry.
         }
       }
     }

@@ -1,5 +1,7 @@
 package dev.escrow.node.dedup;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part of its site's duplicate index: an {@link IndexReplica} for each slot. */
 public final class IndexHost {
+  /** Trimming the log and deleting a generation's files both take less than this. */
+  private static final long SHED_AFTER_NANOS = SECONDS.toNanos(10);
+
   private final Host host;
   private final ReplicatedLog log;
   private final Supplier<Ledger> ledger;
@@ -25,6 +30,9 @@ public final class IndexHost {
   private long term = -1;
   private long sent;
   private long received;
+
+  /** When the node last had room, or gave up records. */
+  private long roomyNanos;
 
   /**
    * @param storage opens a slot's records
@@ -39,6 +47,7 @@ public final class IndexHost {
     this.host = host;
     this.log = log;
     this.ledger = ledger;
+    roomyNanos = host.loop().nanos();
     for (int slot = 0; slot < ledger.get().topology().slots(); slot++) {
       replicas.add(
           new IndexReplica(host, slot, ledger, storage.apply(slot), this::send, onMalformed));
@@ -67,6 +76,27 @@ public final class IndexHost {
     if (log.ready()) {
       recentEnds.note(ledger.get().indexInput(), host.loop().nanos());
       replicas.forEach(IndexReplica::advance);
+    }
+    shedIfShortOfDisk();
+  }
+
+  /**
+   * A node below its reserve takes no entries, and a site of such nodes forgets nothing. So its
+   * indexes give up what can be fetched again, until it has room. Each slot's first node keeps
+   * everything, so that the site still has a copy.
+   */
+  private void shedIfShortOfDisk() {
+    long nowNanos = host.loop().nanos();
+    if (!log.shortOfDisk()) {
+      roomyNanos = nowNanos;
+    } else if (nowNanos - roomyNanos >= SHED_AFTER_NANOS) {
+      roomyNanos = nowNanos;
+      for (int slot = 0; slot < replicas.size(); slot++) {
+        int self = host.self().number();
+        if (log.members().stream().min(ReplicaChoice.ranking(slot)).orElse(self) != self) {
+          replicas.get(slot).shed();
+        }
+      }
     }
   }
 

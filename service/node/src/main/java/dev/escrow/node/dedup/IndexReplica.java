@@ -76,6 +76,7 @@ final class IndexReplica {
   private final ArrayDeque<Inflow> turns = new ArrayDeque<>();
 
   private int epoch;
+  private int rewinds;
   private long polledNanos;
   private boolean awake;
   private @Nullable IndexReport lastReport;
@@ -102,6 +103,11 @@ final class IndexReplica {
   /** Has every payer go back to this replica's cursor, since a batch may have been lost. */
   void beginEpoch() {
     epoch = loop.random().nextInt();
+  }
+
+  /** See {@link DuplicateIndex#shed}. */
+  void shed() {
+    index.shed();
   }
 
   private boolean isPolled() {
@@ -145,7 +151,7 @@ final class IndexReplica {
   private void onPoll() {
     polledNanos = loop.nanos();
     followLedger();
-    if (!index.hasRoom()) {
+    if (!index.takesRecords()) {
       takeEmptyBatches();
     }
     sendStatus();
@@ -195,7 +201,7 @@ final class IndexReplica {
   private void step() {
     awake = false;
     followLedger(); // It may use up the room, with this site's own records.
-    if (!turns.isEmpty() && index.hasRoom()) {
+    if (!turns.isEmpty() && index.takesRecords()) {
       Inflow inflow = turns.remove();
       byte[] batch = inflow.batches.remove();
       inflow.bytes -= batch.length;
@@ -251,13 +257,17 @@ final class IndexReplica {
     } else {
       index.standBy(ledger.get().indexInput());
     }
+    if (rewinds != index.rewinds()) {
+      rewinds = index.rewinds();
+      beginEpoch();
+    }
   }
 
   /** Catches up with the ledger, and reports at once whatever a caller may be waiting for. */
   void advance() {
     IndexInput input = ledger.get().indexInput();
     followLedger();
-    if (!turns.isEmpty() && index.hasRoom()) {
+    if (!turns.isEmpty() && index.takesRecords()) {
       wake();
     }
     IndexReport report = isPolled() ? index.report() : null;

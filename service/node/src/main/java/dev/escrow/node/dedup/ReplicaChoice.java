@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -139,9 +140,14 @@ final class ReplicaChoice {
   private long first(int slot, int count, long among) {
     return members.stream()
         .filter(node -> Bits.has(among, node))
-        .sorted(comparingLong(node -> new SplittableRandom(slot * 64L + node).nextLong()))
+        .sorted(ranking(slot))
         .limit(count)
         .mapToLong(node -> 1L << node)
         .sum();
+  }
+
+  /** The order in which the slot prefers a site's nodes. */
+  static Comparator<Integer> ranking(int slot) {
+    return comparingLong(node -> new SplittableRandom(slot * 64L + node).nextLong());
   }
 }

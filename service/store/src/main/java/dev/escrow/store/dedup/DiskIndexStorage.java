@@ -11,6 +11,7 @@ import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.IndexManifestProto;
 import dev.escrow.store.file.IndexFolder;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -68,6 +70,7 @@ public final class DiskIndexStorage implements IndexStorage {
 
   private Positions cursors;
   private @Nullable Configuration recoveredUnder;
+  private @Nullable Eviction evicted;
   private long highestGeneration;
   private long highestTick;
   private long forgotten = -1;
@@ -105,6 +108,12 @@ public final class DiskIndexStorage implements IndexStorage {
     recoveredUnder =
         saved.manifest().hasRecoveredUnder()
             ? Configuration.of(saved.manifest().getRecoveredUnder())
+            : null;
+    evicted =
+        saved.manifest().hasEvictedUnder()
+            ? new Eviction(
+                saved.manifest().getEvictedGeneration(),
+                Configuration.of(saved.manifest().getEvictedUnder()))
             : null;
     highestGeneration = saved.manifest().getHighestGeneration();
     highestTick = saved.manifest().getHighestTick();
@@ -149,6 +158,11 @@ public final class DiskIndexStorage implements IndexStorage {
       return false;
     }
     return unwrittenRows < MAX_UNWRITTEN_ROWS;
+  }
+
+  @Override
+  public boolean isFull() {
+    return diskIsFull || runs.awaitRoomToMerge();
   }
 
   @Override
@@ -219,6 +233,46 @@ public final class DiskIndexStorage implements IndexStorage {
     }
   }
 
+  /** It waits for a commit that is under way, whose manifest lacks the mark. */
+  @Override
+  public void evict(Eviction eviction) {
+    if (!committing && runs.evictThrough(eviction.generation())) {
+      evicted =
+          evicted == null || evicted.generation() < eviction.generation() ? eviction : evicted;
+      commit();
+    }
+  }
+
+  @Override
+  public @Nullable Eviction evicted() {
+    return evicted;
+  }
+
+  @Override
+  public boolean shedNewestGeneration(int payers) {
+    OptionalLong shed =
+        committing || !tables.isEmpty()
+            ? OptionalLong.empty()
+            : runs.shedNewest(
+                Positions.byPayer(
+                    payer -> (payers >> payer & 1) != 0 ? Long.MAX_VALUE : Position.START));
+    if (shed.isPresent()) {
+      cursors = cursors.lowered(payers, Position.of(shed.getAsLong(), 0));
+      Arrays.fill(checksums, StreamMark.UNKNOWN);
+      commit();
+    }
+    return shed.isPresent();
+  }
+
+  @Override
+  public void rewind() {
+    cursors = Positions.START;
+    Arrays.fill(checksums, StreamMark.UNKNOWN);
+    recoveredUnder = null;
+    evicted = null;
+    noteChange();
+  }
+
   private void noteChange() {
     changed = true;
     setTimer();
@@ -258,6 +312,11 @@ public final class DiskIndexStorage implements IndexStorage {
     Arrays.stream(checksums, 0, manifest.getCursorsCount()).forEach(manifest::addChecksums);
     if (recoveredUnder != null) {
       manifest.setRecoveredUnder(recoveredUnder.toProto());
+    }
+    if (evicted != null) {
+      manifest
+          .setEvictedGeneration(evicted.generation())
+          .setEvictedUnder(evicted.configuration().toProto());
     }
     Map<Long, List<RecordTable>> byGeneration =
         tables.stream().collect(groupingBy(RecordTable::generation, TreeMap::new, toList()));

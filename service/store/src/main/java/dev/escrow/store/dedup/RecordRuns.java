@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.IndexFolder;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -79,6 +81,11 @@ public final class RecordRuns {
 
   boolean isCongested() {
     return congested;
+  }
+
+  /** Whether it is congested, and no merge that would end that has found room. */
+  boolean awaitRoomToMerge() {
+    return congested && beingMerged.isEmpty();
   }
 
   /** The pages that comparing new records at their recent rate is expected to read. */
@@ -150,6 +157,42 @@ public final class RecordRuns {
   void forgetThrough(long generation) {
     forgotten = generation;
     tidy();
+  }
+
+  /**
+   * Drops the runs up to that generation that no merge is reading, and tells whether there were
+   * any.
+   */
+  boolean evictThrough(long generation) {
+    boolean any = false;
+    for (Generation old : generations.headMap(generation, true).values()) {
+      List<RecordRun> idle = idle(old);
+      any |= !idle.isEmpty();
+      discard(old, idle);
+    }
+    if (any) {
+      generations.values().removeIf(old -> old.runs.isEmpty());
+      tidy();
+    }
+    return any;
+  }
+
+  /**
+   * Drops the newest generation and returns its number, unless it is being merged or has records
+   * beyond the limits.
+   */
+  OptionalLong shedNewest(Positions limits) {
+    Map.Entry<Long, Generation> newest = generations.lastEntry();
+    if (newest == null
+        || newest.getValue().runs.stream()
+            .anyMatch(run -> beingMerged.contains(run) || run.bounds().exceed(limits))) {
+      return OptionalLong.empty();
+    }
+    long number = newest.getKey();
+    discard(newest.getValue(), idle(newest.getValue()));
+    generations.remove(number);
+    tidy();
+    return OptionalLong.of(number);
   }
 
   /** Drops what is forgotten, and starts the merges that are due. */

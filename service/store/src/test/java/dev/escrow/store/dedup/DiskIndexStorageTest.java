@@ -179,6 +179,42 @@ class DiskIndexStorageTest {
   }
 
   @Test
+  void anEvictionOutlivesALossOfPowerAndLetsItsGenerationBeAddedAgain() {
+    var eviction = new IndexStorage.Eviction(3, Configuration.founding(PAYERS, List.of(0)));
+    chargeNew(3, 100);
+    chargeNew(4, 50);
+    rig.settle();
+    index().evict(eviction);
+    rig.settle();
+    rig.losePower();
+    assertThat(index().evicted()).isEqualTo(eviction);
+    assertThat(scan(index(), Positions.START))
+        .containsExactlyInAnyOrderElementsOf(charged.subList(100, 150));
+
+    index().rewind();
+    fetchAgain();
+    rig.settle();
+    rig.losePower();
+    assertThat(index().evicted()).isNull();
+    assertHoldsEverything();
+  }
+
+  @Test
+  void sheddingSetsTheCursorsBackAndStopsAtAGenerationOfAnotherPayer() {
+    charge(1, 3, 10, charged::size);
+    chargeNew(4, 50);
+    rig.settle();
+    assertThat(index().shedNewestGeneration(1)).isTrue();
+    rig.settle();
+    assertThat(index().shedNewestGeneration(1)).isFalse();
+    rig.losePower();
+
+    assertThat(index().cursors().toList()).containsExactly(Position.of(4, 0), Position.of(3, 10));
+    assertThat(scan(index(), Positions.START))
+        .containsExactlyInAnyOrderElementsOf(charged.subList(0, 10));
+  }
+
+  @Test
   void theMarkOfARecoveryOutlivesALossOfPowerOnlyWithItsRecords() {
     var configuration = Configuration.founding(PAYERS, List.of(0));
     chargeNew(3, 100);

@@ -9,6 +9,41 @@ final class ExpiryBugs {
   static final List<Bug> ALL =
       List.of(
           new Bug(
+              "evict-without-reading-on",
+              "A full index evicts records that it has not compared with the backlog",
+              "ledger/dedup/Overflow",
+              "matcher.compareWithStored(batch.recordsAfter(cursor.position()));",
+              "",
+              TestClass.INDEX_GAME),
+          new Bug(
+              "evict-one-early",
+              "A full index evicts a generation that the next batch could still match",
+              "ledger/dedup/Overflow",
+              "- 1 - ChargeRecord.WINDOW",
+              "- ChargeRecord.WINDOW",
+              TestClass.INDEX_GAME),
+          new Bug(
+              "evict-before-matches-are-logged",
+              "A full index evicts a record whose match is only in its memory",
+              "ledger/dedup/Overflow",
+              "matcher.earliestUnloggedGeneration() - 1",
+              "Long.MAX_VALUE",
+              TestClass.INDEX_GAME),
+          new Bug(
+              "evict-before-lookups-finish",
+              "A full index evicts a record while a lookup of it is under way",
+              "ledger/dedup/Overflow",
+              "&& matcher.hasFinished(goal.lookups)",
+              "",
+              TestClass.INDEX_GAME),
+          new Bug(
+              "eviction-outlives-configuration",
+              "An index does not fetch its evicted records again after a fence",
+              "ledger/dedup/DuplicateIndex",
+              "storage.rewind();",
+              "",
+              TestClass.ORACLE),
+          new Bug(
               "window-too-short",
               "The window has no generation to spare for a site that is one ahead",
               "ledger/context/Generations",
