@@ -64,7 +64,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
 
   @Override
   public void onAskMatch(int slot, AskMatch match) {
-    steward.onAskMatch(slot, match);
+    steward.onAskMatch(match);
     reads.onAskMatch(slot, match);
   }
 
@@ -125,21 +125,21 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
 
   @Override
   public long lastAsk(int slot) {
-    return claims.lastAsk(slot);
+    return claims.openAsks.last(slot);
   }
 
   @Override
   public List<OpenAsk> openAsks(int slot, long after) {
-    return List.copyOf(claims.openAsks(slot).tailMap(after, false).values());
+    return List.copyOf(claims.openAsks.of(slot).tailMap(after, false).values());
   }
 
   @Override
   public int openAskCount(int slot) {
-    return claims.openAsks(slot).size();
+    return claims.openAsks.of(slot).size();
   }
 
   @Override
   public boolean isOpenAsk(int slot, long position) {
-    return claims.openAsks(slot).containsKey(position);
+    return claims.openAsks.of(slot).containsKey(position);
   }
 }

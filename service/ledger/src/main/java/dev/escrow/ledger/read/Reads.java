@@ -146,7 +146,7 @@ public final class Reads implements Component {
     }
     if (read.ask != Position.START) {
       byAsk.remove(new AskPlace(slotOf(read), read.ask));
-      claims.closeAsk(slotOf(read), read.ask);
+      claims.openAsks.close(slotOf(read), read.ask);
     }
   }
 
@@ -286,7 +286,7 @@ public final class Reads implements Component {
       return false;
     }
     if (read.ask == Position.START) {
-      read.ask = claims.openAsk(slot, id);
+      read.ask = claims.openAsks.open(slot, id);
       byAsk.put(new AskPlace(slot, read.ask), read);
     }
     return site.comparisons.of(slot, id).asks() >= read.ask;

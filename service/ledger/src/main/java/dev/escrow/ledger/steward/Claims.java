@@ -7,7 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Quota;
-import dev.escrow.ledger.dedup.OpenAsk;
+import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.holder.Barriers;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
@@ -26,17 +26,11 @@ import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.steward.Claim.Asker;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,29 +58,16 @@ public final class Claims implements Component {
    */
   public static final int MAX_ON_CRITICAL_DISKS = 128;
 
-  /** Any order will do that a replica has too after loading a snapshot. */
-  private static final Comparator<AskBatch> BATCH_ORDER =
-      Comparator.<AskBatch>comparingLong(batch -> batch.account.high())
-          .thenComparingLong(batch -> batch.account.low())
-          .thenComparingInt(AskBatch::site)
-          .thenComparingLong(batch -> batch.barrier.number());
-
-  /** One slot's open asks about own IDs, by position. Those of lookups have no claim. */
-  private static final class OwnAsks {
-    final NavigableMap<Long, OpenAsk> forIndex = new TreeMap<>();
-    final Map<Long, Claim> claims = new HashMap<>();
-    long last = Position.START;
-  }
-
   final Map<Key, ClaimQueue> lines = new LinkedHashMap<>();
   public final Grants grants = new Grants();
+  public final OpenAsks openAsks;
+  final Twins twins = new Twins();
+  final BarrierWaits barrierWaits;
 
   private final LedgerContext site;
-  private final Books books;
-  private final Barriers barriers;
+
   private final Map<Asker, Claim> byAsker = new HashMap<>();
-  private final Map<Barriers.Id, Set<AskBatch>> byBarrier = new HashMap<>();
-  private final List<OwnAsks> bySlot;
+
   private final Quota waiting = new Quota(SHARED_WAITING);
   private long arrivals;
 
@@ -95,31 +76,8 @@ public final class Claims implements Component {
 
   public Claims(LedgerContext site, Books books, Barriers barriers) {
     this.site = site;
-    this.books = books;
-    this.barriers = barriers;
-    bySlot = Stream.generate(OwnAsks::new).limit(site.topology.slots()).toList();
-  }
-
-  /** The own IDs that the index must compare with the slot's charges. The view is live. */
-  public NavigableMap<Long, OpenAsk> openAsks(int slot) {
-    return bySlot.get(slot).forIndex;
-  }
-
-  public long lastAsk(int slot) {
-    return bySlot.get(slot).last;
-  }
-
-  /** Has the index look for charges of the ID, and returns the position of that ask. */
-  public long openAsk(int slot, Key id) {
-    OwnAsks asks = bySlot.get(slot);
-    asks.last = Position.next(asks.last, site.generations.current());
-    asks.forIndex.put(asks.last, new OpenAsk(asks.last, id));
-    return asks.last;
-  }
-
-  public void closeAsk(int slot, long position) {
-    bySlot.get(slot).forIndex.remove(position);
-    bySlot.get(slot).claims.remove(position);
+    openAsks = new OpenAsks(site);
+    barrierWaits = new BarrierWaits(site, books, barriers);
   }
 
   /** Whether the index may be about to find a charge of the claim's ID. */
@@ -156,10 +114,6 @@ public final class Claims implements Component {
     return byAsker.get(new Asker(asker, ticket));
   }
 
-  @Nullable Claim at(int slot, long position) {
-    return bySlot.get(slot).claims.get(position);
-  }
-
   void onAsk(Book book, int from, Ask ask) {
     Key account = ask.account();
     if (site.topology.stewardOf(account) != site.self || !hasRoomFor(account)) {
@@ -172,16 +126,11 @@ public final class Claims implements Component {
     AskBatch batch = line.batches.get(barrier);
     if (batch == null) {
       batch = open(line, new AskBatch(account, barrier, dueMillis, arrivals));
-      // The asker's own totals have come ahead of its ask.
-      int passed = 1 << from | barriers.passedAmong(ask.barrierSites(), barrier);
-      for (int rest = passed; rest != 0; rest &= rest - 1) {
-        int member = Integer.numberOfTrailingZeros(rest);
-        batch.pass(member, book);
-      }
+      barrierWaits.passEarlyReplies(batch, ask.barrierSites(), book);
       line.mayHavePassedBatch |= batch.isPassedBy(site.topology.roster().members());
     }
     long position =
-        ask.minted() ? Position.START : openAsk(site.topology.slotOf(account), ask.id());
+        ask.minted() ? Position.START : openAsks.open(site.topology.slotOf(account), ask.id());
     var asker = new Asker(from, ask.ticket());
     var claim = new Claim(account, ask.id(), asker, ask.units(), position, arrivals++, dueMillis);
     claim.covered = claim.units <= book.rights();
@@ -199,80 +148,46 @@ public final class Claims implements Component {
     return site.disks == Entry.Disks.CRITICAL ? MAX_ON_CRITICAL_DISKS : Integer.MAX_VALUE;
   }
 
-  /** An asker at this site sends no barrier, since the steward's is as quick. */
   private AskBatch open(ClaimQueue line, AskBatch batch) {
     line.batches.put(batch.barrier, batch);
-    if (batch.site() != site.self) {
-      await(batch.barrier, batch);
-    }
+    barrierWaits.add(batch);
     return batch;
-  }
-
-  /** Sends this steward's own barrier to the members that have yet to pass. */
-  void sendBarrier(AskBatch batch) {
-    int awaited = site.topology.roster().members() & ~batch.passed();
-    batch.stewardsBarrier = barriers.request(batch.account, awaited);
-    await(stewardsBarrierOf(batch), batch);
-  }
-
-  private Barriers.Id stewardsBarrierOf(AskBatch batch) {
-    return new Barriers.Id(site.self, batch.stewardsBarrier);
-  }
-
-  private void await(Barriers.Id barrier, AskBatch batch) {
-    byBarrier.computeIfAbsent(barrier, _ -> new TreeSet<>(BATCH_ORDER)).add(batch);
-  }
-
-  private void stopAwaiting(Barriers.Id barrier, AskBatch batch) {
-    byBarrier.computeIfPresent(
-        barrier, (_, all) -> all.remove(batch) && all.isEmpty() ? null : all);
   }
 
   /** Names the accounts that have claims for which this was the last member to pass. */
   void onPassed(int member, Passed reply, Consumer<Key> completed) {
-    barriers.onPassed(member, reply);
     if (reply.wasCut()) {
       lastDoubt = arrivals++;
     }
-    var barrier = new Barriers.Id(reply.origin(), reply.number());
-    for (AskBatch batch : byBarrier.getOrDefault(barrier, Set.of())) {
-      int awaited = site.topology.roster().members() & ~batch.passed();
-      if ((awaited >> member & 1) != 0) {
-        batch.pass(member, books.read(batch.account));
-      }
-      if (awaited == 1 << member) {
-        requireNonNull(lines.get(batch.account)).mayHavePassedBatch = true;
-        completed.accept(batch.account);
-      }
-    }
+    barrierWaits.onPassed(
+        member,
+        reply,
+        account -> {
+          requireNonNull(lines.get(account)).mayHavePassedBatch = true;
+          completed.accept(account);
+        });
   }
 
   private void enqueue(ClaimQueue line, AskBatch batch, Claim claim) {
     waiting.take(claim.account);
     line.add(claim, batch);
-    index(claim);
+    twins.add(claim);
+    byAsker.put(claim.asker, claim);
   }
 
   private void dequeue(Claim claim) {
     AskBatch batch = requireNonNull(claim.batch);
     waiting.release(claim.account);
     requireNonNull(lines.get(claim.account)).remove(claim);
+    twins.remove(claim);
     if (batch.isEmpty()) {
-      stopAwaiting(batch.barrier, batch);
-      stopAwaiting(stewardsBarrierOf(batch), batch);
-    }
-  }
-
-  private void index(Claim claim) {
-    byAsker.put(claim.asker, claim);
-    if (!claim.minted() && !claim.matched) {
-      bySlot.get(site.topology.slotOf(claim.account)).claims.put(claim.position, claim);
+      barrierWaits.remove(batch);
     }
   }
 
   private void stopComparing(Claim claim) {
     if (!claim.minted()) {
-      closeAsk(site.topology.slotOf(claim.account), claim.position);
+      openAsks.close(site.topology.slotOf(claim.account), claim.position);
     }
   }
 
@@ -308,12 +223,30 @@ public final class Claims implements Component {
     }
   }
 
-  /** The index has found a charge of the claim's ID. */
-  void match(Claim claim, ChargeRecord charge) {
-    if (claim.waiting()) {
-      decide(claim, new Replay(claim.asker.ticket(), charge));
-      return;
+  /**
+   * The index has found a charge of the ID, and that answers every claim that waits for it. The
+   * replica may not have seen them all, and one that was left could be refused by a past ceiling
+   * that had counted the grant from which this charge was made.
+   *
+   * @param changed told of each claim that this concerns
+   */
+  void match(AskMatch match, Consumer<Claim> changed) {
+    ChargeRecord charge = match.charge();
+    for (Claim claim : List.copyOf(twins.of(charge.id()))) {
+      if (charge.generation() >= Position.generation(claim.position) - ChargeRecord.WINDOW) {
+        decide(claim, new Replay(claim.asker.ticket(), charge));
+        changed.accept(claim);
+      }
     }
+    for (Claim grant : List.copyOf(grants.ofId(charge.id()))) {
+      if (grant.position == match.ask() && !grant.matched) {
+        matchGrant(grant, charge);
+        changed.accept(grant);
+      }
+    }
+  }
+
+  private void matchGrant(Claim claim, ChargeRecord charge) {
     if (site.generations.current() - charge.generation() > ChargeRecord.WINDOW) {
       dropCeilingsThatCounted(claim);
     }
@@ -354,8 +287,7 @@ public final class Claims implements Component {
       line.mayHavePassedBatch = true;
       line.pastCeilings.clear();
       for (AskBatch batch : line.batches.values()) {
-        stopAwaiting(stewardsBarrierOf(batch), batch);
-        batch.stewardsBarrier = 0;
+        barrierWaits.forgetStewardsBarrier(batch);
         all.addAll(batch.minted);
         all.addAll(batch.own);
       }
@@ -381,12 +313,7 @@ public final class Claims implements Component {
   public ClaimsProto save() {
     int sites = site.topology.size();
     var saved = ClaimsProto.newBuilder().setArrivals(arrivals).setLastDoubt(lastDoubt);
-    for (OwnAsks asks : bySlot) {
-      var slot = saved.addSlotsBuilder().setLastAsk(asks.last);
-      for (OpenAsk ask : asks.forIndex.values()) {
-        slot.addOpenAsksBuilder().setPosition(ask.position()).setId(ask.id().toProto());
-      }
-    }
+    openAsks.save(saved);
     grants.all().forEach(grant -> saved.addGrants(grant.toProto()));
     lines.forEach(
         (account, line) -> {
@@ -403,16 +330,10 @@ public final class Claims implements Component {
     ClaimsProto saved = ClaimsProto.parseFrom(bytes);
     arrivals = saved.getArrivals();
     lastDoubt = saved.getLastDoubt();
-    for (int slot = 0; slot < saved.getSlotsCount(); slot++) {
-      OwnAsks asks = bySlot.get(slot);
-      asks.last = saved.getSlots(slot).getLastAsk();
-      for (ClaimsProto.Ask ask : saved.getSlots(slot).getOpenAsksList()) {
-        asks.forIndex.put(ask.getPosition(), new OpenAsk(ask.getPosition(), Key.of(ask.getId())));
-      }
-    }
+    openAsks.load(saved);
     for (Claim grant : saved.getGrantsList().stream().map(Claim::of).toList()) {
       grants.add(grant);
-      index(grant);
+      byAsker.put(grant.asker, grant);
     }
     saved.getLinesList().forEach(this::load);
   }
@@ -427,9 +348,7 @@ public final class Claims implements Component {
     }
     for (AskBatchProto each : saved.getBatchesList()) {
       AskBatch batch = open(line, AskBatch.of(account, each));
-      if (batch.stewardsBarrier != 0) {
-        await(stewardsBarrierOf(batch), batch);
-      }
+
       each.getClaimsList().forEach(claim -> enqueue(line, batch, Claim.of(claim)));
     }
   }

@@ -144,7 +144,7 @@ public final class Refusals implements Component {
       if (batch.stewardsBarrier != 0) {
         return;
       }
-      claims.sendBarrier(batch);
+      claims.barrierWaits.sendBarrier(batch);
     }
   }
 

@@ -108,17 +108,21 @@ public final class Steward implements Component {
     change(claims.of(from, withdraw.ticket()), claims::drop);
   }
 
-  public void onAskMatch(int slot, AskMatch match) {
-    change(claims.at(slot, match.ask()), claim -> claims.match(claim, match.charge()));
+  public void onAskMatch(AskMatch match) {
+    claims.match(match, this::noteChange);
   }
 
   /** News of a claim that has been closed is ignored. */
   private void change(@Nullable Claim claim, Consumer<Claim> change) {
     if (claim != null) {
       change.accept(claim);
-      if (claims.lines.containsKey(claim.account)) {
-        changed.add(claim.account);
-      }
+      noteChange(claim);
+    }
+  }
+
+  private void noteChange(Claim claim) {
+    if (claims.lines.containsKey(claim.account)) {
+      changed.add(claim.account);
     }
   }
 

@@ -9,6 +9,13 @@ final class RefusalBugs {
   static final List<Bug> ALL =
       List.of(
           new Bug(
+              "match-leaves-twins",
+              "A match answers only the ask that its replica had seen",
+              "ledger/steward/Claims",
+              "if (charge.generation() >= Position.generation(claim.position) - ChargeRecord.WINDOW)",
+              "if (claim.position == match.ask())",
+              new TestClass("ledger/TwinAsksTest")),
+          new Bug(
               "count-unchecked-spending",
               "Insufficient counts spending that the index has yet to compare",
               "ledger/steward/Book",
