@@ -63,6 +63,7 @@ import dev.escrow.ledger.state.RunningDigest;
 import dev.escrow.ledger.state.Snapshot;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
+import dev.escrow.ledger.steward.BarrierWaits;
 import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.CheckedSpending;
 import dev.escrow.ledger.steward.Claims;
@@ -180,7 +181,7 @@ public final class Ledger {
     books.onReported(totalsSweep::onReported);
     settlement = new Settlement(site, voids, totalsSweep, recount);
     barriers = components.add("barriers", new Barriers(site, holdings, deferrals));
-    claims = components.add("claims", new Claims(site, books, barriers));
+    claims = components.add("claims", new Claims(site, new BarrierWaits(site, books, barriers)));
     var hints = components.add("remainder hints", new RemainderHints(site));
     refusals = components.add("refusals", new Refusals(site, claims, hints));
     unneededOffers = components.add("unneeded offers", new UnneededOffers(site, books, hints));

@@ -35,10 +35,8 @@ class PackagesTest {
   private static final Set<String> BACKWARD =
       Set.of(
           "AccountAliases > Holdings",
-          "AskBatch > Barriers",
+          "BarrierWaits > Barriers",
           "Checkpoints > RaftLog",
-          "ClaimQueue > Barriers",
-          "Claims > Barriers",
           "Headroom > Losses",
           "IndexFolder > RecordRun",
           "Message > Book",

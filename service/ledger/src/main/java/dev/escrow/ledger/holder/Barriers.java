@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.Deferrals;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.BarrierId;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Barrier;
 import dev.escrow.ledger.model.Message.Passed;
@@ -28,9 +29,6 @@ import java.util.TreeMap;
 public final class Barriers implements Component {
   /** A message is never split, and must fit in a small record. */
   private static final int ACCOUNTS_PER_MESSAGE = 48;
-
-  /** A barrier's sender, and the number that it gave. */
-  public record Id(int origin, long number) {}
 
   private static final class Draft {
     final Set<Key> accounts = new LinkedHashSet<>();
@@ -116,7 +114,7 @@ public final class Barriers implements Component {
    * Those of the members that have passed the barrier already, since a reply can overtake its ask.
    * They must all have been sent that barrier: a later one may name other accounts.
    */
-  public int passedAmong(int members, Id barrier) {
+  public int passedAmong(int members, BarrierId barrier) {
     int sites = 0;
     for (int rest = members; rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);

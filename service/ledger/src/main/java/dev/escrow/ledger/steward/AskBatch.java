@@ -1,6 +1,6 @@
 package dev.escrow.ledger.steward;
 
-import dev.escrow.ledger.holder.Barriers;
+import dev.escrow.ledger.model.BarrierId;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.AskBatchProto;
@@ -9,14 +9,14 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * The waiting claims that one site sent for one account in one entry. They share their {@link
- * Barriers}: the asker's, and one that the steward sends. A member's reply to either counts.
+ * The waiting claims that one site sent for one account in one entry. They share their barriers:
+ * the asker's, and one that the steward sends. A member's reply to either counts.
  */
 final class AskBatch {
   final Key account;
 
   /** The asker's barrier. */
-  final Barriers.Id barrier;
+  final BarrierId barrier;
 
   final long dueMillis;
 
@@ -33,7 +33,7 @@ final class AskBatch {
   private int passed;
   private final long[] positions = new long[Topology.MAX_SITES];
 
-  AskBatch(Key account, Barriers.Id barrier, long dueMillis, long firstArrival) {
+  AskBatch(Key account, BarrierId barrier, long dueMillis, long firstArrival) {
     this.account = account;
     this.barrier = barrier;
     this.dueMillis = dueMillis;
@@ -94,7 +94,7 @@ final class AskBatch {
 
   /** The batch without its claims. */
   static AskBatch of(Key account, AskBatchProto saved) {
-    var barrier = new Barriers.Id(saved.getSite(), saved.getBarrier());
+    var barrier = new BarrierId(saved.getSite(), saved.getBarrier());
     var batch = new AskBatch(account, barrier, saved.getDueMillis(), saved.getFirstArrival());
     batch.stewardsBarrier = saved.getStewardsBarrier();
     batch.passed = saved.getPassed();

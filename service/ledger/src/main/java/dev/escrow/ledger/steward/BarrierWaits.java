@@ -2,6 +2,7 @@ package dev.escrow.ledger.steward;
 
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.holder.Barriers;
+import dev.escrow.ledger.model.BarrierId;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Passed;
 import java.util.Comparator;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
  * Which read barriers each {@link AskBatch} waits for: its asker's, and one that this steward
  * sends. It is rebuilt from the batches when a snapshot is loaded.
  */
-final class BarrierWaits {
+public final class BarrierWaits {
   /** Any order will do that a replica has too after loading a snapshot. */
   private static final Comparator<AskBatch> BATCH_ORDER =
       Comparator.<AskBatch>comparingLong(batch -> batch.account.high())
@@ -26,9 +27,9 @@ final class BarrierWaits {
   private final LedgerContext site;
   private final Books books;
   private final Barriers barriers;
-  private final Map<Barriers.Id, Set<AskBatch>> byBarrier = new HashMap<>();
+  private final Map<BarrierId, Set<AskBatch>> byBarrier = new HashMap<>();
 
-  BarrierWaits(LedgerContext site, Books books, Barriers barriers) {
+  public BarrierWaits(LedgerContext site, Books books, Barriers barriers) {
     this.site = site;
     this.books = books;
     this.barriers = barriers;
@@ -75,7 +76,7 @@ final class BarrierWaits {
   /** Names the accounts that have a batch for which this was the last member to pass. */
   void onPassed(int member, Passed reply, Consumer<Key> completed) {
     barriers.onPassed(member, reply);
-    var barrier = new Barriers.Id(reply.origin(), reply.number());
+    var barrier = new BarrierId(reply.origin(), reply.number());
     for (AskBatch batch : byBarrier.getOrDefault(barrier, Set.of())) {
       int awaited = site.topology.roster().members() & ~batch.passed();
       if ((awaited >> member & 1) != 0) {
@@ -87,15 +88,15 @@ final class BarrierWaits {
     }
   }
 
-  private Barriers.Id stewardsBarrierOf(AskBatch batch) {
-    return new Barriers.Id(site.self, batch.stewardsBarrier);
+  private BarrierId stewardsBarrierOf(AskBatch batch) {
+    return new BarrierId(site.self, batch.stewardsBarrier);
   }
 
-  private void await(Barriers.Id barrier, AskBatch batch) {
+  private void await(BarrierId barrier, AskBatch batch) {
     byBarrier.computeIfAbsent(barrier, _ -> new TreeSet<>(BATCH_ORDER)).add(batch);
   }
 
-  private void stopAwaiting(Barriers.Id barrier, AskBatch batch) {
+  private void stopAwaiting(BarrierId barrier, AskBatch batch) {
     byBarrier.computeIfPresent(
         barrier, (_, all) -> all.remove(batch) && all.isEmpty() ? null : all);
   }

@@ -2,7 +2,7 @@ package dev.escrow.ledger.steward;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.escrow.ledger.holder.Barriers;
+import dev.escrow.ledger.model.BarrierId;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Units;
 import java.util.Comparator;
@@ -45,7 +45,7 @@ public final class ClaimQueue {
   final long[] recalled = new long[Topology.MAX_SITES];
 
   /** By their askers' barriers, oldest first. None is empty. */
-  final SequencedMap<Barriers.Id, AskBatch> batches = new LinkedHashMap<>();
+  final SequencedMap<BarrierId, AskBatch> batches = new LinkedHashMap<>();
 
   final PastCeilings pastCeilings = new PastCeilings();
 

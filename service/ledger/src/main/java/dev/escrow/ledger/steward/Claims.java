@@ -8,7 +8,7 @@ import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Quota;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
-import dev.escrow.ledger.holder.Barriers;
+import dev.escrow.ledger.model.BarrierId;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
@@ -74,10 +74,10 @@ public final class Claims implements Component {
   /** No ceiling counts that was noted by this arrival, since it may have missed some purchases. */
   private long lastDoubt;
 
-  public Claims(LedgerContext site, Books books, Barriers barriers) {
+  public Claims(LedgerContext site, BarrierWaits barrierWaits) {
     this.site = site;
     openAsks = new OpenAsks(site);
-    barrierWaits = new BarrierWaits(site, books, barriers);
+    this.barrierWaits = barrierWaits;
   }
 
   /** Whether the index may be about to find a charge of the claim's ID. */
@@ -122,7 +122,7 @@ public final class Claims implements Component {
     }
     long dueMillis = site.nowMillis - site.topology.rttMillis(from, site.self);
     ClaimQueue line = lines.computeIfAbsent(account, _ -> new ClaimQueue());
-    var barrier = new Barriers.Id(from, ask.barrier());
+    var barrier = new BarrierId(from, ask.barrier());
     AskBatch batch = line.batches.get(barrier);
     if (batch == null) {
       batch = open(line, new AskBatch(account, barrier, dueMillis, arrivals));
