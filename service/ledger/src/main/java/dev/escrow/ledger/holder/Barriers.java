@@ -118,7 +118,7 @@ public final class Barriers implements Component {
     int sites = 0;
     for (int rest = members; rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
-      sites |= passed[barrier.origin][member] >= barrier.number ? 1 << member : 0;
+      sites |= passed[barrier.origin()][member] >= barrier.number() ? 1 << member : 0;
     }
     return sites;
   }
