@@ -126,6 +126,140 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/accounts/{account}/holds:
+    post:
+      operationId: hold
+      summary: Reserve units for a job whose cost is known only at its end, all or nothing.
+      description: >-
+        Takes the role `redeem`. It is decided and refused like a redemption. A repeat gives the
+        hold's present state, and leaves its timeout as it is. A caller's own ID that is sent to two
+        sites makes two holds.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [units]
+              additionalProperties: false
+              properties:
+                units: {type: integer, minimum: 1, maximum: 9007199254740991}
+                timeout_s: {type: integer, minimum: 1, maximum: 604800, default: 3600}
+      responses:
+        "200": {$ref: "#/components/responses/HoldReceipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "402": {$ref: "#/components/responses/Insufficient"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/IdReused"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/holds/{site}/{id}:
+    get:
+      operationId: getHold
+      summary: Read a hold.
+      description: Takes the role `redeem` or `read`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/HoldSite"
+        - $ref: "#/components/parameters/HoldId"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NoSuchHold"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/holds/{site}/{id}/capture:
+    post:
+      operationId: capture
+      summary: Redeem some of a hold's units under the hold's ID, and free the rest.
+      description: >-
+        Takes the role `redeem`. It needs no other site than the hold's. If that site has redeemed
+        the ID already, the capture adds no charge.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/HoldSite"
+        - $ref: "#/components/parameters/HoldId"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody: {$ref: "#/components/requestBodies/Units"}
+      responses:
+        "200": {$ref: "#/components/responses/HoldReceipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NoSuchHold"}
+        "409": {$ref: "#/components/responses/Closed"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/WrongUnits"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/holds/{site}/{id}/release:
+    post:
+      operationId: release
+      summary: Free all of a hold's units.
+      description: Takes the role `redeem`, and no body. Releasing a released or timed-out hold replays.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/HoldSite"
+        - $ref: "#/components/parameters/HoldId"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/HoldReceipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NoSuchHold"}
+        "409": {$ref: "#/components/responses/Closed"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/holds/{site}/{id}/extend:
+    post:
+      operationId: extend
+      summary: Keep a hold open for at least so long from now.
+      description: Takes the role `redeem`. It never shortens a hold.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/HoldSite"
+        - $ref: "#/components/parameters/HoldId"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [timeout_s]
+              additionalProperties: false
+              properties:
+                timeout_s: {type: integer, minimum: 1, maximum: 604800}
+      responses:
+        "200": {$ref: "#/components/responses/Hold"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NoSuchHold"}
+        "409": {$ref: "#/components/responses/Closed"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/accounts/{account}:
     get:
       operationId: balance
@@ -153,12 +287,14 @@ paths:
                       purchased: {type: integer}
                       redeemed: {type: integer}
                       remaining: {type: integer}
+                      reserved: {type: integer, description: The part of `held` that is in open holds.}
+                      available: {type: integer, description: "`remaining` less `reserved`."}
                       unchecked:
                         type: integer
                         description: >-
                           Present only behind a backlog of request IDs. At most this many of the
                           redeemed units may yet come back as duplicates. Any site can redeem
-                          `remaining` meanwhile.
+                          `available` meanwhile.
                       held:
                         type: object
                         description: Rights, by site.
@@ -166,16 +302,17 @@ paths:
                       complete:
                         type: boolean
                         description: >-
-                          False while a site is out of reach. The three totals are then not known,
+                          False while a site is out of reach. The totals are then not known,
                           and are left out. So is each site in `held` that was not asked or did not
                           reply: all but this one, if the account's steward is out of reach. It is
                           also false behind a backlog, when the totals are given with `unchecked`.
                   - type: object
-                    required: [site, held]
+                    required: [site, held, reserved]
                     additionalProperties: false
                     properties:
                       site: {type: string}
                       held: {type: integer}
+                      reserved: {type: integer, description: The part of `held` that is in open holds.}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -589,6 +726,18 @@ components:
       description: Letter case matters. A purchase for `.` or `..` is refused, since URL libraries drop those from a path.
       schema: {type: string, pattern: "^[A-Za-z0-9._@:|+=~'-]{1,64}$"}
     Site: {name: site, in: path, required: true, schema: {type: string}}
+    HoldSite:
+      name: site
+      in: path
+      required: true
+      description: The `site` in the answer to the hold. Any other site forwards the call there.
+      schema: {type: string}
+    HoldId:
+      name: id
+      in: path
+      required: true
+      description: The hold's `Idempotency-Key`, percent-encoded. Avoid IDs with a `/`, and the IDs `.` and `..`, which proxies and URL libraries may alter.
+      schema: {$ref: "#/components/schemas/Id"}
     PurchaseId:
       name: id
       in: path
@@ -693,9 +842,10 @@ components:
         code:
           type: string
           enum: [insufficient, cut_off, unavailable, overloaded, id_reused, expired, not_found,
-                 invalid, unauthenticated, forbidden, too_large]
+                 invalid, unauthenticated, forbidden, too_large, closed, exceeds]
         detail: {type: string}
-        within_s: {type: integer, description: "Only with `not_found`: how many seconds back the answer holds for a caller's own ID."}
+        state: {type: string, enum: [captured, released, timed_out], description: "Only with `closed`: how the hold was closed."}
+        within_s: {type: integer, description: "Only with a lookup's `not_found`: how many seconds back the answer holds for a caller's own ID."}
 
   responses:
     Receipt:
@@ -709,6 +859,33 @@ components:
             properties:
               units: {type: integer}
               site: {type: string, description: The site that decided it.}
+              replayed: {type: boolean, description: An earlier attempt had already counted.}
+    Hold:
+      description: The hold as it stands.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [site, units, state, captured]
+            additionalProperties: false
+            properties:
+              site: {type: string, description: The site that keeps the hold.}
+              units: {type: integer, description: How many were reserved.}
+              state: {type: string, enum: [open, captured, released, timed_out]}
+              captured: {type: integer, description: "How many were redeemed, which is 0 unless it is captured."}
+    HoldReceipt:
+      description: The call counts, and is durable on a majority of the nodes of the hold's site.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [site, units, state, captured, replayed]
+            additionalProperties: false
+            properties:
+              site: {type: string, description: The site that keeps the hold.}
+              units: {type: integer, description: How many were reserved.}
+              state: {type: string, enum: [open, captured, released, timed_out]}
+              captured: {type: integer, description: "How many were redeemed, which is 0 unless it is captured."}
               replayed: {type: boolean, description: An earlier attempt had already counted.}
     PurchaseState:
       description: What the account's steward knows of the ID.
@@ -783,8 +960,17 @@ components:
     NotFound:
       description: "`not_found`: it was not charged in the last `within_s` seconds, which is the retention period. An own ID that was charged earlier may have been forgotten. For a minted ID the answer holds for all time."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NoSuchHold:
+      description: "`not_found`: that site has no hold with this ID, or it closed before the retention period."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Closed:
+      description: "`closed`: the hold was captured, was released or timed out, as `state` says."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    WrongUnits:
+      description: "`exceeds`: the hold has fewer units. Or `id_reused`: the ID was captured or redeemed with other units."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Expired:
-      description: "`expired`: the minted ID is older than the retention period, or names a fenced site; or an operator has blocked the purchase."
+      description: "`expired`: the minted ID is older than the retention period, or it or the hold's path names a fenced site; or an operator has blocked the purchase."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     TooLarge:
       description: "`too_large`: over 4 KiB of body or request line, or 8 KiB of headers."
@@ -793,7 +979,7 @@ components:
       description: "`id_reused`: the ID was used with other units."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Overloaded:
-      description: "`overloaded`: turned away and not charged, since the site is over its capacity, its disks are nearly full, or the account is over its share."
+      description: "`overloaded`: turned away and not charged, since the site is over its capacity, its disks are nearly full, it has too many holds, or the account is over its share."
       headers:
         Retry-After: {required: true, schema: {type: integer}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

@@ -1,5 +1,6 @@
 package dev.escrow.api;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,11 +8,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param awaitsDecision see {@link #awaitingDecision}
  * @param retry see {@link #asRetry}
+ * @param site the site of the hold that the call is about, or empty
+ * @param timeoutSeconds how long a hold is to stay open, or 0
  */
 public record Call(
-    Kind kind, String account, String id, long units, boolean awaitsDecision, boolean retry) {
+    Kind kind,
+    String account,
+    String id,
+    long units,
+    boolean awaitsDecision,
+    boolean retry,
+    String site,
+    long timeoutSeconds) {
   /** The most that an account may ever buy, so that JSON readers keep every figure exact. */
   public static final long MAX_UNITS = (1L << 53) - 1;
+
+  /** How long a hold stays open if its caller names no timeout: one hour. */
+  public static final long DEFAULT_HOLD_SECONDS = 3_600;
+
+  /** The longest timeout of a hold or an extension: seven days. */
+  public static final long MAX_HOLD_SECONDS = 604_800;
+
+  private static final int MAX_SITE_LENGTH = 32;
 
   /**
    * Enough for email addresses and identity providers' subjects. None of it ends a URL's segment.
@@ -21,13 +39,48 @@ public record Call(
   /** By character. Comparing each with ranges would guess wrong at every other hex digit. */
   private static final boolean[] IN_ACCOUNTS = accountCharacters();
 
-  /** Kinds that take no ID have an empty one, and those that take no units have 0. */
+  /** What a call does. The parts that a kind does not take are empty or 0 in its calls. */
   public enum Kind {
-    PURCHASE,
-    REDEEM,
-    LOOKUP,
+    PURCHASE(Trait.WRITES, Trait.ID, Trait.UNITS),
+    REDEEM(Trait.WRITES, Trait.ID, Trait.UNITS),
+    LOOKUP(Trait.ID),
     BALANCE,
-    LOCAL_BALANCE
+    LOCAL_BALANCE,
+    HOLD(Trait.WRITES, Trait.ID, Trait.UNITS, Trait.TIMEOUT),
+    CAPTURE(Trait.WRITES, Trait.ID, Trait.SITE, Trait.UNITS),
+    RELEASE(Trait.WRITES, Trait.ID, Trait.SITE),
+    EXTEND(Trait.WRITES, Trait.ID, Trait.SITE, Trait.TIMEOUT),
+    GET_HOLD(Trait.ID, Trait.SITE);
+
+    /** A bit for each. */
+    private final int traits;
+
+    Kind(Trait... traits) {
+      this.traits = Arrays.stream(traits).mapToInt(Kind::bitOf).sum();
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private static int bitOf(Trait trait) {
+      return 1 << trait.ordinal();
+    }
+
+    private boolean has(Trait trait) {
+      return (traits & bitOf(trait)) != 0;
+    }
+  }
+
+  /** Whether a kind of call can change anything, and which parts it takes besides an account. */
+  private enum Trait {
+    WRITES,
+    ID,
+    UNITS,
+    SITE,
+    TIMEOUT
+  }
+
+  public Call(
+      Kind kind, String account, String id, long units, boolean awaitsDecision, boolean retry) {
+    this(kind, account, id, units, awaitsDecision, retry, "", 0);
   }
 
   public Call(Kind kind, String account, String id, long units) {
@@ -54,6 +107,30 @@ public record Call(
     return new Call(Kind.LOCAL_BALANCE, account, "", 0);
   }
 
+  /** Reserves units, all or nothing, until they are captured or released or the time is up. */
+  public static Call hold(String account, String id, long units, long timeoutSeconds) {
+    return new Call(Kind.HOLD, account, id, units, false, false, "", timeoutSeconds);
+  }
+
+  /** Redeems some of a hold's units under its ID, and frees the rest. */
+  public static Call capture(String account, String site, String id, long units) {
+    return new Call(Kind.CAPTURE, account, id, units, false, false, site, 0);
+  }
+
+  /** Frees all of a hold's units. */
+  public static Call release(String account, String site, String id) {
+    return new Call(Kind.RELEASE, account, id, 0, false, false, site, 0);
+  }
+
+  /** Keeps a hold open for at least so long from now. */
+  public static Call extend(String account, String site, String id, long timeoutSeconds) {
+    return new Call(Kind.EXTEND, account, id, 0, false, false, site, timeoutSeconds);
+  }
+
+  public static Call getHold(String account, String site, String id) {
+    return new Call(Kind.GET_HOLD, account, id, 0, false, false, site, 0);
+  }
+
   /**
    * The same call, from a caller who wants a decision more than a prompt answer, like HTTP's {@code
    * Prefer: wait}. The node keeps trying until the call's timeout, where during a partition it
@@ -64,7 +141,7 @@ public record Call(
    * callers that can wait, such as a payment system. See journal/waiting-for-a-decision.md.
    */
   public Call awaitingDecision() {
-    return new Call(kind, account, id, units, true, retry);
+    return new Call(kind, account, id, units, true, retry, site, timeoutSeconds);
   }
 
   /**
@@ -72,12 +149,17 @@ public record Call(
    * after first attempts: see {@link Priority}. The client library marks retries by itself.
    */
   public Call asRetry() {
-    return new Call(kind, account, id, units, awaitsDecision, true);
+    return new Call(kind, account, id, units, awaitsDecision, true, site, timeoutSeconds);
   }
 
-  /** Whether it is a purchase or a redemption. */
+  /** Whether it can change anything, so that an attempt without an answer may have counted. */
   public boolean writes() {
-    return kind == Kind.PURCHASE || kind == Kind.REDEEM;
+    return kind != null && kind.has(Trait.WRITES);
+  }
+
+  /** Whether it is about an earlier request, and is decided by the {@link #site} that it names. */
+  public boolean namesSite() {
+    return kind != null && kind.has(Trait.SITE);
   }
 
   /** What the caller must change, or null if nothing. */
@@ -91,12 +173,18 @@ public record Call(
     if (kind == Kind.PURCHASE && (account.equals(".") || account.equals(".."))) {
       return "an account cannot be called '.' or '..', which URL libraries drop from a path";
     }
-    boolean needsId = writes() || kind == Kind.LOOKUP;
-    if (id == null || ((needsId || !id.isEmpty()) && !isId(id))) {
+
+    if (id == null || ((kind.has(Trait.ID) || !id.isEmpty()) && !isId(id))) {
       return "a request ID is 1 to 255 visible ASCII characters";
     }
-    if (writes() && (units < 1 || units > MAX_UNITS)) {
+    if (kind.has(Trait.UNITS) && (units < 1 || units > MAX_UNITS)) {
       return "units must be a whole number from 1 to " + MAX_UNITS;
+    }
+    if (kind.has(Trait.TIMEOUT) && (timeoutSeconds < 1 || timeoutSeconds > MAX_HOLD_SECONDS)) {
+      return "a hold's timeout must be a whole number of seconds from 1 to " + MAX_HOLD_SECONDS;
+    }
+    if (site == null || (namesSite() && (site.length() > MAX_SITE_LENGTH || !isId(site)))) {
+      return "name the hold's site, as the answer to the hold gave it";
     }
     return null;
   }

@@ -34,6 +34,8 @@ public final class CallBatches {
         .setUnits(call.units())
         .setAwaitDecision(call.awaitsDecision())
         .setRetry(call.retry())
+        .setSite(call.site())
+        .setHoldSeconds((int) call.timeoutSeconds())
         .setTimeoutMicros((int) Math.max(1, Math.min(timeoutNanos, MAX_TIMEOUT_NANOS) / 1000))
         .build();
   }
@@ -52,6 +54,15 @@ public final class CallBatches {
             case KIND_LOOKUP -> Call.lookup(account, message.getId());
             case KIND_BALANCE -> Call.balance(account);
             case KIND_LOCAL_BALANCE -> Call.localBalance(account);
+            case KIND_HOLD ->
+                HoldMessages.hold(
+                    account, message.getId(), message.getUnits(), message.getHoldSeconds());
+            case KIND_CAPTURE ->
+                Call.capture(account, message.getSite(), message.getId(), message.getUnits());
+            case KIND_RELEASE -> Call.release(account, message.getSite(), message.getId());
+            case KIND_EXTEND ->
+                Call.extend(account, message.getSite(), message.getId(), message.getHoldSeconds());
+            case KIND_GET_HOLD -> Call.getHold(account, message.getSite(), message.getId());
             case UNRECOGNIZED -> null;
           };
       if (call == null) {
@@ -79,6 +90,11 @@ public final class CallBatches {
       case LOOKUP -> TaggedCall.Kind.KIND_LOOKUP;
       case BALANCE -> TaggedCall.Kind.KIND_BALANCE;
       case LOCAL_BALANCE -> TaggedCall.Kind.KIND_LOCAL_BALANCE;
+      case HOLD -> TaggedCall.Kind.KIND_HOLD;
+      case CAPTURE -> TaggedCall.Kind.KIND_CAPTURE;
+      case RELEASE -> TaggedCall.Kind.KIND_RELEASE;
+      case EXTEND -> TaggedCall.Kind.KIND_EXTEND;
+      case GET_HOLD -> TaggedCall.Kind.KIND_GET_HOLD;
     };
   }
 }

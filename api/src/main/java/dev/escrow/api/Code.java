@@ -14,7 +14,9 @@ public enum Code {
   INVALID(400),
   UNAUTHENTICATED(401),
   FORBIDDEN(403),
-  TOO_LARGE(413);
+  TOO_LARGE(413),
+  CLOSED(409),
+  EXCEEDS(422);
 
   private static final Code[] ALL = values();
 

@@ -21,6 +21,9 @@ public final class Messages {
   private static final Metadata.Key<String> CODE =
       Metadata.Key.of("escrow-code", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final Metadata.Key<String> HOLD_STATE =
+      Metadata.Key.of("escrow-hold-state", Metadata.ASCII_STRING_MARSHALLER);
+
   private Messages() {}
 
   public static Call toCall(PurchaseRequest request) {
@@ -48,6 +51,8 @@ public final class Messages {
         .setPurchased(balance.purchased())
         .setRedeemed(balance.redeemed())
         .setRemaining(balance.remaining())
+        .setReserved(balance.reserved())
+        .setAvailable(balance.available())
         .putAllHeld(balance.held())
         .setComplete(true)
         .build();
@@ -63,19 +68,26 @@ public final class Messages {
                     .setPurchased(totals.purchased())
                     .setRedeemed(totals.redeemed())
                     .setRemaining(totals.remaining())
+                    .setReserved(totals.reserved())
+                    .setAvailable(totals.available())
                     .setUnchecked(totals.unchecked()));
     return message.build();
   }
 
   public static LocalBalance toMessage(Reply.LocalBalance balance) {
-    return LocalBalance.newBuilder().setSite(balance.site()).setHeld(balance.held()).build();
+    return LocalBalance.newBuilder()
+        .setSite(balance.site())
+        .setHeld(balance.held())
+        .setReserved(balance.reserved())
+        .build();
   }
 
   /** The error that ends a unary call, or a whole stream. */
   public static StatusRuntimeException toError(Reply.Problem problem) {
     Status status =
         switch (problem.code()) {
-          case INSUFFICIENT, CUT_OFF, EXPIRED -> Status.FAILED_PRECONDITION;
+          case INSUFFICIENT, CUT_OFF, EXPIRED, CLOSED -> Status.FAILED_PRECONDITION;
+          case EXCEEDS -> Status.OUT_OF_RANGE;
           case ID_REUSED -> Status.ALREADY_EXISTS;
           case NOT_FOUND -> Status.NOT_FOUND;
           case INVALID, TOO_LARGE -> Status.INVALID_ARGUMENT;
@@ -86,6 +98,9 @@ public final class Messages {
         };
     var trailers = new Metadata();
     trailers.put(CODE, problem.code().text());
+    if (problem.state() != null) {
+      trailers.put(HOLD_STATE, problem.state().text());
+    }
     return status.withDescription(problem.detail()).asRuntimeException(trailers);
   }
 
@@ -98,16 +113,20 @@ public final class Messages {
     if (balance.hasUnchecked()) {
       var totals =
           new Reply.UncheckedTotals(
-              balance.getPurchased(), balance.getRedeemed(), balance.getUnchecked());
+              balance.getPurchased(),
+              balance.getRedeemed(),
+              balance.getUnchecked(),
+              balance.getReserved());
       return new Reply.PartialBalance(held, Optional.of(totals));
     }
     return balance.getComplete()
-        ? new Reply.Balance(balance.getPurchased(), balance.getRedeemed(), held)
+        ? new Reply.Balance(
+            balance.getPurchased(), balance.getRedeemed(), held, balance.getReserved())
         : new Reply.PartialBalance(held);
   }
 
   static Reply.LocalBalance toReply(LocalBalance balance) {
-    return new Reply.LocalBalance(balance.getSite(), balance.getHeld());
+    return new Reply.LocalBalance(balance.getSite(), balance.getHeld(), balance.getReserved());
   }
 
   /** What a failed call or stream means. An error that no node chose decides nothing. */
@@ -124,6 +143,8 @@ public final class Messages {
     String detail =
         status.getDescription() == null ? status.getCode().name() : status.getDescription();
     Throwable cause = status.getCause();
-    return new Reply.Problem(code, cause == null ? detail : detail + ": " + cause.getMessage());
+    HoldState state = trailers == null ? null : HoldState.ofText(trailers.get(HOLD_STATE));
+    return new Reply.Problem(
+        code, cause == null ? detail : detail + ": " + cause.getMessage(), state);
   }
 }

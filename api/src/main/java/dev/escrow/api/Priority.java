@@ -29,7 +29,7 @@ public enum Priority {
     if (call.retry()) {
       return OVERDUE;
     }
-    MintedId id = call.writes() ? MintedId.parse(call.id()) : null;
+    MintedId id = call.writes() && !call.namesSite() ? MintedId.parse(call.id()) : null;
     return id == null ? FRESH : ofMinted(id.millis(), wallMillis);
   }
 }

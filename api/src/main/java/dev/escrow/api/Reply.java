@@ -2,6 +2,7 @@ package dev.escrow.api;
 
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Call} gets back. */
 public sealed interface Reply {
@@ -13,17 +14,56 @@ public sealed interface Reply {
    */
   record Yes(long units, String site, boolean replayed) implements Reply {}
 
-  /** A refusal, or an attempt that decided nothing. The detail is for people. */
-  record Problem(Code code, String detail) implements Reply {
+  /**
+   * A hold as it stands after the call.
+   *
+   * @param site the site that keeps it, which every later call about it must name
+   * @param units how many were reserved
+   * @param captured how many of those were redeemed, which is 0 unless it is captured
+   * @param replayed whether an earlier attempt had already made, captured or released it
+   */
+  record Hold(String site, long units, HoldState state, long captured, boolean replayed)
+      implements Reply {}
+
+  /**
+   * A refusal, or an attempt that decided nothing. The detail is for people.
+   *
+   * @param state how the hold was closed, if the code is {@link Code#CLOSED}
+   */
+  record Problem(Code code, String detail, @Nullable HoldState state) implements Reply {
+    /** Unlike other {@code not_found}s, it says nothing of whether the ID was charged. */
+    public static final Problem NO_SUCH_HOLD =
+        new Problem(
+            Code.NOT_FOUND,
+            "that site has no hold with this ID, or it closed before the retention period");
+
     /** Unlike other {@code invalid}s it is the ledger's, which replays an ID that has counted. */
     public static final Problem ACCOUNT_FULL =
         new Problem(Code.INVALID, "an account may buy " + Call.MAX_UNITS + " units in all");
+
+    public Problem(Code code, String detail) {
+      this(code, detail, null);
+    }
   }
 
-  /** An account across all sites, each of which has been asked. */
-  record Balance(long purchased, long redeemed, Map<String, Long> held) implements Reply {
+  /**
+   * An account across all sites, each of which has been asked.
+   *
+   * @param reserved the part of {@code held} that is in open holds
+   */
+  record Balance(long purchased, long redeemed, Map<String, Long> held, long reserved)
+      implements Reply {
+    public Balance(long purchased, long redeemed, Map<String, Long> held) {
+      this(purchased, redeemed, held, 0);
+    }
+
     public long remaining() {
       return purchased - redeemed;
+    }
+
+    /** What can be redeemed or reserved now. */
+    public long available() {
+      return remaining() - reserved;
     }
   }
 
@@ -42,16 +82,32 @@ public sealed interface Reply {
 
   /**
    * Totals in which a request that two sites have charged may count twice. Any site can redeem what
-   * remains.
+   * is available.
    *
    * @param unchecked at most how many of the redeemed units may yet come back as duplicates
    */
-  record UncheckedTotals(long purchased, long redeemed, long unchecked) {
+  record UncheckedTotals(long purchased, long redeemed, long unchecked, long reserved) {
+    public UncheckedTotals(long purchased, long redeemed, long unchecked) {
+      this(purchased, redeemed, unchecked, 0);
+    }
+
     public long remaining() {
       return purchased - redeemed;
     }
+
+    public long available() {
+      return remaining() - reserved;
+    }
   }
 
-  /** The rights that one site holds. */
-  record LocalBalance(String site, long held) implements Reply {}
+  /**
+   * The rights that one site holds.
+   *
+   * @param reserved the part of {@code held} that is in open holds
+   */
+  record LocalBalance(String site, long held, long reserved) implements Reply {
+    public LocalBalance(String site, long held) {
+      this(site, held, 0);
+    }
+  }
 }

@@ -59,6 +59,7 @@ public final class ReplyBatches {
             Problem.newBuilder()
                 .setCodeBytes(ByteString.copyFromUtf8(problem.code().text()))
                 .setDetailBytes(ByteString.copyFromUtf8(problem.detail()))
+                .setHoldState(problem.state() == null ? "" : problem.state().text())
                 .build();
       }
       return lastEncoded;
@@ -112,6 +113,8 @@ public final class ReplyBatches {
     TaggedReply.Builder message = TaggedReply.newBuilder().setTag(tag);
     if (reply instanceof Reply.Yes yes) {
       message.setReceipt(Messages.toMessage(yes));
+    } else if (reply instanceof Reply.Hold hold) {
+      message.setHold(HoldMessages.toMessage(hold));
     } else if (reply instanceof Reply.Balance balance) {
       message.setBalance(Messages.toMessage(balance));
     } else if (reply instanceof Reply.PartialBalance partial) {
@@ -127,7 +130,10 @@ public final class ReplyBatches {
       case RECEIPT -> Messages.toReply(message.getReceipt());
       case PROBLEM ->
           new Reply.Problem(
-              Code.ofText(message.getProblem().getCode()), message.getProblem().getDetail());
+              Code.ofText(message.getProblem().getCode()),
+              message.getProblem().getDetail(),
+              HoldState.ofText(message.getProblem().getHoldState()));
+      case HOLD -> HoldMessages.toReply(message.getHold());
       case BALANCE -> Messages.toReply(message.getBalance());
       case LOCAL_BALANCE -> Messages.toReply(message.getLocalBalance());
       case OUTCOME_NOT_SET ->

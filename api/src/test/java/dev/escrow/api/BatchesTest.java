@@ -26,7 +26,12 @@ class BatchesTest {
             Call.purchase("acme", "order-1", Call.MAX_UNITS),
             Call.lookup("acme", "job-1"),
             Call.balance("acme"),
-            Call.localBalance("acme"))) {
+            Call.localBalance("acme"),
+            Call.hold("acme", "job-1", 50, 600),
+            Call.capture("acme", "iad", "job-1", 30),
+            Call.release("acme", "iad", "job-1"),
+            Call.extend("acme", "iad", "job-1", Call.MAX_HOLD_SECONDS),
+            Call.getHold("acme", "iad", "job-1"))) {
       assertThat(read(batchOf(call, 5_000))).containsExactly(new Read(call, NOW_NANOS + 5_000));
     }
   }
@@ -63,14 +68,18 @@ class BatchesTest {
             3L,
             new Reply.Problem(Code.CUT_OFF, "fra is out of reach"),
             4L,
-            new Reply.Balance(10, 3, Map.of("iad", 7L)),
+            new Reply.Balance(10, 3, Map.of("iad", 7L), 4),
             5L,
-            new Reply.LocalBalance("iad", 7),
+            new Reply.LocalBalance("iad", 7, 4),
             6L,
             new Reply.PartialBalance(Map.of("iad", 7L)),
             7L,
             new Reply.PartialBalance(
-                Map.of("iad", 7L), Optional.of(new Reply.UncheckedTotals(10, 3, 2))));
+                Map.of("iad", 7L), Optional.of(new Reply.UncheckedTotals(10, 3, 2, 4))),
+            8L,
+            new Reply.Hold("fra", 50, HoldState.CAPTURED, 30, true),
+            9L,
+            new Reply.Problem(Code.CLOSED, "too late", HoldState.TIMED_OUT));
     var writer = new ReplyBatches.Writer("iad", 2);
     replies.forEach(writer::add);
 
@@ -87,7 +96,7 @@ class BatchesTest {
   @Test
   void everyProblemSurvivesAsAnError() {
     for (Code code : Code.values()) {
-      var problem = new Reply.Problem(code, "why");
+      var problem = new Reply.Problem(code, "why", code == Code.CLOSED ? HoldState.RELEASED : null);
       assertThat(Messages.toProblem(Messages.toError(problem))).isEqualTo(problem);
     }
   }

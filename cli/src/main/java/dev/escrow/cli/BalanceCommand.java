@@ -42,10 +42,14 @@ final class BalanceCommand implements Callable<Integer> {
       switch (reply) {
         case Reply.Balance balance -> output.print(json, describe(balance));
         case Reply.PartialBalance partial -> output.print(json, describe(partial));
-        case Reply.LocalBalance(String site, long held) ->
-            output.print(json, "%s: %d held at %s".formatted(account, held, site));
+        case Reply.LocalBalance(String site, long held, long reserved) ->
+            output.print(
+                json,
+                "%s: %d held at %s".formatted(account, held, site)
+                    + inHolds(reserved, held - reserved));
         case Reply.Problem problem -> output.printProblem(json, Output.toText(problem));
-        case Reply.Yes yes -> throw new IllegalStateException("a balance was answered " + yes);
+        case Reply.Yes _, Reply.Hold _ ->
+            throw new IllegalStateException("a balance was answered " + reply);
       }
       return Exit.of(reply);
     }
@@ -54,6 +58,7 @@ final class BalanceCommand implements Callable<Integer> {
   private String describe(Reply.Balance balance) {
     return "%s: %d remaining (%d purchased, %d redeemed)"
             .formatted(account, balance.remaining(), balance.purchased(), balance.redeemed())
+        + inHolds(balance.reserved(), balance.available())
         + rows(balance.held());
   }
 
@@ -67,11 +72,18 @@ final class BalanceCommand implements Callable<Integer> {
                   totals.purchased(),
                   totals.redeemed(),
                   totals.unchecked())
+          + inHolds(totals.reserved(), totals.available())
           + rows(partial.held());
     }
     return account
         + ": the totals are not known while a site is out of reach; these sites' rights are"
         + rows(partial.held());
+  }
+
+  private static String inHolds(long reserved, long available) {
+    return reserved == 0
+        ? ""
+        : "; %d reserved by holds, %d available".formatted(reserved, available);
   }
 
   private static String rows(Map<String, Long> heldBySite) {

@@ -34,6 +34,11 @@ public final class Main {
       List.of(
           BuyCommand.class,
           RedeemCommand.class,
+          HoldCommands.Hold.class,
+          HoldCommands.Capture.class,
+          HoldCommands.Release.class,
+          HoldCommands.Extend.class,
+          HoldCommands.Show.class,
           BalanceCommand.class,
           StatusCommand.class,
           AuditCommand.class,

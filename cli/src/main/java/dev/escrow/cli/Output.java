@@ -20,10 +20,12 @@ final class Output {
   static ObjectNode toJson(Reply reply) {
     return switch (reply) {
       case Reply.Yes yes -> JSON.valueToTree(yes);
+      case Reply.Hold hold -> JSON.<ObjectNode>valueToTree(hold).put("state", hold.state().text());
       case Reply.LocalBalance local -> JSON.valueToTree(local);
       case Reply.Balance balance ->
           JSON.<ObjectNode>valueToTree(balance)
               .put("remaining", balance.remaining())
+              .put("available", balance.available())
               .put("complete", true);
       case Reply.PartialBalance partial -> {
         ObjectNode json =
@@ -31,13 +33,18 @@ final class Output {
                 .totals()
                 .map(
                     totals ->
-                        JSON.<ObjectNode>valueToTree(totals).put("remaining", totals.remaining()))
+                        JSON.<ObjectNode>valueToTree(totals)
+                            .put("remaining", totals.remaining())
+                            .put("available", totals.available()))
                 .orElseGet(Output::object);
         json.set("held", JSON.valueToTree(partial.held()));
         yield json.put("complete", false);
       }
-      case Reply.Problem problem ->
-          object().put("code", problem.code().text()).put("detail", problem.detail());
+      case Reply.Problem problem -> {
+        ObjectNode json =
+            object().put("code", problem.code().text()).put("detail", problem.detail());
+        yield problem.state() == null ? json : json.put("state", problem.state().text());
+      }
     };
   }
 

@@ -45,7 +45,8 @@ final class TokenCommand {
               required = true,
               split = ",",
               paramLabel = "ROLE",
-              description = "redeem (with lookups), purchase, read, or admin (everything).")
+              description =
+                  "redeem (with holds and lookups), purchase, read, or admin (everything).")
           Set<Role> roles,
       @Option(
               names = "--account",

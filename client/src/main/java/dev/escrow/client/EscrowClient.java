@@ -119,6 +119,41 @@ public final class EscrowClient implements AutoCloseable {
   }
 
   /**
+   * Reserves units for a job whose cost is known only at its end, and gives a {@link Reply.Hold}.
+   * The timeout is rounded up to whole seconds, and may be up to seven days.
+   */
+  public Reply hold(String account, String id, long units, Duration timeout) {
+    return call(Call.hold(account, id, units, wholeSeconds(timeout)));
+  }
+
+  /**
+   * Redeems some of a hold's units under its ID, and frees the rest.
+   *
+   * @param site the hold's {@link Reply.Hold#site}
+   */
+  public Reply capture(String account, String site, String id, long units) {
+    return call(Call.capture(account, site, id, units));
+  }
+
+  /** Frees all of a hold's units. */
+  public Reply release(String account, String site, String id) {
+    return call(Call.release(account, site, id));
+  }
+
+  /** Keeps a hold open for at least so long from now. */
+  public Reply extend(String account, String site, String id, Duration timeout) {
+    return call(Call.extend(account, site, id, wholeSeconds(timeout)));
+  }
+
+  public Reply getHold(String account, String site, String id) {
+    return call(Call.getHold(account, site, id));
+  }
+
+  private static long wholeSeconds(Duration duration) {
+    return Duration.ofNanos(nanosOf(duration)).plusSeconds(1).minusNanos(1).toSeconds();
+  }
+
+  /**
    * Gives a {@link Reply.Balance}, or a {@link Reply.PartialBalance} while a site is out of reach
    * or a backlog of request IDs is unchecked. It asks every site by way of one, which can take over
    * 450 ms: allow it at least a second.

@@ -112,16 +112,21 @@ public final class Retrier {
     if (!call.writes()) {
       return FIRST_READ_NANOS;
     }
-    MintedId minted = MintedId.parse(call.id());
-    boolean mayBeForwarded =
-        minted == null
-            ? call.kind() == Call.Kind.PURCHASE
-            : !minted.site().equals(dispatcher.site());
-    if (!mayBeForwarded) {
+    if (!mayBeForwarded(call)) {
       return FIRST_WRITE_NANOS;
     }
     long roomNanos = MAX_ATTEMPT_NANOS - FIRST_FORWARDED_WRITE_NANOS;
     return FIRST_FORWARDED_WRITE_NANOS + Math.min(dispatcher.addedDelayNanos(), roomNanos);
+  }
+
+  private boolean mayBeForwarded(Call call) {
+    if (call.namesSite()) {
+      return !call.site().equals(dispatcher.site());
+    }
+    MintedId minted = MintedId.parse(call.id());
+    return minted == null
+        ? call.kind() == Call.Kind.PURCHASE
+        : !minted.site().equals(dispatcher.site());
   }
 
   /** One call, across its attempts. */

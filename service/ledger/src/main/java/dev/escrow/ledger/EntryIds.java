@@ -26,6 +26,7 @@ public final class EntryIds {
   private final List<Key> own = new ArrayList<>();
   private final List<Key> minted = new ArrayList<>();
   private final List<Key> purchases = new ArrayList<>();
+  private final List<Key> holds = new ArrayList<>();
 
   public EntryIds(List<Frame> frames, List<Request> requests, List<IndexReport> reports) {
     for (Frame frame : frames) {
@@ -36,12 +37,21 @@ public final class EntryIds {
       RequestId id = request.id();
       if (id != null) {
         of(IdKind.of(request, id)).add(id.key());
+      } else if (request instanceof Request.HoldCall call) {
+        add(call);
       }
     }
   }
 
   public static EntryIds of(Entry entry) {
     return new EntryIds(entry.frames(), entry.requests(), entry.indexReports());
+  }
+
+  private void add(Request.HoldCall call) {
+    holds.add(call.hold());
+    if (call.action() == Request.HoldCall.Action.CAPTURE) {
+      of(IdKind.of(call, call.redemption())).add(call.redemption().key());
+    }
   }
 
   private void add(Message message) {
@@ -69,12 +79,13 @@ public final class EntryIds {
       case OWN -> own;
       case MINTED -> minted;
       case PURCHASE -> purchases;
+      case HOLD -> holds;
     };
   }
 
   /** The further keys that the ledger will look up once it has found these charges. */
   public List<Key> following(IdKind kind, Map<Key, Charge> found) {
-    if (found.isEmpty() || kind == IdKind.MINTED) {
+    if (found.isEmpty() || kind == IdKind.MINTED || kind == IdKind.HOLD) {
       return List.of();
     }
     List<Key> further = new ArrayList<>();

@@ -13,6 +13,9 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Objections;
 import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.dedup.IndexInput;
+import dev.escrow.ledger.hold.HoldLimits;
+import dev.escrow.ledger.hold.HoldStore;
+import dev.escrow.ledger.hold.Holds;
 import dev.escrow.ledger.holder.Asks;
 import dev.escrow.ledger.holder.Barriers;
 import dev.escrow.ledger.holder.GivenLeases;
@@ -40,7 +43,6 @@ import dev.escrow.ledger.model.LaneHeader;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Request;
-import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.View;
 import dev.escrow.ledger.proto.SiteProto;
@@ -126,6 +128,8 @@ public final class Ledger {
   private final Restating restating;
   private final Headroom headroom;
   private final IndexPort indexPort;
+  private final Holds holds;
+  private final RequestRouter requests;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
   private long entries;
@@ -138,6 +142,16 @@ public final class Ledger {
       Placement placement,
       LedgerStorage plainShelf,
       Observer observer) {
+    this(topology, self, placement, plainShelf, observer, HoldLimits.STANDARD);
+  }
+
+  Ledger(
+      Topology topology,
+      int self,
+      Placement placement,
+      LedgerStorage plainShelf,
+      Observer observer,
+      HoldLimits holdLimits) {
     var digest = new RunningDigest();
     LedgerStorage storage = new DigestedStorage(plainShelf, digest);
     Table bookRows = new Table();
@@ -156,7 +170,8 @@ public final class Ledger {
     components.add("wall clock", site.wallClock);
     components.add("generations", site.generations);
     components.add("charge streams", site.chargeStreams);
-    redemptionIds = components.add("redemption IDs", new RequestIds(site, storage));
+    HoldStore holdStore = components.add("holds", new HoldStore(site, storage));
+    redemptionIds = components.add("redemption IDs", new RequestIds(site, storage, holdStore));
     purchaseIds = components.add("purchase IDs", new PurchaseIds(site, storage));
     deferrals = components.add("deferrals", new Deferrals(site, storage));
     Voids voids = components.add("voids", new Voids(site));
@@ -236,6 +251,21 @@ public final class Ledger {
     components.add("subscriptions", subscriptions);
     components.add("digest", site.digest);
     components.add("comparisons", site.comparisons);
+    holds = new Holds(site, holdStore, holdings, redemptionIds, redemptions, holdLimits);
+    requests =
+        new RequestRouter(
+            site,
+            holdings,
+            books,
+            redemptions,
+            holds,
+            heldLeases,
+            headroom,
+            suspensions,
+            reads,
+            quorum,
+            membership,
+            handover);
     indexPort =
         new IndexPort(site, redemptionIds, claims, steward, reads, voids, recount, settlement);
   }
@@ -310,7 +340,12 @@ public final class Ledger {
       purchases.reviewSoon();
     }
     purchases.flush();
-    Lookahead.over(entry.requests(), this::expect, request -> decide(nextTicket++, request, entry));
+    holds.beginEntry();
+    Lookahead.over(
+        entry.requests(),
+        requests::expect,
+        request -> requests.decide(nextTicket++, request, entry));
+    holdings.reportFreed();
     restate();
     do {
       purchases.flush();
@@ -371,15 +406,6 @@ public final class Ledger {
     }
     holdings.onBorrow(
         borrower, request, withheld, redemptions.borrower.keptFrom(borrower, request));
-  }
-
-  private void expect(Request request) {
-    int prefix = Index.prefixOf(request.account());
-    if (request instanceof Request.Redeem) {
-      holdings.table.expect(prefix);
-    } else if (request instanceof Request.Purchase purchase) {
-      (purchase.id().minted() ? holdings.table : books.table).expect(prefix);
-    }
   }
 
   private void expect(Message message, int prefix) {
@@ -446,43 +472,6 @@ public final class Ledger {
     return membership.headerFor(receiver);
   }
 
-  /** A read that another site should decide gets the best that this site can do without it. */
-  private void decide(long ticket, Request request, Entry entry) {
-    boolean disksFull = entry.disksFull();
-    RequestId id = request.id();
-    if (id != null && id.minted() && site.topology.roster().isFenced(id.mintedFor())) {
-      site.answer(ticket, Answer.No.MINTED_FOR_FENCED);
-      return;
-    }
-    if (!site.reconfiguration.isActive()
-        && !(request instanceof Request.Fence || request instanceof Request.LocalBalance)) {
-      site.answer(ticket, Answer.No.UNDECIDED);
-      return;
-    }
-    boolean ours = request.decidedBy(site.topology, site.self) == site.self;
-    switch (request) {
-      case Request.Redeem redeem when ours -> redemptions.redeem(ticket, redeem, disksFull);
-      case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
-      case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
-      case Request.Fence fence ->
-          site.answer(ticket, quorum.fence(fence, linksOf(entry.view()), membership::adopt));
-      case Request.Reconcile order when ours ->
-          site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
-      case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
-      case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
-      case Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
-          site.answer(ticket, Answer.No.UNDECIDED);
-      case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
-      case Request.Lookup lookup when !ours && lookup.id().minted() ->
-          site.answer(ticket, Answer.No.UNDECIDED);
-      case Request.Lookup lookup -> site.answer(ticket, redemptions.lookUp(lookup));
-      case Request.Balance balance when ours -> reads.poll(ticket, balance);
-      case Request.Balance balance -> site.answer(ticket, reads.partialBalance(balance.account()));
-      case Request.LocalBalance local ->
-          site.answer(ticket, new Answer.Held(held(local.account())));
-    }
-  }
-
   private boolean receiveFromSelf() {
     boolean any = false;
     for (; site.streams.hasToSelf(); any = true) {
@@ -521,7 +510,7 @@ public final class Ledger {
         books.onVoided(from, m);
         reads.onVoided(from, m);
       }
-      case Message.Report m -> books.onReport(from, m);
+      case Message.Report m -> steward.onReport(from, m);
       case Message.Ask m -> steward.onAsk(from, m);
       case Message.Confirm m -> steward.onConfirm(from, m);
       case Message.Bound m -> steward.onBound(from, m);
@@ -702,8 +691,11 @@ public final class Ledger {
             ? Long.MAX_VALUE
             : Math.min(holdings.maxIdleMillis(), totalsSweep.maxIdleMillis());
     long idsMillis = 1000 * site.wallClock.stepSeconds();
-    long readyMillis = stopped() ? Long.MAX_VALUE : site.generations.millisUntilReady();
-    return Math.min(readyMillis, wantsTicks() ? TICK_MILLIS : Math.min(idsMillis, sweepMillis));
+    long dueMillis =
+        stopped()
+            ? Long.MAX_VALUE
+            : Math.min(site.generations.millisUntilReady(), holds.maxIdleMillis());
+    return Math.min(dueMillis, wantsTicks() ? TICK_MILLIS : Math.min(idsMillis, sweepMillis));
   }
 
   boolean wantsTicks() {
@@ -791,9 +783,14 @@ public final class Ledger {
     return site.streams;
   }
 
-  /** The account's rights at this site, the steward's pool included. */
+  /** The account's rights at this site, with the steward's pool and those in holds. */
   public long held(Key account) {
-    return reads.heldHere(account);
+    return reads.localBalance(account).units();
+  }
+
+  /** The part of those that is in open holds. */
+  public long reserved(Key account) {
+    return holdings.reserved(account);
   }
 
   /** An estimate, from the rows alone. */

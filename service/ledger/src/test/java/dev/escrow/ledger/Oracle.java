@@ -23,6 +23,7 @@ import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.InsufficiencyProof;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,8 +54,18 @@ final class Oracle {
     final int steward;
     final long acknowledgedBefore = acknowledged;
     final int chargesBefore = books.facts.size();
+    final long closingsBefore = holds.closings();
     int granter = Topology.NOBODY;
     boolean isSold;
+
+    /** Whether the entry that ended it said yes to its retry, which keeps a bound ask's promise. */
+    boolean isServedByRetry;
+
+    /**
+     * For a hold that has taken a grant: where its confirmation ends in the lane to the granter.
+     */
+    long confirmedAt;
+
     @Nullable Answer answer;
 
     /** The charge with which a steward has answered it. */
@@ -75,6 +86,7 @@ final class Oracle {
   private record Debt(String problem, long units, List<Call> grants, boolean outlivesSteward) {}
 
   final TrueBooks books = new TrueBooks();
+  final TrueHolds holds = new TrueHolds(this::count);
 
   /** The sites that any site has fenced, a bit each. */
   int fenced;
@@ -88,6 +100,7 @@ final class Oracle {
   private final Map<String, Integer> counts;
   private final List<Map<Long, Call>> open = new ArrayList<>();
   private final List<Debt> debts = new ArrayList<>();
+  private final List<Call> grantedHolds = new ArrayList<>();
   private final Map<Key, Long> soldMillis = new HashMap<>();
 
   /** By site, the charges that precede its present state by some chain of frames. */
@@ -123,6 +136,11 @@ final class Oracle {
 
   long balanceWithout(int lost) {
     return books.balance(lost, indexes.copiesWithout(lost));
+  }
+
+  /** The balance at the members, less what is in their holds. */
+  long available() {
+    return balanceWithout(fenced) - holds.reservedAt(~fenced);
   }
 
   private final class Watcher implements Observer {
@@ -180,6 +198,11 @@ final class Oracle {
     }
 
     @Override
+    public void timedOut(Key ofAccount, Key hold, long units) {
+      holds.onTimedOut(site, hold, ledger().nowMillis());
+    }
+
+    @Override
     public void applied() {
       if (TRACES) {
         print(requireNonNull(entry));
@@ -188,6 +211,7 @@ final class Oracle {
         pasts.get(site).or(pasts.get(frame.from()));
       }
       enterCharges();
+      answered.forEach(this::noteRetry);
       answered.forEach(this::enterSpending);
       answered.forEach(this::enterReplay);
       announced.forEach(this::enterSale);
@@ -197,9 +221,42 @@ final class Oracle {
       noteGrants();
 
       books.checkNotOverspent(sites.heldEverywhere(account));
+      // An entry may answer a hold's retries ahead of the attempt that makes it.
+      answered.stream()
+          .sorted(Comparator.comparing(Oracle::meetsAnEarlierYes))
+          .forEach(this::judgeAsHold);
+      holds.checkSite(site, ledger().reserved(account), ledger().nowMillis());
       answered.forEach(Oracle.this::judge);
       answered.clear();
       checkCeiling(site);
+    }
+
+    private void noteRetry(Call call) {
+      call.isServedByRetry =
+          call.request instanceof Request.Redeem first
+              && answered.stream()
+                  .anyMatch(
+                      other ->
+                          isFreshYes(other)
+                              && other.request instanceof Request.Redeem retry
+                              && retry.id().equals(first.id())
+                              && retry.units() == first.units());
+    }
+
+    private void judgeAsHold(Call call) {
+      Answer answer = requireNonNull(call.answer);
+      if (call.request instanceof Request.Redeem hold && hold.isHold()) {
+        holds.judge(site, hold, answer, ledger().nowMillis());
+      } else if (call.request instanceof Request.HoldCall about && !ledger().stopped()) {
+        boolean isOwnCapture =
+            about.action() == Request.HoldCall.Action.CAPTURE && !about.redemption().minted();
+        holds.judge(site, about, answer, isOwnCapture, ledger().nowMillis());
+        check(
+            !isOwnCapture
+                || !isFreshYes(call)
+                || books.hasCharge(about.redemption().key(), about.amount()),
+            "overspent: a capture has no charge");
+      }
     }
 
     private void print(Entry applied) {
@@ -238,14 +295,26 @@ final class Oracle {
 
     /** A grant comes from its steward, even if another site has brought its copy. */
     private void enterSpending(Call call) {
+      if (call.request instanceof Request.HoldCall about
+          && about.action() == Request.HoldCall.Action.CAPTURE
+          && about.redemption().minted()
+          && isFreshYes(call)) {
+        expected -= about.amount();
+        books.minted[site] += about.amount();
+      }
+
       if (call.request instanceof Request.Redeem redeem && isFreshYes(call)) {
-        if (redeem.id().minted()) {
+        if (redeem.id().minted() && !redeem.isHold()) {
           expected -= redeem.units();
           books.minted[site] += redeem.units();
         }
         if (call.granter != Topology.NOBODY) {
           expected += redeem.units();
           books.received[site][call.granter] += redeem.units();
+          if (redeem.isHold() && call.granter != site) {
+            call.confirmedAt = ledger().streams().outbox(call.granter, Lane.URGENT).end();
+            grantedHolds.add(call);
+          }
         }
       }
     }
@@ -319,6 +388,10 @@ final class Oracle {
     }
   }
 
+  private static boolean meetsAnEarlierYes(Call call) {
+    return call.answer instanceof Yes yes ? yes.replayed() : call.answer == No.ID_REUSED;
+  }
+
   private static boolean isFreshYes(Call call) {
     return call.answer instanceof Yes yes && !yes.replayed();
   }
@@ -329,7 +402,7 @@ final class Oracle {
       case Request.Purchase purchase when isFreshYes(call) -> acknowledged += purchase.units();
       case Request.Redeem redeem when call.answer instanceof Yes yes ->
           check(
-              redeem.id().minted() || books.hasCharge(call.id(), yes.site(), redeem.units()),
+              redeem.hasOneSite() || books.hasCharge(call.id(), yes.site(), redeem.units()),
               "overspent: a yes has no charge");
       case Request.Redeem redeem when isPromised && call.answer == No.INSUFFICIENT ->
           checkRefusal(call, redeem.units());
@@ -339,11 +412,20 @@ final class Oracle {
     }
   }
 
-  /** A purchase that had no yes when the call began may count as later than the refusal. */
+  /**
+   * A purchase that had no yes when the call began, or a hold that closed since, may count as later
+   * than the refusal.
+   */
   private void checkRefusal(Call call, long units) {
     count(fenced == 0 ? "refusals before any fence" : "refusals after a fence");
     check(!wasCharged(call), "wrong refusal: the ID was charged");
-    long balance = balanceWithout(fenced) - (books.soldInAll() - call.acknowledgedBefore);
+    long balance =
+        balanceWithout(fenced)
+            - (books.soldInAll() - call.acknowledgedBefore)
+            - holds.setAsideSince(call.closingsBefore, ~fenced);
+    if (holds.reservedAt(~fenced) > 0 && balanceWithout(fenced) >= units) {
+      count("refusals because of holds");
+    }
     if (balance >= units) {
       List<Call> rivals = grants().stream().filter(rival -> !rival.id().equals(call.id())).toList();
       owe(new Debt("wrong refusal: the balance was enough", balance - units + 1, rivals, true));
@@ -361,7 +443,7 @@ final class Oracle {
                     && fact.isKnown(fenced, copies));
   }
 
-  /** The ceiling misses nothing but the sales that a barrier would bring. */
+  /** The ceiling misses nothing but the sales and the closed holds that a barrier would bring. */
   private void checkCeiling(int site) {
     Ledger ledger = sites.ledger(site);
     Topology topology = ledger.topology();
@@ -377,6 +459,7 @@ final class Oracle {
     for (int member = 0; member < roster.size(); member++) {
       if (roster.has(member)) {
         balance -= books.sold[member] - book.totals(member).sold();
+        balance -= book.inHolds(member);
         remainder += book.totals(member).unspent();
       }
     }
@@ -384,7 +467,14 @@ final class Oracle {
     long ceiling =
         new InsufficiencyProof(ledger.site, book, ledger.claims.grants).ceilingFor(BYSTANDER);
     if (ceiling < balance) {
-      owe(new Debt("wrong refusal: the ceiling is too low", balance - ceiling, grants(), false));
+      Stream<Call> unconfirmed =
+          grantedHolds.stream()
+              .filter(
+                  hold ->
+                      hold.granter == site
+                          && ledger.streams().cursor(hold.site, Lane.URGENT) < hold.confirmedAt);
+      List<Call> counted = Stream.concat(grants().stream(), unconfirmed).toList();
+      owe(new Debt("wrong refusal: the ceiling is too low", balance - ceiling, counted, false));
     }
   }
 
@@ -414,6 +504,7 @@ final class Oracle {
       Map<Key, Long> spent = new HashMap<>();
       for (Call grant : debt.grants) {
         if (isFreshYes(grant)
+            || grant.isServedByRetry
             || isFenced(grant.site)
             || (!debt.outlivesSteward && isFenced(grant.granter))) {
           spent.merge(grant.id(), ((Request.Redeem) grant.request).units(), Math::max);

@@ -44,6 +44,7 @@ final class OracleGame {
   private final Key account;
   private final FaultyIndexes indexes;
   private final Oracle oracle;
+  private final HoldCallers holdCallers;
   private final boolean[] stalled = new boolean[SITES * SITES * CHANNELS];
 
   // The game's style.
@@ -52,13 +53,15 @@ final class OracleGame {
   private final int mostPurchased;
   private final int mostFences;
   private final boolean onlyChargesStall;
+  private final boolean withHolds;
 
   /** The fenced sites that have stopped, a bit each. */
   private int destroyed;
 
   private int mintedIds;
 
-  OracleGame(long seed, Map<String, Integer> counts) {
+  OracleGame(long seed, Map<String, Integer> counts, boolean withHolds) {
+    this.withHolds = withHolds;
     random = new SplittableRandom(seed);
     placement = new Whimsy(random);
     int founders = 2 + pick(4);
@@ -67,6 +70,7 @@ final class OracleGame {
     account = new Key(random.nextLong(), random.nextLong());
     indexes = new FaultyIndexes(sites, sites.topology.slotOf(account), random);
     oracle = new Oracle(sites, account, indexes, counts);
+    holdCallers = new HoldCallers(random, account, this::send);
     ids = 1 + pick(5);
     amounts = 1 + 3 * pick(2);
     mostPurchased = 6 + 20 * pick(2);
@@ -95,6 +99,9 @@ final class OracleGame {
       deliver(pick(pace));
       for (int steps = pick(indexPace); steps > 0; steps--) {
         stepIndex();
+      }
+      if (withHolds && pick(3) == 0) {
+        holdCallers.followUp();
       }
       int site = pick(sites.count());
       int dice = pick(112);
@@ -160,7 +167,7 @@ final class OracleGame {
   }
 
   private long nearBalance(int more) {
-    return Math.max(1, oracle.balanceWithout(oracle.fenced) + more);
+    return Math.max(1, oracle.available() + more);
   }
 
   private RequestId mint(int site) {
@@ -172,7 +179,11 @@ final class OracleGame {
   }
 
   private void redeem(int site, RequestId id, long units) {
-    send(site, new Request.Redeem(account, id, units));
+    if (withHolds && pick(3) > 0) {
+      holdCallers.hold(site, id, units);
+    } else {
+      send(site, new Request.Redeem(account, id, units));
+    }
   }
 
   private void send(int site, Request request) {
@@ -330,15 +341,15 @@ final class OracleGame {
     auditExpiry();
   }
 
-  /** Any site can redeem all that is held, even while every index stands still. */
+  /** Any site can redeem all that is available, even while every index stands still. */
   private void auditBehindABacklog() {
     drain(/* withIndexes= */ false);
     // Earlier asks for own IDs have the first claim, and wait this long for the index.
     sites.elapse(2 * Ledger.TICK_MILLIS);
     drain(/* withIndexes= */ false);
     int site = anyMember();
-    if (held() > 0 && random.nextBoolean()) {
-      var all = new Request.Redeem(account, mint(site), held());
+    if (free() > 0 && random.nextBoolean()) {
+      var all = new Request.Redeem(account, mint(site), free());
       check(
           settle(site, all, /* withIndexes= */ false) instanceof Yes,
           "stall: behind a backlog, the remainder cannot be redeemed");
@@ -351,7 +362,7 @@ final class OracleGame {
     drain(/* withIndexes= */ true);
     int site = anyMember();
     RequestId id = random.nextBoolean() ? mint(site) : Sites.own("audit");
-    var tooMuch = new Request.Redeem(account, id, held() + 1);
+    var tooMuch = new Request.Redeem(account, id, free() + 1);
     check(
         settle(site, tooMuch, /* withIndexes= */ true) == No.INSUFFICIENT,
         "stall: too much is not refused");
@@ -364,11 +375,12 @@ final class OracleGame {
     Book book = sites.ledger(steward).books.read(account);
     oracle.books.checkNothingIsPaidTwice(destroyed, copies);
     check(held() == oracle.balanceWithout(destroyed), "books: what is held is not the balance");
-    check(book.ceiling() == held(), "books: the ceiling is not what is held");
+    check(book.ceiling() == free(), "books: the ceiling is not what is available");
     check(
         settle(steward, new Request.Balance(account), /* withIndexes= */ true)
                 instanceof Answer.Balance balance
             && balance.complete()
+            && balance.reserved() == held() - free()
             && balance.heldBySite().stream().reduce(0L, Long::sum) == held()
             && balance.purchased() <= oracle.books.soldInAll()
             && (destroyed != 0 || balance.purchased() == oracle.books.soldInAll()),
@@ -382,6 +394,7 @@ final class OracleGame {
       check(
           runs(site)
               || indexes.hasDroppedRecords
+              || book.lost() == 0
               || kept >= oracle.books.copiedCostOf(site, destroyed, copies),
           "books: the write-off is too large");
       check(!runs(site) || !sites.ledger(site).isCounting(), "stall: losses are not final");
@@ -444,5 +457,9 @@ final class OracleGame {
 
   private long held() {
     return IntStream.of(members()).mapToLong(site -> sites.ledger(site).held(account)).sum();
+  }
+
+  private long free() {
+    return held() - oracle.holds.reservedAt(~oracle.fenced);
   }
 }

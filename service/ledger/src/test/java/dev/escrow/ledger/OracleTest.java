@@ -21,6 +21,22 @@ class OracleTest {
 
   @Test
   void noGameOfCutsFencesJoinsAndLostIndexesGivesAWrongAnswer() {
+    assertThat(play(/* withHolds= */ false))
+        .as("what the games must have covered")
+        .containsKeys(
+            "duplicates returned",
+            "IDs used again",
+            "copies of grants",
+            "replays of other sites' charges",
+            "refusals after a fence",
+            "index disks lost",
+            "games with evictions",
+            "joins",
+            "games with three fences");
+  }
+
+  /** Returns how often each kind of event happened. */
+  static Map<String, Integer> play(boolean withHolds) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
     IntStream seeds = IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
@@ -28,7 +44,7 @@ class OracleTest {
         .forEach(
             seed -> {
               try {
-                new OracleGame(seed, counts).play();
+                new OracleGame(seed, counts, withHolds).play();
               } catch (RuntimeException | AssertionError e) {
                 failures.put(seed, e);
               }
@@ -42,17 +58,6 @@ class OracleTest {
       throw new AssertionError(
           "failed seeds: " + seedsByProblem, failures.values().iterator().next());
     }
-    assertThat(counts)
-        .as("what the games must have covered")
-        .containsKeys(
-            "duplicates returned",
-            "IDs used again",
-            "copies of grants",
-            "replays of other sites' charges",
-            "refusals after a fence",
-            "index disks lost",
-            "games with evictions",
-            "joins",
-            "games with three fences");
+    return counts;
   }
 }

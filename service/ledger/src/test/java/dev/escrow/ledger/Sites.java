@@ -14,6 +14,7 @@ import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.dedup.ChargeSource;
 import dev.escrow.ledger.dedup.ChargeSource.Agreement;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.hold.HoldLimits;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Confirmation;
@@ -65,7 +66,7 @@ public final class Sites {
   /** How far each site's wall clock is ahead. */
   final long[] wallErrorMillis = new long[Topology.MAX_SITES];
 
-  boolean disksFull;
+  public boolean disksFull;
 
   /** The sites whose disks are full even if the others' are not, a bit each. */
   int fullSites;
@@ -81,6 +82,9 @@ public final class Sites {
 
   /** By site, who hears of its entries, answers, sales, transfers and returned duplicates. */
   final Map<Integer, Observer> observers = new HashMap<>();
+
+  /** It applies to a ledger from its next {@link #reload}. */
+  public HoldLimits holdLimits = HoldLimits.STANDARD;
 
   private final Placement placement;
   private final List<List<IndexNode>> indexes = new ArrayList<>();
@@ -200,7 +204,13 @@ public final class Sites {
           public void returned(ChargeRecord charge, long units) {
             observerOf(site).returned(charge, units);
           }
-        });
+
+          @Override
+          public void timedOut(Key account, Key hold, long units) {
+            observerOf(site).timedOut(account, hold, units);
+          }
+        },
+        holdLimits);
   }
 
   private Entry.Disks disksOf(int site) {
@@ -310,7 +320,7 @@ public final class Sites {
   }
 
   /** Gives the site a new leader whose cluster file has that retention period. */
-  void setRetention(int site, long seconds) {
+  public void setRetention(int site, long seconds) {
     elect(site, new Topology(topology.sites(), topology.stewards(), topology.rttMillis(), seconds));
   }
 

@@ -81,6 +81,10 @@ final class TrueBooks {
     return of(id).stream().anyMatch(it -> it.charge.payer() == payer && it.charge.units() == units);
   }
 
+  boolean hasCharge(Key id, long units) {
+    return of(id).stream().anyMatch(it -> it.charge.units() == units);
+  }
+
   boolean isReuse(ChargeRecord charge) {
     return of(charge.id()).stream().anyMatch(fact -> !fact.charge.duplicates(charge));
   }

@@ -10,12 +10,18 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
+import dev.escrow.api.HoldState;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.BalanceRequest;
 import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.CaptureRequest;
 import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.api.v1.ExtendRequest;
+import dev.escrow.api.v1.GetHoldRequest;
+import dev.escrow.api.v1.HoldRequest;
 import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.api.v1.ReleaseRequest;
 import dev.escrow.api.v1.StatusRequest;
 import dev.escrow.api.v1.TaggedCall;
 import io.grpc.CallOptions;
@@ -59,6 +65,39 @@ class GrpcListenerTest {
     assertThat(stub.status(StatusRequest.getDefaultInstance()).getName()).isEqualTo("iad-0");
     assertThat(Messages.toProblem(catchThrowable(() -> stub.redeem(redemption("cut_off")))).code())
         .isEqualTo(Code.CUT_OFF);
+  }
+
+  @Test
+  void eachSingleCallAboutAHoldReachesTheNode() {
+    var hold = HoldRequest.newBuilder().setAccount("acme").setId("job").setUnits(50);
+    var capture = CaptureRequest.newBuilder().setAccount("acme").setSite("fra").setId("job");
+
+    assertThat(stub.hold(hold.build()).getState()).isEqualTo("open");
+    assertThat(stub.capture(capture.setUnits(30).build()).getCaptured()).isEqualTo(30);
+    stub.release(
+        ReleaseRequest.newBuilder().setAccount("acme").setSite("fra").setId("job").build());
+    stub.extend(
+        ExtendRequest.newBuilder()
+            .setAccount("acme")
+            .setSite("fra")
+            .setId("job")
+            .setHoldSeconds(9)
+            .build());
+    stub.getHold(
+        GetHoldRequest.newBuilder().setAccount("acme").setSite("fra").setId("job").build());
+
+    assertThat(server.node.calls())
+        .containsExactly(
+            Call.hold("acme", "job", 50, Call.DEFAULT_HOLD_SECONDS),
+            Call.capture("acme", "fra", "job", 30),
+            Call.release("acme", "fra", "job"),
+            Call.extend("acme", "fra", "job", 9),
+            Call.getHold("acme", "fra", "job"));
+    assertThat(
+            Messages.toProblem(
+                    catchThrowable(() -> stub.capture(capture.setAccount("closed").build())))
+                .state())
+        .isEqualTo(HoldState.TIMED_OUT);
   }
 
   @Test

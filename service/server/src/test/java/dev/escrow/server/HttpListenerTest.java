@@ -42,7 +42,7 @@ class HttpListenerTest {
     assertThat(http.get(REDEMPTIONS + "/a%2Fb+c%25").body()).contains("\"replayed\":true");
     assertThat(http.get("/v1/accounts/acme").body()).contains("\"remaining\":70");
     assertThat(http.get("/v1/accounts/acme?view=local").body())
-        .isEqualTo("{\"site\":\"iad\",\"held\":70}\n");
+        .isEqualTo("{\"site\":\"iad\",\"held\":70,\"reserved\":0}\n");
 
     assertThat(server.node.calls())
         .containsExactly(
@@ -63,7 +63,8 @@ class HttpListenerTest {
   void aBalanceBehindABacklogHasItsTotalsAndItsUncheckedUnits() {
     assertThat(http.get("/v1/accounts/unchecked").body())
         .isEqualTo(
-            "{\"purchased\":100,\"redeemed\":30,\"remaining\":70,\"unchecked\":20,"
+            "{\"purchased\":100,\"redeemed\":30,\"remaining\":70,"
+                + "\"reserved\":0,\"available\":70,\"unchecked\":20,"
                 + "\"held\":{\"iad\":70},\"complete\":false}\n");
   }
 

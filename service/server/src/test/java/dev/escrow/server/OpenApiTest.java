@@ -113,10 +113,17 @@ class OpenApiTest {
           http.start(method.toUpperCase(Locale.ROOT), target) + "Idempotency-Key: job-1\r\n\r\n");
     }
     return switch (method) {
-      case "post" -> http.post(target, "job-1", "{\"units\": 3}");
+      case "post" -> http.post(target, "job-1", bodyFor(path));
       case "put" -> http.put(target, path.endsWith("{names}") ? "" : "{\"units\": 3}");
       default -> http.get(target);
     };
+  }
+
+  private static String bodyFor(String path) {
+    if (path.endsWith("/release")) {
+      return "";
+    }
+    return path.endsWith("/extend") ? "{\"timeout_s\": 60}" : "{\"units\": 3}";
   }
 
   private void assertDescribes(JsonNode listed, Response response) {

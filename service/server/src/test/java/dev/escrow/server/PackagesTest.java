@@ -25,7 +25,7 @@ class PackagesTest {
               module("raft", "replication election consensus recovery snapshot wal wire model"),
               module(
                   "ledger",
-                  "placement read membership purchase holder ids steward context channel dedup"
+                  "placement read membership purchase hold holder ids steward context channel dedup"
                       + " state model"),
               List.of("host", "base"))
           .flatMap(List::stream)

@@ -3,6 +3,7 @@ package dev.escrow.server;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Key;
@@ -115,7 +116,8 @@ public final class ScriptedNode implements Backend, AdminApi {
     }
     for (Code code : Code.values()) {
       if (call.account().equals(code.text())) {
-        return new Reply.Problem(code, "as \"scripted\"");
+        return new Reply.Problem(
+            code, "as \"scripted\"", code == Code.CLOSED ? HoldState.TIMED_OUT : null);
       }
     }
     return switch (call.kind()) {
@@ -130,6 +132,10 @@ public final class ScriptedNode implements Backend, AdminApi {
             default -> new Reply.Balance(100, 30, Map.of("iad", 70L));
           };
       case LOCAL_BALANCE -> new Reply.LocalBalance("iad", 70);
+      case HOLD -> new Reply.Hold("iad", call.units(), HoldState.OPEN, 0, false);
+      case CAPTURE -> new Reply.Hold(call.site(), 50, HoldState.CAPTURED, call.units(), false);
+      case RELEASE -> new Reply.Hold(call.site(), 50, HoldState.RELEASED, 0, false);
+      case EXTEND, GET_HOLD -> new Reply.Hold(call.site(), 50, HoldState.OPEN, 0, false);
     };
   }
 

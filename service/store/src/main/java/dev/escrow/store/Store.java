@@ -226,7 +226,7 @@ public final class Store {
 
   /** The time is the ledger's. */
   public Usage usage(long nowSecond, long freeDiskBytes) {
-    List<IdKind> redemptions = List.of(IdKind.OWN, IdKind.MINTED);
+    List<IdKind> redemptions = List.of(IdKind.OWN, IdKind.MINTED, IdKind.HOLD);
     List<Forecast> forecasts =
         redemptions.stream()
             .map(kind -> chargesByKind.get(kind.ordinal()).forecast(kind, nowSecond))

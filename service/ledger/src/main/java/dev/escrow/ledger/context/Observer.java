@@ -27,6 +27,9 @@ public interface Observer {
   /** So many more units of this site's charge have come back, since it was a duplicate. */
   default void returned(ChargeRecord charge, long units) {}
 
+  /** The hold with this key has timed out, which has freed its units. */
+  default void timedOut(Key account, Key hold, long units) {}
+
   /** A redemption could not be answered in its own entry. */
   default void waited(Request.Redeem request) {}
 }

@@ -103,9 +103,17 @@ public final class Asks implements Component {
     int steward = site.topology.stewardOf(account);
     int members = barrierSites(steward);
     long barrier = barriers.request(account, members);
-    boolean minted = request.id().minted();
+
     site.send(
-        steward, new Ask(account, ticket, attempt.id(), minted, request.units(), barrier, members));
+        steward,
+        new Ask(
+            account,
+            ticket,
+            attempt.id(),
+            request.hasOneSite(),
+            request.units(),
+            barrier,
+            members));
     if (attempt.stale() && request.forwarded()) {
       // Its age is about the round trip to its caller, which is what its renewal takes.
       tellSteward(account, new Stale(ticket, request.ageMillis()));

@@ -1,7 +1,6 @@
 package dev.escrow.ledger.holder;
 
 import static dev.escrow.base.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -41,9 +40,7 @@ import dev.escrow.ledger.state.Widths;
 import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Placement;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +56,8 @@ public final class Holdings implements Component {
   private static final int SPENT = 1;
   private static final int POSITION = 2;
 
-  // What has been spent since the last Report, and on how many requests.
+  // What requests have taken since the last Report, less what holds have freed, and how many took
+  // it.
   private static final int SPENT_LATELY = 3;
   private static final int REQUESTS = 4;
 
@@ -82,8 +80,12 @@ public final class Holdings implements Component {
   /** One more than the steward that the holding answers to, or 0 for the account's first. */
   private static final int STEWARD = 11;
 
+  // The rights that are in open holds, which HELD leaves out, and the number of those holds.
+  private static final int RESERVED = 12;
+  private static final int OPEN_HOLDS = 13;
+
   /** The first of the {@link UnsettledColumns}. */
-  private static final int UNSETTLED = 12;
+  private static final int UNSETTLED = 14;
 
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
@@ -93,6 +95,12 @@ public final class Holdings implements Component {
 
   /** The account is among the {@link Deferrals} for its steward. */
   private static final int DEFERRED = 4;
+
+  /** A hold has closed since the last report. */
+  private static final int HOLD_CLOSED = 8;
+
+  /** A borrower has counted the rights here without those of the open holds. */
+  private static final int COUNTED_WITH_HOLDS = 16;
 
   private static final Widths WIDTHS =
       Widths.inGroupsOf(UNSETTLED + UnsettledColumns.COLUMNS)
@@ -114,8 +122,10 @@ public final class Holdings implements Component {
   private final Books books;
   private final Deferrals deferrals;
 
-  /** What is still owed on each pledge that the steward has not released, oldest first. */
-  private final Map<Key, List<Long>> pledges = new LinkedHashMap<>();
+  private final Pledges pledges = new Pledges();
+
+  /** The accounts to which a hold has just given back rights that their stewards do not count. */
+  private final List<Key> understated = new ArrayList<>();
 
   private final Sweep sweep;
 
@@ -129,9 +139,18 @@ public final class Holdings implements Component {
     sweep = new Sweep(site, table);
   }
 
+  /** The rights that can be spent, which leaves out those in holds. */
   public long held(Key account) {
     Row row = table.find(account);
     return row == null ? 0 : row.get(HELD);
+  }
+
+  public long reserved(Key account) {
+    return table.findOrBlank(account).get(RESERVED);
+  }
+
+  public long openHolds(Key account) {
+    return table.findOrBlank(account).get(OPEN_HOLDS);
   }
 
   /** The account's row, if it has one, ready to be changed. */
@@ -239,7 +258,50 @@ public final class Holdings implements Component {
       addUnsettled(request, row, position);
       row.set(POSITION, position);
     }
-    row.add(SPENT, request.units());
+    if (request.isHold()) {
+      row.add(RESERVED, request.units());
+      row.add(OPEN_HOLDS, 1);
+    } else {
+      row.add(SPENT, request.units());
+    }
+  }
+
+  /**
+   * Frees a hold's rights, and spends some of them on its capture if there is one. Nothing waits
+   * for the steward, since the barrier of any later ask brings it this news.
+   */
+  public void closeHold(Key account, long units, Request.@Nullable Redeem capture) {
+    Row row = open(account);
+    check(row.get(RESERVED) >= units, "a hold frees only what was reserved");
+    if (has(row, COUNTED_WITH_HOLDS)) {
+      lower(row, COUNTED_WITH_HOLDS);
+      site.noteGivenBack(account, row.get(RESERVED)); // This covers the other open holds too.
+    }
+    row.add(RESERVED, -units);
+    row.add(OPEN_HOLDS, -1);
+    row.add(HELD, units);
+    if (capture != null) {
+      charge(row, capture);
+    }
+    long freed = units - (capture == null ? 0 : capture.units());
+    row.add(SPENT_LATELY, -freed);
+    raise(row, UNREPORTED | HOLD_CLOSED);
+    site.leaveTrace();
+    sweep.schedule();
+    if (row.get(SPENT_LATELY) < 0 && !defer(account)) {
+      site.noteGivenBack(account, Math.min(freed, -row.get(SPENT_LATELY)));
+      understated.add(account);
+    }
+  }
+
+  /** A steward recalls only what it knows a site to hold, so more than that is reported at once. */
+  public void reportFreed() {
+    for (Key account : understated) {
+      if (table.findOrBlank(account).get(SPENT_LATELY) < 0) {
+        report(account);
+      }
+    }
+    understated.clear();
   }
 
   /** Only the account's first charge in a generation has to move the earlier figures. */
@@ -409,10 +471,12 @@ public final class Holdings implements Component {
             row.get(HELD) - row.get(BORROWED) - totals.unspent(),
             netFrom(account, site.topology.roster().fenced()),
             row.get(REQUESTS),
-            has(row, BOUGHT));
+            has(row, BOUGHT),
+            row.get(RESERVED),
+            has(row, HOLD_CLOSED));
     row.set(SPENT_LATELY, 0);
     row.set(REQUESTS, 0);
-    lower(row, UNREPORTED | BOUGHT);
+    lower(row, UNREPORTED | BOUGHT | HOLD_CLOSED);
     return report;
   }
 
@@ -440,11 +504,6 @@ public final class Holdings implements Component {
       int steward = site.topology.stewardOf(account);
       gifts.reportedBy(account, steward == site.self ? 0 : site.streams.urgentEnd(steward));
     }
-  }
-
-  /** What this holder has sent to other sites and to a pool, less what it has had from them. */
-  long partOfLoss(Key account) {
-    return totals(account).unspent() - held(account);
   }
 
   /** Counts a sale, and returns all that this site has sold to the account. */
@@ -487,19 +546,11 @@ public final class Holdings implements Component {
   /** No more loans will come from a fenced steward, and no release. */
   @Override
   public void onReconfigured(Topology before) {
-    pledges
-        .keySet()
-        .removeIf(account -> site.topology.roster().isFenced(before.stewardOf(account)));
+    pledges.dropIf(account -> site.topology.roster().isFenced(before.stewardOf(account)));
   }
 
   public void onLend(Lend loan) {
-    long units = loan.units();
-    List<Long> owed = pledges.getOrDefault(loan.account(), List.of());
-    for (int i = 0; i < owed.size() && units > 0; i++) {
-      long takenBack = Math.min(units, owed.get(i));
-      owed.set(i, owed.get(i) - takenBack);
-      units -= takenBack;
-    }
+    long units = pledges.payFrom(loan.account(), loan.units());
     Row row = open(loan.account());
     row.add(HELD, units);
     row.set(BORROWED, row.get(BORROWED) + units);
@@ -517,9 +568,7 @@ public final class Holdings implements Component {
 
   /**
    * A loan may be on its way here, and waiting for it to arrive and go back would add a fourth hop
-   * to the asker's wait. So what cannot be given now is pledged. The steward takes it back from the
-   * loans that it sent before it read the offer, and those are exactly the loans that arrive here
-   * before its {@link Release}.
+   * to the asker's wait. So what cannot be given now is pledged.
    */
   public void onHelp(int asker, Help help) {
     Key account = help.account();
@@ -530,7 +579,7 @@ public final class Holdings implements Component {
     long units = debitForPool(account, help.units());
     long lacking = help.units() - units;
     if (lacking > 0) {
-      pledges.computeIfAbsent(account, _ -> new ArrayList<>()).add(lacking);
+      pledges.add(account, lacking);
     }
     report(account);
     site.transfer(steward, new Offer(account, units, lacking), units);
@@ -548,11 +597,7 @@ public final class Holdings implements Component {
   }
 
   public void onRelease(Release release) {
-    List<Long> owed = requireNonNull(pledges.get(release.account()));
-    owed.removeFirst();
-    if (owed.isEmpty()) {
-      pledges.remove(release.account());
-    }
+    pledges.releaseOldest(release.account());
   }
 
   /**
@@ -574,7 +619,11 @@ public final class Holdings implements Component {
   }
 
   Stock stock(Key account, long units) {
-    boolean deferred = has(table.findOrBlank(account), DEFERRED);
+    Row row = table.findOrBlank(account);
+    if (row.get(RESERVED) > 0) {
+      raise(row, COUNTED_WITH_HOLDS);
+    }
+    boolean deferred = has(row, DEFERRED);
     return new Stock(
         units,
         site.uncutSites(),
@@ -633,10 +682,7 @@ public final class Holdings implements Component {
   @Override
   public HoldingsState save() {
     var state = HoldingsState.newBuilder().setSweep(sweep.save());
-    pledges.forEach(
-        (account, owed) ->
-            state.addPledges(
-                HoldingsState.Pledges.newBuilder().setAccount(account.toProto()).addAllOwed(owed)));
+    pledges.save(state);
     return state.build();
   }
 
@@ -644,8 +690,6 @@ public final class Holdings implements Component {
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     var state = HoldingsState.parseFrom(saved);
     sweep.load(state.getSweep());
-    for (HoldingsState.Pledges each : state.getPledgesList()) {
-      pledges.put(Key.of(each.getAccount()), new ArrayList<>(each.getOwedList()));
-    }
+    pledges.load(state);
   }
 }

@@ -47,14 +47,14 @@ final class Outcomes {
   /** The answer that this site's records or rights give, if any. A new yes has been charged. */
   @Nullable Answer decideLocally(Attempt attempt, boolean maySpend) {
     Redeem request = attempt.request();
-    Answer settled = ids.settled(request.id(), request.units());
+    Answer settled = ids.settled(request);
     if (settled != null || !maySpend) {
       return settled;
     }
     if (attempt.stale()) {
       return holdings.held(request.account()) >= request.units() ? No.STALE : null;
     }
-    return holdings.spend(request) ? new Answer.Yes(request.units(), site.self, false) : null;
+    return holdings.spend(request) ? request.yes(site.self, false) : null;
   }
 
   /**

@@ -20,8 +20,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides this site's redemptions. One that local rights cover is answered in its own entry. Any
- * other is parked, and waits in one of three ways:
+ * Decides this site's redemptions and new holds. One that local rights cover is answered in its own
+ * entry. Any other is parked, and waits in one of three ways:
  *
  * <ul>
  *   <li>It asks the steward ({@link Asks}), which grants or refuses it ({@link Verdicts}).
@@ -83,7 +83,10 @@ public final class Redemptions {
     borrower = new Borrower(site, holdings, parked, outcomes);
   }
 
-  public void redeem(long ticket, Redeem request, boolean disksFull) {
+  /**
+   * @param shortage why the site has no room to store the request, or null if it has
+   */
+  public void redeem(long ticket, Redeem request, @Nullable No shortage) {
     if (leases.covers(request.id().key())) {
       leases.decide(ticket, request);
       return;
@@ -92,7 +95,8 @@ public final class Redemptions {
         request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
     long toppedUp = lateRefusals.toppedUp(request.account());
     Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, 0, stale);
-    Answer answer = disksFull ? answerWithoutSpace(request) : answerAtOnce(attempt);
+    Answer answer =
+        shortage != null ? answerWithoutSpace(request, shortage) : answerAtOnce(attempt);
     if (answer != null) {
       outcomes.answer(attempt, answer);
       if (answer == No.CUT_OFF) {
@@ -184,9 +188,9 @@ public final class Redemptions {
   }
 
   /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */
-  private Answer answerWithoutSpace(Redeem request) {
-    Answer settled = ids.settled(request.id(), request.units());
-    return settled != null ? settled : turnAway(request.id().key(), No.DISKS_FULL);
+  private Answer answerWithoutSpace(Redeem request, No shortage) {
+    Answer settled = ids.settled(request);
+    return settled != null ? settled : turnAway(request.id().key(), shortage);
   }
 
   /** An ID with a parked attempt may yet be charged, so it cannot be called turned away. */
@@ -238,11 +242,27 @@ public final class Redemptions {
     if (charge != null) {
       return Answer.replay(charge, charge.units());
     }
-    if (parked.hasId(id.key()) || recentRefusals.expects(id.key(), site.nowMillis)) {
+    if (!ruleOutEarlierAttempts(lookup.account(), id.key())) {
       return No.UNDECIDED;
     }
-    recentRefusals.addLookup(lookup.account(), id.key(), site.nowMillis);
     return ids.expired(id) ? No.EXPIRED : No.NOT_CHARGED;
+  }
+
+  /**
+   * Sees to it that no attempt under the ID counts if its caller has given up by now, so that a
+   * caller can be told that the ID is unknown. The result is false if an attempt is in the way.
+   */
+  public boolean ruleOutEarlierAttempts(Key account, Key id) {
+    if (parked.hasId(id) || recentRefusals.expects(id, site.nowMillis)) {
+      return false;
+    }
+    recentRefusals.addLookup(account, id, site.nowMillis);
+    return true;
+  }
+
+  /** Whether another site may be counting on a grant or a refusal for this ID. */
+  public boolean isBeingDecided(Key id) {
+    return parked.hasId(id) || leases.covers(id);
   }
 
   /**

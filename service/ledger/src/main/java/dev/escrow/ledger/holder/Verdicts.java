@@ -9,7 +9,6 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
-import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Confirmation;
 import dev.escrow.ledger.model.Key;
@@ -118,9 +117,9 @@ public final class Verdicts implements Component {
    * attempts with the same ID are then answered too.
    */
   private boolean take(int steward, Attempt granted) {
-    Charge earlier = ids.find(granted.request().id());
+    Answer earlier = ids.replay(granted.request());
     if (earlier != null) {
-      outcomes.abandon(granted, Answer.replay(earlier, granted.units()));
+      outcomes.abandon(granted, earlier);
       asks.doubtRefusals(granted.account());
       outcomes.keepGrant(steward, granted.account(), granted.units());
       return true;
@@ -149,7 +148,7 @@ public final class Verdicts implements Component {
 
   private Answer answerFor(Attempt attempt, Attempt served) {
     return attempt.units() == served.units()
-        ? new Answer.Yes(served.units(), site.self, attempt.ticket() != served.ticket())
+        ? served.request().yes(site.self, attempt.ticket() != served.ticket())
         : No.ID_REUSED;
   }
 
@@ -167,7 +166,7 @@ public final class Verdicts implements Component {
       }
       if (!verdict.grant()) {
         takeRefusal(attempt, Refuse.insufficient(attempt.ticket()));
-      } else if (servedBy(attempt) != null || ids.find(attempt.request().id()) != null) {
+      } else if (servedBy(attempt) != null || ids.replay(attempt.request()) != null) {
         parked.held.remove(account, attempt.ticket());
         take(verdict.steward(), attempt);
       } else if (site.nowMillis - verdict.sinceMillis() > HOLD_MILLIS) {
@@ -213,7 +212,7 @@ public final class Verdicts implements Component {
     }
     ChargeRecord charge = replay.charge();
     asks.close(attempt);
-    if (charge.units() == attempt.units() && ids.find(attempt.request().id()) == null) {
+    if (charge.units() == attempt.units() && ids.replay(attempt.request()) == null) {
       ids.noteReplay(charge);
       outcomes.finish(attempt, new Answer.Yes(charge.units(), charge.payer(), true));
     } else {
@@ -241,7 +240,7 @@ public final class Verdicts implements Component {
     boolean unfounded = refusal.reason() == No.INSUFFICIENT && asks.isRefusalDoubted(attempt);
     Counted counted = counts.getOrDefault(asks.stewardOf(attempt), Counted.NOTHING);
     asks.close(attempt);
-    if ((refusal.missed() & site.uncutOthers()) != 0 && ids.find(attempt.request().id()) == null) {
+    if ((refusal.missed() & site.uncutOthers()) != 0 && ids.replay(attempt.request()) == null) {
       Errand errand = parked.errands.computeIfAbsent(attempt.account(), _ -> new Errand());
       errand.waiting.put(attempt.ticket(), new Errand.Refusal(refusal, counted));
       changedErrands.add(attempt.account());
@@ -254,9 +253,9 @@ public final class Verdicts implements Component {
    * Gives the steward's refusal to an attempt whose ask is closed, unless this site knows better.
    */
   private void passOn(Attempt attempt, No reason, long lacking) {
-    Charge charge = ids.find(attempt.request().id());
-    if (charge != null) {
-      outcomes.finish(attempt, Answer.replay(charge, attempt.units()));
+    Answer replay = ids.replay(attempt.request());
+    if (replay != null) {
+      outcomes.finish(attempt, replay);
       return;
     }
     // The steward may see a cut that this site does not, and cannot be sure what is here.
@@ -297,7 +296,7 @@ public final class Verdicts implements Component {
           refusal.lacking() - Math.max(0, cameSince + errand.uncounted(refusal, site.self, own));
       if (lacking > 0) {
         passOn(attempt, No.CUT_OFF, lacking);
-      } else if (ids.find(attempt.request().id()) != null || outcomes.isOvertaken(attempt)) {
+      } else if (ids.replay(attempt.request()) != null || outcomes.isOvertaken(attempt)) {
         passOn(attempt, No.UNDECIDED, 0);
       } else {
         await(attempt);

@@ -31,9 +31,11 @@ public final class RequestIds implements Component {
   private final TimedIds minted;
   private final OwnIds own;
   private final List<ReplayedCharges> replayedBySlot;
+  private final HoldIds holds;
 
-  public RequestIds(LedgerContext site, LedgerStorage storage) {
+  public RequestIds(LedgerContext site, LedgerStorage storage, HoldIds holds) {
     this.site = site;
+    this.holds = holds;
     minted = new TimedIds(site, IdKind.MINTED, storage);
     own = new OwnIds(site, storage);
     replayedBySlot =
@@ -61,8 +63,25 @@ public final class RequestIds implements Component {
     return id.minted() ? minted.find(id) : own.find(id.key());
   }
 
+  /** The answer that an earlier yes under the request's ID gives it, or null if there was none. */
+  public @Nullable Answer replay(Request.Redeem request) {
+    if (request.isHold()) {
+      return holds.replay(request);
+    }
+    Charge charge = find(request.id());
+    return charge == null ? null : Answer.replay(charge, request.units());
+  }
+
   /** The answer that the ID alone decides, or null if it is new. */
-  public @Nullable Answer settled(RequestId id, long units) {
+  public @Nullable Answer settled(Request.Redeem request) {
+    if (!request.isHold()) {
+      return settled(request.id(), request.units());
+    }
+    Answer replay = holds.replay(request);
+    return replay != null ? replay : minted.objectionTo(request.id());
+  }
+
+  @Nullable Answer settled(RequestId id, long units) {
     return id.minted() ? minted.settled(id, units) : own.settled(id.key(), units);
   }
 
@@ -76,11 +95,15 @@ public final class RequestIds implements Component {
   }
 
   /**
-   * Records that this site has paid for the request from its rights.
+   * Records that this site has paid for the request from its rights, or reserved them for it.
    *
-   * @return the charge's position in the site's stream, or {@link Position#START} for a minted ID
+   * @return the charge's position in the site's stream, or {@link Position#START} if it has none
    */
   public long charge(Request.Redeem request) {
+    if (request.isHold()) {
+      holds.open(request);
+      return Position.START;
+    }
     if (!request.id().minted()) {
       return own.charge(request);
     }

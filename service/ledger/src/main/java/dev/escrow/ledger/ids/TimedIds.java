@@ -154,6 +154,11 @@ final class TimedIds {
     if (charge != null) {
       return Answer.replay(charge, units);
     }
+    return objectionTo(id);
+  }
+
+  /** Why the time of an ID rules out its first use, or null if it does not. */
+  @Nullable Answer objectionTo(RequestId id) {
     if (expired(id)) {
       return Answer.No.EXPIRED;
     }

@@ -115,7 +115,10 @@ public final class Losses {
             .map(
                 name -> {
                   Book book = books.read(name.account());
-                  return new Loss(name.text(), Math.min(book.out(holder), book.remainder()), 0);
+                  return new Loss(
+                      name.text(),
+                      Math.min(book.out(holder) + book.inHolds(holder), book.remainder()),
+                      0);
                 })
             .filter(loss -> loss.units() > 0)
             .toList();

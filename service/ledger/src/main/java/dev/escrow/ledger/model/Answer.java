@@ -5,10 +5,22 @@ import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.purchase.Suspensions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the ledger tells a caller. */
 public sealed interface Answer {
-  record Yes(long units, int site, boolean replayed) implements Answer {}
+  /**
+   * @param hold where the hold stands, if the request made one or was about one
+   */
+  record Yes(long units, int site, boolean replayed, @Nullable HoldStatus hold) implements Answer {
+    public Yes(long units, int site, boolean replayed) {
+      this(units, site, replayed, null);
+    }
+
+    public Yes withReplayed(boolean wasReplayed) {
+      return new Yes(units, site, wasReplayed, hold);
+    }
+  }
 
   /** Everything short of a yes. */
   enum No implements Answer {
@@ -40,7 +52,18 @@ public sealed interface Answer {
      */
     STALE,
     /** Nothing is known yet, and the caller should ask again. */
-    UNDECIDED;
+    UNDECIDED,
+    NO_SUCH_HOLD,
+    /** A capture is for more units than its hold has. */
+    EXCEEDS_HOLD,
+    // The hold was closed in this way, and cannot be changed.
+    HOLD_CAPTURED,
+    HOLD_RELEASED,
+    HOLD_TIMED_OUT,
+    /** The site or the account is at its limit of holds, and the request has not been acted on. */
+    TOO_MANY_HOLDS,
+    /** The site that a call about a hold names is fenced. */
+    HOLD_AT_FENCED;
 
     static final No[] ALL = values();
   }
@@ -51,13 +74,19 @@ public sealed interface Answer {
    * #UNKNOWN}.
    *
    * @param unchecked at most how many of the redeemed units may yet come back as duplicates
+   * @param reserved how many of the held units are in open holds
    */
-  record Balance(long purchased, List<Long> heldBySite, boolean complete, long unchecked)
+  record Balance(
+      long purchased, List<Long> heldBySite, boolean complete, long unchecked, long reserved)
       implements Answer {
     public static final long UNKNOWN = -1;
 
     public Balance(long purchased, List<Long> heldBySite, boolean complete) {
       this(purchased, heldBySite, complete, 0);
+    }
+
+    public Balance(long purchased, List<Long> heldBySite, boolean complete, long unchecked) {
+      this(purchased, heldBySite, complete, unchecked, 0);
     }
 
     /** Whether every site has replied, even if some of their IDs have yet to be compared. */
@@ -66,7 +95,8 @@ public sealed interface Answer {
     }
   }
 
-  record Held(long units) implements Answer {}
+  /** The rights at one site, and how many of those are in open holds. */
+  record Held(long units, long reserved) implements Answer {}
 
   /** The answer to a second attempt at a request that has been charged. */
   static Answer replay(Charge charge, long units) {
@@ -75,15 +105,21 @@ public sealed interface Answer {
 
   default void encode(Encoder out) {
     switch (this) {
-      case Yes yes -> out.tag(0).count(yes.units).count(yes.site).flag(yes.replayed);
+      case Yes yes -> {
+        out.tag(yes.hold == null ? 0 : 4).count(yes.units).count(yes.site).flag(yes.replayed);
+        if (yes.hold != null) {
+          yes.hold.encode(out);
+        }
+      }
       case No no -> out.tag(1).count(no.ordinal());
       case Balance b ->
           out.tag(2)
               .count(b.purchased)
               .all(b.heldBySite, out::signed)
               .flag(b.complete)
-              .count(b.unchecked);
-      case Held held -> out.tag(3).count(held.units);
+              .count(b.unchecked)
+              .count(b.reserved);
+      case Held held -> out.tag(3).count(held.units).count(held.reserved);
     }
   }
 
@@ -91,8 +127,9 @@ public sealed interface Answer {
     return switch (in.tag()) {
       case 0 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag());
       case 1 -> in.oneOf(No.ALL);
-      case 2 -> new Balance(in.count(), in.all(in::signed), in.flag(), in.count());
-      case 3 -> new Held(in.count());
+      case 2 -> new Balance(in.count(), in.all(in::signed), in.flag(), in.count(), in.count());
+      case 3 -> new Held(in.count(), in.count());
+      case 4 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag(), HoldStatus.decode(in));
       default -> throw new MalformedException("unknown kind of answer");
     };
   }

@@ -9,7 +9,9 @@ public enum IdKind {
   /** A redemption's ID that names a site and a time. */
   MINTED,
   /** A purchase's ID, of either form. */
-  PURCHASE;
+  PURCHASE,
+  /** A hold's ID, of either form. It is remembered from the hold's close. */
+  HOLD;
 
   public static final List<IdKind> ALL = List.of(values());
 
@@ -23,6 +25,9 @@ public enum IdKind {
   public static IdKind of(Request request, RequestId id) {
     if (request instanceof Request.Purchase || request instanceof Request.Reconcile) {
       return PURCHASE;
+    }
+    if (request instanceof Request.Redeem redeem && redeem.isHold()) {
+      return HOLD;
     }
     return id.minted() ? MINTED : OWN;
   }

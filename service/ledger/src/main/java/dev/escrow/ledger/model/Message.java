@@ -69,38 +69,51 @@ public sealed interface Message {
    * @param fromFenced its net transfers from the sites that it knows to be fenced
    * @param requests how many it has served from its own rights since its last report
    * @param bought whether it has sold under a minted ID since then
+   * @param reserved its rights that are in open holds. They count as sent away in {@code received}
+   * @param holdClosed whether any hold has closed since its last report
    */
   record Report(
-      Key account, Totals totals, long received, long fromFenced, long requests, boolean bought)
+      Key account,
+      Totals totals,
+      long received,
+      long fromFenced,
+      long requests,
+      boolean bought,
+      long reserved,
+      boolean holdClosed)
       implements About, Leisurely {
     private static final int RECEIVED = 1;
-    private static final int FROM_FENCED = 2;
+
+    /** The figures of fences and holds follow, which most reports do not have. */
+    private static final int MORE = 2;
+
     private static final int BOUGHT = 4;
     private static final int FLAG_BITS = 3;
 
     public void encode(Encoder out) {
-      int flags =
-          (received == 0 ? 0 : RECEIVED)
-              | (fromFenced == 0 ? 0 : FROM_FENCED)
-              | (bought ? BOUGHT : 0);
+      boolean hasMore = fromFenced != 0 || reserved != 0 || holdClosed;
+      int flags = (received == 0 ? 0 : RECEIVED) | (hasMore ? MORE : 0) | (bought ? BOUGHT : 0);
       totals.encode(out.count(requests << FLAG_BITS | flags));
       if (received != 0) {
         out.anySigned(received);
       }
-      if (fromFenced != 0) {
-        out.anySigned(fromFenced);
+      if (hasMore) {
+        out.anySigned(fromFenced).count(reserved).flag(holdClosed);
       }
     }
 
     public static Report decode(Key account, Decoder in) {
       long head = in.count();
+      boolean hasMore = (head & MORE) != 0;
       return new Report(
           account,
           Totals.decode(in),
           (head & RECEIVED) == 0 ? 0 : in.anySigned(),
-          (head & FROM_FENCED) == 0 ? 0 : in.anySigned(),
+          hasMore ? in.anySigned() : 0,
           head >> FLAG_BITS,
-          (head & BOUGHT) != 0);
+          (head & BOUGHT) != 0,
+          hasMore ? in.count() : 0,
+          hasMore && in.flag());
     }
   }
 
@@ -114,6 +127,7 @@ public sealed interface Message {
   /**
    * The holder cannot cover this attempt, and asks the steward to pay for it.
    *
+   * @param minted whether the request can count at no other site, as under a minted ID or in a hold
    * @param barrier the number of the holder's {@link Barrier} that names the account
    * @param barrierSites the sites that are sent that barrier, a bit each
    */
@@ -202,23 +216,36 @@ public sealed interface Message {
   /**
    * The reply to a {@link Poll}. For a balance, it follows the {@link Report} of these totals.
    *
+   * @param held its rights, of which {@code reserved} are in open holds
    * @param undecided whether the holder may yet charge the ID that the poll asked about
    * @param charged the largest charge of that ID that it knows of
    */
   record Polled(
-      long number, Totals totals, long held, boolean undecided, Cost charged, List<Exchange> gifts)
+      long number,
+      Totals totals,
+      long held,
+      long reserved,
+      boolean undecided,
+      Cost charged,
+      List<Exchange> gifts)
       implements Message {
     public void encode(Encoder out) {
-      charged.encode(totals.encode(out.count(number)).count(held).flag(undecided));
+      charged.encode(
+          totals.encode(out.count(number)).count(held).count(reserved << 1 | (undecided ? 1 : 0)));
       out.all(gifts, each -> each.encode(out));
     }
 
     public static Polled decode(Decoder in) {
+      long number = in.count();
+      Totals totals = Totals.decode(in);
+      long held = in.count();
+      long reservedAndFlag = in.count();
       return new Polled(
-          in.count(),
-          Totals.decode(in),
-          in.count(),
-          in.flag(),
+          number,
+          totals,
+          held,
+          reservedAndFlag >> 1,
+          (reservedAndFlag & 1) != 0,
           Cost.decode(in),
           in.all(() -> Exchange.decode(in)));
     }

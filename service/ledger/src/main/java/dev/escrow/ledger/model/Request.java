@@ -8,18 +8,37 @@ import org.jspecify.annotations.Nullable;
 
 /** A caller's question, as the ledger sees it. */
 public sealed interface Request {
+  /** The longest timeout of a hold or an extension. */
+  int MAX_HOLD_SECONDS = 7 * 24 * 60 * 60;
+
   Key account();
 
   /**
+   * A request for rights: a redemption, which spends them, or a hold, which reserves them. Both
+   * wait for rights and are refused in the same way.
+   *
    * @param forwarded whether the caller asked another site
    * @param ageMillis at most how long before its entry the caller may have given up on it, or 0 if
    *     the caller is surely still waiting
    * @param copy the number that the copies of one try share: positive in the first copy of a call,
    *     and negative in any other. It is 0 if the refusal of one copy may be told to the caller
    *     after another has been sent
+   * @param holdSeconds the timeout of a hold, or 0 for a redemption
    */
-  record Redeem(Key account, RequestId id, long units, boolean forwarded, long ageMillis, long copy)
+  record Redeem(
+      Key account,
+      RequestId id,
+      long units,
+      boolean forwarded,
+      long ageMillis,
+      long copy,
+      int holdSeconds)
       implements Request {
+    public Redeem(
+        Key account, RequestId id, long units, boolean forwarded, long ageMillis, long copy) {
+      this(account, id, units, forwarded, ageMillis, copy, 0);
+    }
+
     public Redeem(Key account, RequestId id, long units) {
       this(account, id, units, false);
     }
@@ -31,6 +50,25 @@ public sealed interface Request {
     /** A node that tries a call again adds this to its {@link #copy}, which starts below it. */
     public static final long NEXT_TRY = 1L << 53;
 
+    /** A hold whose capture will redeem under that ID. */
+    public static Redeem hold(Key account, RequestId id, long units, int seconds) {
+      return new Redeem(account, id.ofHold(), units, false, 0, 0, seconds);
+    }
+
+    public boolean isHold() {
+      return holdSeconds > 0;
+    }
+
+    /** Whether it can count at one site only, so that no other site's records bear on it. */
+    public boolean hasOneSite() {
+      return id.minted() || isHold();
+    }
+
+    /** Its answer, as that site takes the rights for it. */
+    public Answer.Yes yes(int site, boolean replayed) {
+      return new Answer.Yes(units, site, replayed, isHold() ? HoldStatus.OPEN : null);
+    }
+
     /** Whether it was sent in place of that copy or try, whose answer its sender then ignores. */
     public boolean replaces(long otherCopy) {
       long later = -copy - Math.abs(otherCopy);
@@ -41,7 +79,7 @@ public sealed interface Request {
 
     @Override
     public Redeem withAge(long millis, long copy) {
-      return new Redeem(account, id, units, forwarded, millis, copy);
+      return new Redeem(account, id, units, forwarded, millis, copy, holdSeconds);
     }
   }
 
@@ -52,6 +90,30 @@ public sealed interface Request {
    */
   record Purchase(Key account, String name, RequestId id, long units, int madeAt)
       implements Request {}
+
+  /**
+   * A call about a hold, which only the hold's site can decide.
+   *
+   * @param redemption the ID that the hold was made under, and that its capture is charged to
+   * @param amount the units of a capture, the seconds of an extension, and otherwise 0
+   */
+  record HoldCall(Key account, RequestId redemption, int site, Action action, long amount)
+      implements Request {
+    /** The order is part of the log's format. */
+    public enum Action {
+      CAPTURE,
+      RELEASE,
+      EXTEND,
+      READ;
+
+      private static final Action[] ALL = values();
+    }
+
+    /** The key of the hold's record. */
+    public Key hold() {
+      return redemption.ofHold().key();
+    }
+  }
 
   record Lookup(Key account, RequestId id) implements Request {}
 
@@ -95,7 +157,17 @@ public sealed interface Request {
     }
   }
 
-  /** The ID that the request is made under or asks about, if any. */
+  /**
+   * Whether a caller asks for a change, so that an attempt without an answer may have counted. An
+   * operator's order is no such write, since it is in no hurry and can be repeated freely.
+   */
+  default boolean writes() {
+    return this instanceof Redeem
+        || this instanceof Purchase
+        || (this instanceof HoldCall call && call.action != HoldCall.Action.READ);
+  }
+
+  /** The ID that the request is made under or asks about, if that may choose its deciding site. */
   default @Nullable RequestId id() {
     return null;
   }
@@ -108,6 +180,7 @@ public sealed interface Request {
     }
     return switch (this) {
       case Redeem _, LocalBalance _, Fence _, Reopen _ -> here;
+      case HoldCall call -> topology.roster().isFenced(call.site) ? here : call.site;
       case Purchase _, Lookup _, Balance _, Credit _, Reconcile _ -> topology.stewardOf(account());
     };
   }
@@ -123,9 +196,17 @@ public sealed interface Request {
   /** The same request, as it arrives from the site that the caller asked. */
   default Request forwardedFrom(int site) {
     return switch (this) {
-      case Redeem r -> new Redeem(r.account, r.id, r.units, true);
+      case Redeem r -> new Redeem(r.account, r.id, r.units, true, 0, 0, r.holdSeconds);
       case Purchase p -> new Purchase(p.account, p.name, p.id, p.units, site);
-      case Lookup _, Balance _, LocalBalance _, Fence _, Credit _, Reconcile _, Reopen _ -> this;
+      case Lookup _,
+          Balance _,
+          LocalBalance _,
+          Fence _,
+          Credit _,
+          Reconcile _,
+          Reopen _,
+          HoldCall _ ->
+          this;
     };
   }
 
@@ -136,6 +217,14 @@ public sealed interface Request {
 
   default void encodeWithoutAccount(Encoder out) {
     switch (this) {
+      case Redeem r when r.isHold() ->
+          r.id.encode(
+              out.tag(10)
+                  .count(r.units)
+                  .count(r.ageMillis)
+                  .signed(r.copy)
+                  .flag(r.forwarded)
+                  .count(r.holdSeconds));
       case Redeem r when r.forwarded || r.copy != 0 ->
           r.id.encode(
               out.tag(5).count(r.units).count(r.ageMillis).signed(r.copy).flag(r.forwarded));
@@ -148,6 +237,8 @@ public sealed interface Request {
       case Credit c -> out.tag(7).count(c.totalUnits);
       case Reconcile r -> r.id.encode(out.tag(8).flag(r.block));
       case Reopen r -> out.tag(9).count(r.firstSteward);
+      case HoldCall c ->
+          c.redemption.encode(out.tag(11).count(c.site).count(c.action.ordinal()).count(c.amount));
     }
   }
 
@@ -159,12 +250,14 @@ public sealed interface Request {
   static Request decodeFor(Key account, Decoder in) {
     int kind = in.tag();
     return switch (kind) {
-      case 0, 5 -> {
+      case 0, 5, 10 -> {
         long units = Units.decodePositive(in);
         long ageMillis = in.count();
-        long copy = kind == 5 ? in.signed() : 0;
-        boolean forwarded = kind == 5 && in.flag();
-        yield new Redeem(account, RequestId.decode(in), units, forwarded, ageMillis, copy);
+        long copy = kind != 0 ? in.signed() : 0;
+        boolean forwarded = kind != 0 && in.flag();
+        int holdSeconds = kind == 10 ? in.below(MAX_HOLD_SECONDS + 1) : 0;
+        yield new Redeem(
+            account, RequestId.decode(in), units, forwarded, ageMillis, copy, holdSeconds);
       }
       case 1 -> {
         long units = Units.decodePositive(in);
@@ -181,6 +274,15 @@ public sealed interface Request {
         yield new Reconcile(account, RequestId.decode(in), block);
       }
       case 9 -> new Reopen(in.below(Topology.MAX_SITES));
+      case 11 -> {
+        int site = in.below(Topology.MAX_SITES);
+        HoldCall.Action action = in.oneOf(HoldCall.Action.ALL);
+        long amount =
+            action == HoldCall.Action.CAPTURE
+                ? Units.decodePositive(in)
+                : in.below(MAX_HOLD_SECONDS + 1);
+        yield new HoldCall(account, RequestId.decode(in), site, action, amount);
+      }
       default -> throw new MalformedException("unknown kind of request");
     };
   }

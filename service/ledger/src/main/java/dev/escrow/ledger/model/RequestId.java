@@ -15,6 +15,14 @@ public record RequestId(Key key, int mintedFor, long mintedMillis) {
     return new RequestId(key, OWN, 0);
   }
 
+  /**
+   * The identity of the hold that is made under this redemption's ID. The two keys differ in their
+   * last bit, so that they lie in the same range of any index.
+   */
+  public RequestId ofHold() {
+    return new RequestId(new Key(key.high(), key.low() ^ 1), mintedFor, mintedMillis);
+  }
+
   public boolean minted() {
     return mintedFor != OWN;
   }

@@ -69,6 +69,11 @@ final class Read {
         .reduce(indexed, Cost::orLarger);
   }
 
+  /** What was in holds as each site was polled. */
+  long reserved() {
+    return replies.values().stream().mapToLong(each -> each.polled.reserved()).sum();
+  }
+
   boolean mayYetBeCharged() {
     return replies.values().stream().anyMatch(each -> each.polled.undecided());
   }
@@ -123,7 +128,8 @@ final class Read {
     Totals then = polled.totals();
     Totals now = book.totals(holder);
     return Math.min(
-        book.out(holder) + now.spent() - then.spent(), polled.held() + now.sold() - then.sold());
+        book.out(holder) + book.inHolds(holder) + now.spent() - then.spent(),
+        polled.held() + now.sold() - then.sold());
   }
 
   /**

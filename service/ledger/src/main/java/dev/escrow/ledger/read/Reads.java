@@ -98,16 +98,22 @@ public final class Reads implements Component {
     this.handover = handover;
   }
 
-  /** The rights at this site: its holding, and the pool if it is the steward. */
+  /** The rights that this site can spend: its holding, and the pool if it is the steward. */
   public long heldHere(Key account) {
     return holdings.held(account) + books.read(account).pool();
+  }
+
+  /** All of the rights at this site, those in holds included. */
+  public Answer.Held localBalance(Key account) {
+    long reserved = holdings.reserved(account);
+    return new Answer.Held(heldHere(account) + reserved, reserved);
   }
 
   /** A balance for when the steward is out of reach: only what this site can vouch for. */
   public Answer partialBalance(Key account) {
     List<Long> held =
         new ArrayList<>(Collections.nCopies(site.topology.size(), Answer.Balance.UNKNOWN));
-    held.set(site.self, heldHere(account));
+    held.set(site.self, localBalance(account).units());
     return new Answer.Balance(0, held, false);
   }
 
@@ -182,7 +188,8 @@ public final class Reads implements Component {
         new Polled(
             poll.number(),
             holdings.totals(account),
-            holdings.held(account),
+            holdings.held(account) + holdings.reserved(account),
+            holdings.reserved(account),
             undecided,
             poll.id() == null ? Cost.NONE : costHere(poll.id()),
             holdings.gifts.of(account, site.topology.size())));
@@ -309,7 +316,11 @@ public final class Reads implements Component {
     }
     long remaining = read.remainder(book) + recentVoidsOf(read).returnedFor(read);
     return new Answer.Balance(
-        book.purchased(), read.allot(book, remaining), unchecked == 0, unchecked);
+        book.purchased(),
+        read.allot(book, remaining),
+        unchecked == 0,
+        unchecked,
+        Math.min(read.reserved(), Math.max(0, remaining)));
   }
 
   /** The spending in the read's replies that the index has yet to compare. */

@@ -69,7 +69,7 @@ public final class RunningDigest implements Component {
 
   /** Nearly every answer is a yes, which is therefore hashed without being encoded. */
   public RunningDigest add(Answer answer) {
-    if (answer instanceof Answer.Yes yes) {
+    if (answer instanceof Answer.Yes yes && yes.hold() == null) {
       return add(yes.units()).add(2L * yes.site() + (yes.replayed() ? 1 : 0));
     }
     answer.encode(scratch);

@@ -18,7 +18,9 @@ public enum Spools {
   /** One for each slot. */
   REPLAYED_CHARGES(4),
   /** One for each slot. */
-  CHARGES(3);
+  CHARGES(3),
+  /** One for each delay. */
+  HOLD_TIMERS(5);
 
   private static final int PER_NAME = 1000;
 

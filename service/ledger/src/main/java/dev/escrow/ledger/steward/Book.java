@@ -53,7 +53,8 @@ public final class Book {
   /** See {@link Report#fromFenced}. */
   private static final int FROM_FENCED = 5;
 
-  private static final int UNSETTLED = 6;
+  private static final int IN_HOLDS = 6;
+  private static final int UNSETTLED = 7;
 
   private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
 
@@ -143,7 +144,7 @@ public final class Book {
     return Math.max(0, row.get(POOL) - reserved);
   }
 
-  /** What the site holds or is about to, as far as the steward knows. */
+  /** What the site holds or is about to, outside holds, as far as the steward knows. */
   public long out(int holder) {
     return site.topology.roster().isFenced(holder) ? 0 : get(OUT, holder);
   }
@@ -215,6 +216,7 @@ public final class Book {
   void setTransfers(int holder, Report report) {
     setOut(holder, report.totals().unspent() + report.received() + get(LENT, holder));
     set(FROM_FENCED, holder, report.fromFenced());
+    set(IN_HOLDS, holder, report.reserved());
   }
 
   private void setOut(int holder, long units) {
@@ -281,9 +283,19 @@ public final class Book {
             members(), at -> sold(at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
   }
 
-  /** The remainder and all that duplicates could add to it. Claims are yet to be taken off. */
+  /** The rights that were in the site's open holds at its latest report. */
+  public long inHolds(int holder) {
+    return get(IN_HOLDS, holder);
+  }
+
+  /** The remainder, less what is in the members' holds. */
+  public long available() {
+    return remainder() - sum(members(), this::inHolds);
+  }
+
+  /** What is available, and all that duplicates could add to it. Claims are yet to be taken off. */
   public long ceiling() {
-    return remainder() + unchecked(members());
+    return available() + unchecked(members());
   }
 
   /** The most that duplicates could bring back of the spending that these members have reported. */

@@ -85,7 +85,8 @@ public final class Books implements Component {
     // Rights can reach a site as a gift before the steward has heard that they were bought.
     Book book = open(report.account());
     changed.add(report.account());
-    long spent = Math.max(0, report.totals().spent() - book.totals(from).spent());
+    long newlyReserved = report.reserved() - book.inHolds(from);
+    long spent = Math.max(0, report.totals().spent() - book.totals(from).spent() + newlyReserved);
     // A copy of a sale may have raised the totals ahead of the seller's report.
     if (book.learn(from, report.totals()) || report.bought()) {
       reportListener.accept(report.account(), from);

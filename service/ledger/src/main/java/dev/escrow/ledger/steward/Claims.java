@@ -104,7 +104,11 @@ public final class Claims implements Component {
    * ask for its ID could now be refused without meeting its charge.
    */
   void dropCeilingsThatCounted(Claim grant) {
-    ClaimQueue line = lines.get(grant.account);
+    dropPastCeilings(grant.account);
+  }
+
+  void dropPastCeilings(Key account) {
+    ClaimQueue line = lines.get(account);
     if (line != null) {
       line.pastCeilings.clear();
     }

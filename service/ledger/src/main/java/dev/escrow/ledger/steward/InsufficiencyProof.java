@@ -32,6 +32,10 @@ import dev.escrow.ledger.model.Units;
  * <p>A ceiling from before the barrier ended misses only purchases that were yet to be
  * acknowledged, since a seller waits for the steward. One that did not, in a cut, says so as it
  * passes, and earlier ceilings then count for nothing.
+ *
+ * <p>The ceiling leaves out the rights in holds. Each member has reported those since the claim's
+ * barrier, so every hold that counts was open at some moment of the call. A report that a hold has
+ * closed drops the past ceilings, which may have counted that hold or its grant.
  */
 public final class InsufficiencyProof {
   private final LedgerContext site;
@@ -55,7 +59,7 @@ public final class InsufficiencyProof {
     this.grants = grants;
     slot = site.topology.slotOf(book.account);
     ceiling = book.ceiling();
-    leastCeiling = book.remainder();
+    leastCeiling = book.available();
     countsOwnIds = book.countsOwnIds();
     for (Claim grant : grants.ofAccount(book.account)) {
       leastCeiling = Math.max(0, leastCeiling - grant.units);

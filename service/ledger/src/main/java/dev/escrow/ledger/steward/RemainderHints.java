@@ -48,7 +48,7 @@ public final class RemainderHints implements Component {
 
   /** A request has been refused. An empty account needs no hint, since it has no rights to move. */
   void renew(Book book) {
-    if (given.containsKey(book.account) && book.remainder() > 0) {
+    if (given.containsKey(book.account) && book.available() > 0) {
       give(book);
     }
   }
@@ -56,13 +56,13 @@ public final class RemainderHints implements Component {
   /** Corrects a hint that a change of the book has made too low. */
   void review(Book book) {
     Hint hint = given.isEmpty() ? null : given.get(book.account);
-    if (hint != null && book.remainder() > hint.units) {
+    if (hint != null && book.available() > hint.units) {
       given.put(book.account, tell(book, hint.millis));
     }
   }
 
   private Hint tell(Book book, long sinceMillis) {
-    var hint = new Hint(Math.max(0, book.remainder()), sinceMillis);
+    var hint = new Hint(Math.max(0, book.available()), sinceMillis);
     site.sendToAll(
         site.uncutSites(), new Remainder(book.account, hint.units, site.nowMillis - sinceMillis));
     return hint;

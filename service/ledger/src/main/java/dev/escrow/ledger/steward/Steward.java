@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Message.Ask;
 import dev.escrow.ledger.model.Message.Bound;
 import dev.escrow.ledger.model.Message.Confirm;
 import dev.escrow.ledger.model.Message.Passed;
+import dev.escrow.ledger.model.Message.Report;
 import dev.escrow.ledger.model.Message.Return;
 import dev.escrow.ledger.model.Message.Stale;
 import dev.escrow.ledger.model.Message.Withdraw;
@@ -69,6 +70,13 @@ public final class Steward implements Component {
     this.hints = hints;
     this.unneededOffers = unneededOffers;
     gathering = new Gathering(site, placement, claims);
+  }
+
+  public void onReport(int from, Report report) {
+    books.onReport(from, report);
+    if (report.holdClosed()) {
+      claims.dropPastCeilings(report.account());
+    }
   }
 
   public void onAsk(int from, Ask ask) {

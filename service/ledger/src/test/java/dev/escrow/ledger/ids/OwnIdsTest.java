@@ -11,6 +11,7 @@ import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.channel.Streams;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.hold.HoldStore;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
@@ -53,7 +54,7 @@ class OwnIdsTest {
           new RunningDigest(),
           storage,
           () -> accounts);
-  private final RequestIds ids = new RequestIds(site, storage);
+  private final RequestIds ids = new RequestIds(site, storage, new HoldStore(site, storage));
 
   @Test
   void voidsReturnOnlyTheirRiseAndNeverMoreThanWasCharged() {

@@ -50,7 +50,8 @@ public record UnavailableDetail(
       return site(decider) + " must decide this call, and has not yet" + retryOrWait;
     }
     boolean lacksRights =
-        request instanceof Request.Redeem r && ledger.held(r.account()) < r.units();
+        request instanceof Request.Redeem r
+            && ledger.held(r.account()) - ledger.reserved(r.account()) < r.units();
     if (!lacksRights && !attempt.needsAnotherSite()) {
       return site(here) + " has not decided this call yet" + retryOrWait;
     }

@@ -140,7 +140,7 @@ public final class RecentCharges {
         || newestFirst.stream()
             .takeWhile(entry -> entry.nanos - sentNanos >= 0)
             .anyMatch(entry -> entry.hasCharged(attempt.number))) {
-      return new Answer.Yes(yes.units(), yes.site(), false);
+      return yes.withReplayed(false);
     }
     long unknownNanos = isRepeatable(attempt.number) ? callsForgottenNanos : forgottenNanos;
     return unknownNanos - sentNanos >= 0 || openCalls.containsValue(Attempt.callOf(attempt.number))

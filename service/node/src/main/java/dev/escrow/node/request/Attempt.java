@@ -281,6 +281,6 @@ public final class Attempt {
 
   /** An operator's order counts as one too: it is in no hurry, and can be repeated freely. */
   public boolean isRead() {
-    return !(request instanceof Request.Redeem || request instanceof Request.Purchase);
+    return !request.writes();
   }
 }

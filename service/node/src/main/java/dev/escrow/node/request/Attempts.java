@@ -96,10 +96,14 @@ public final class Attempts {
     refusedElsewhere |=
         attempt.goesElsewhere
             && (answer == Answer.No.NOT_CHARGED
+                || answer == Answer.No.NO_SUCH_HOLD
                 || answer == Answer.No.INSUFFICIENT
                 || answer == Answer.No.CUT_OFF);
     // An earlier copy may have been charged, so it is not known to be turned away.
-    boolean turnedAway = answer == Answer.No.OVERLOADED || answer == Answer.No.DISKS_FULL;
+    boolean turnedAway =
+        answer == Answer.No.OVERLOADED
+            || answer == Answer.No.DISKS_FULL
+            || answer == Answer.No.TOO_MANY_HOLDS;
     Answer outcome = turnedAway && attempt.isResent() ? Answer.No.UNDECIDED : answer;
     if (outcome == Answer.No.UNDECIDED && mayRetry(attempt, RETRY_NANOS)) {
       beginAwaiting(attempt);

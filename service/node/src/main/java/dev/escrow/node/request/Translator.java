@@ -2,13 +2,16 @@ package dev.escrow.node.request;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.HoldState;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Request.HoldCall;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
@@ -66,7 +69,7 @@ public final class Translator {
   public Reply replyForUnknownSite(String site, boolean current, Ledger ledger) {
     return current && !sites.contains(site) && ledger.rulesOutSitesBeyond(sites.size())
         ? new Reply.Problem(
-            Code.INVALID, "the ID names site " + site + ", which is not among " + sites)
+            Code.INVALID, "the call names site " + site + ", which is not among " + sites)
         : new Reply.Problem(
             Code.UNAVAILABLE,
             "this node is catching up, has no leader or has an old cluster file, and knows of no site "
@@ -87,6 +90,9 @@ public final class Translator {
     if (minted != null && !sites.contains(minted.site())) {
       return new Submission.ForUnknownSite(minted.site());
     }
+    if (call.namesSite() && !sites.contains(call.site())) {
+      return new Submission.ForUnknownSite(call.site());
+    }
     Key account = account(call.account());
     return new Submission.Valid(
         switch (call.kind()) {
@@ -95,9 +101,22 @@ public final class Translator {
           case LOOKUP -> new Request.Lookup(account, id(account, call, minted));
           case BALANCE -> new Request.Balance(account);
           case LOCAL_BALANCE -> new Request.LocalBalance(account);
+          case HOLD ->
+              Request.Redeem.hold(
+                  account, id(account, call, minted), call.units(), (int) call.timeoutSeconds());
+          case CAPTURE -> holdCall(account, call, minted, HoldCall.Action.CAPTURE, call.units());
+          case RELEASE -> holdCall(account, call, minted, HoldCall.Action.RELEASE, 0);
+          case EXTEND ->
+              holdCall(account, call, minted, HoldCall.Action.EXTEND, call.timeoutSeconds());
+          case GET_HOLD -> holdCall(account, call, minted, HoldCall.Action.READ, 0);
         },
         call.awaitsDecision(),
         call.retry());
+  }
+
+  private Request holdCall(
+      Key account, Call call, @Nullable MintedId minted, HoldCall.Action action, long amount) {
+    return new HoldCall(account, id(account, call, minted), site(call.site()), action, amount);
   }
 
   /** The position of a site, or -1. */
@@ -139,11 +158,27 @@ public final class Translator {
 
   public Reply reply(Answer answer, int here, Roster roster) {
     return switch (answer) {
-      case Answer.Yes yes -> new Reply.Yes(yes.units(), name(yes.site()), yes.replayed());
+      case Answer.Yes yes -> yes(yes);
       case No no -> problems[no.ordinal()];
-      case Answer.Held held -> new Reply.LocalBalance(sites.get(here), held.units());
+      case Answer.Held held ->
+          new Reply.LocalBalance(sites.get(here), held.units(), held.reserved());
       case Answer.Balance balance -> balance(balance, roster);
     };
+  }
+
+  private Reply yes(Answer.Yes yes) {
+    HoldStatus hold = yes.hold();
+    if (hold == null) {
+      return new Reply.Yes(yes.units(), name(yes.site()), yes.replayed());
+    }
+    HoldState state =
+        switch (hold.state()) {
+          case OPEN -> HoldState.OPEN;
+          case CAPTURED -> HoldState.CAPTURED;
+          case RELEASED -> HoldState.RELEASED;
+          case TIMED_OUT -> HoldState.TIMED_OUT;
+        };
+    return new Reply.Hold(name(yes.site()), yes.units(), state, hold.captured(), yes.replayed());
   }
 
   private Reply balance(Answer.Balance balance, Roster roster) {
@@ -159,11 +194,14 @@ public final class Translator {
     long remaining = held.values().stream().mapToLong(Long::longValue).sum();
     long redeemed = Math.max(0, balance.purchased() - remaining);
     if (balance.complete()) {
-      return new Reply.Balance(balance.purchased(), redeemed, held);
+      return new Reply.Balance(balance.purchased(), redeemed, held, balance.reserved());
     }
     var totals =
         new Reply.UncheckedTotals(
-            balance.purchased(), redeemed, Math.min(redeemed, balance.unchecked()));
+            balance.purchased(),
+            redeemed,
+            Math.min(redeemed, balance.unchecked()),
+            balance.reserved());
     return new Reply.PartialBalance(held, Optional.of(totals));
   }
 
@@ -216,6 +254,27 @@ public final class Translator {
               "most sites are out of reach, and could fence this one; if they are truly gone, fence as a minority");
       case NOT_WRITTEN_OFF ->
           new Reply.Problem(Code.INVALID, "fewer units than that were written off this account");
+      case NO_SUCH_HOLD -> Reply.Problem.NO_SUCH_HOLD;
+      case EXCEEDS_HOLD ->
+          new Reply.Problem(
+              Code.EXCEEDS,
+              "the hold has fewer units; capture at most those, and redeem the rest under a new ID");
+      case HOLD_CAPTURED ->
+          new Reply.Problem(Code.CLOSED, "this hold has been captured", HoldState.CAPTURED);
+      case HOLD_RELEASED ->
+          new Reply.Problem(Code.CLOSED, "this hold has been released", HoldState.RELEASED);
+      case HOLD_TIMED_OUT ->
+          new Reply.Problem(
+              Code.CLOSED,
+              "this hold has timed out; to charge for its job, redeem under the same ID",
+              HoldState.TIMED_OUT);
+      case TOO_MANY_HOLDS ->
+          new Reply.Problem(
+              Code.OVERLOADED,
+              "the site or this account has as many holds as it may; there is room again as they close");
+      case HOLD_AT_FENCED ->
+          new Reply.Problem(
+              Code.EXPIRED, "this hold's site is lost, and its units have been written off");
       case STALE, UNDECIDED ->
           new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");
     };

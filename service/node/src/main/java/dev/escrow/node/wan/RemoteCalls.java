@@ -68,19 +68,6 @@ final class RemoteCalls implements Attempt.Origin {
 
   private record Sent(Attempt attempt, long atNanos, int repeats) {}
 
-  private record Late(Answer answer, long units, long atNanos) {
-    /** What it shows that a retry for so many units must be told, if anything. */
-    @Nullable Answer forRetry(long retryUnits) {
-      if (answer instanceof Answer.Yes yes) {
-        return retryUnits == yes.units()
-            ? new Answer.Yes(yes.units(), yes.site(), true)
-            : Answer.No.ID_REUSED;
-      }
-      boolean lasts = answer == Answer.No.ID_REUSED || answer == Answer.No.EXPIRED;
-      return lasts && retryUnits == units ? answer : null;
-    }
-  }
-
   /** A yes that waits until this site has witnessed so much of the other's urgent lane. */
   private record Unwitnessed(Answered yes, long urgentEnd) {}
 
@@ -110,7 +97,7 @@ final class RemoteCalls implements Attempt.Origin {
    * that stays true waits here for the retry. Any other may not, so unless the ledger has it under
    * a lease the retry asks again, with all its time.
    */
-  private final SequencedMap<Key, Late> lateAnswers = new LinkedHashMap<>();
+  private final SequencedMap<Key, LateAnswer> lateAnswers = new LinkedHashMap<>();
 
   /** Those that the last leader here had sent, with any answer that is ahead of the attempt. */
   private final Map<Long, Optional<Answer>> inherited = new HashMap<>();
@@ -147,8 +134,11 @@ final class RemoteCalls implements Attempt.Origin {
       attempts.answer(attempt, early.get());
       return;
     }
-    Late late = attempt.isRead() || attempt.isResent() ? null : lateAnswers.get(idOf(attempt));
-    Answer known = late == null ? null : late.forRetry(unitsOf(attempt));
+    LateAnswer late =
+        attempt.isRead() || attempt.isResent()
+            ? null
+            : lateAnswers.get(LateAnswer.keyOf(attempt.request));
+    Answer known = late == null ? null : late.forRetry(attempt.request);
     if (known != null) {
       attempts.answer(attempt, known);
       return;
@@ -254,7 +244,8 @@ final class RemoteCalls implements Attempt.Origin {
       case Answered(long number, Answer answer) -> {
         sent.remove(number);
         if (attempt.done && !attempt.isRead() && answer != Answer.No.UNDECIDED) {
-          keep(idOf(attempt), new Late(answer, unitsOf(attempt), nowNanos));
+          keep(
+              LateAnswer.keyOf(attempt.request), new LateAnswer(attempt.request, answer, nowNanos));
         }
         attempts.answer(attempt, answer);
       }
@@ -266,9 +257,9 @@ final class RemoteCalls implements Attempt.Origin {
     pacer.rush();
   }
 
-  private void keep(Key id, Late late) {
-    Late earlier = lateAnswers.get(id);
-    if (earlier == null || !(earlier.answer instanceof Answer.Yes)) {
+  private void keep(Key id, LateAnswer late) {
+    LateAnswer earlier = lateAnswers.get(id);
+    if (earlier == null || !earlier.isLastingYes()) {
       lateAnswers.putLast(id, late);
     }
   }
@@ -442,7 +433,7 @@ final class RemoteCalls implements Attempt.Origin {
       inherited.clear();
     }
     dropWhile(sent.values(), call -> call.attempt.done && nowNanos - call.atNanos > REMEMBER_NANOS);
-    dropWhile(lateAnswers.values(), late -> nowNanos - late.atNanos > REMEMBER_NANOS);
+    dropWhile(lateAnswers.values(), late -> nowNanos - late.atNanos() > REMEMBER_NANOS);
     dropWhile(received.values(), call -> nowNanos - call.lastCopyNanos > REMEMBER_NANOS);
   }
 
@@ -450,18 +441,5 @@ final class RemoteCalls implements Attempt.Origin {
     for (Iterator<T> items = oldestFirst.iterator(); items.hasNext() && old.test(items.next()); ) {
       items.remove();
     }
-  }
-
-  private static Key idOf(Attempt write) {
-    return (write.request instanceof Request.Redeem r
-            ? r.id()
-            : ((Request.Purchase) write.request).id())
-        .key();
-  }
-
-  private static long unitsOf(Attempt write) {
-    return write.request instanceof Request.Redeem r
-        ? r.units()
-        : ((Request.Purchase) write.request).units();
   }
 }

@@ -5,17 +5,24 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
+import dev.escrow.api.HoldMessages;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.Balance;
 import dev.escrow.api.v1.BalanceRequest;
 import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.CaptureRequest;
 import dev.escrow.api.v1.EscrowGrpc;
+import dev.escrow.api.v1.ExtendRequest;
+import dev.escrow.api.v1.GetHoldRequest;
+import dev.escrow.api.v1.HoldReceipt;
+import dev.escrow.api.v1.HoldRequest;
 import dev.escrow.api.v1.LocalBalance;
 import dev.escrow.api.v1.LookupRequest;
 import dev.escrow.api.v1.PurchaseRequest;
 import dev.escrow.api.v1.Receipt;
 import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.api.v1.ReleaseRequest;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.StatusRequest;
 import dev.escrow.api.v1.StatusResponse;
@@ -58,6 +65,31 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   @Override
   public void lookup(LookupRequest request, StreamObserver<Receipt> out) {
     answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void hold(HoldRequest request, StreamObserver<HoldReceipt> out) {
+    answer(HoldMessages.toCall(request), request.getWaitSeconds(), out, EscrowService::holdReceipt);
+  }
+
+  @Override
+  public void capture(CaptureRequest request, StreamObserver<HoldReceipt> out) {
+    answer(HoldMessages.toCall(request), request.getWaitSeconds(), out, EscrowService::holdReceipt);
+  }
+
+  @Override
+  public void release(ReleaseRequest request, StreamObserver<HoldReceipt> out) {
+    answer(HoldMessages.toCall(request), request.getWaitSeconds(), out, EscrowService::holdReceipt);
+  }
+
+  @Override
+  public void extend(ExtendRequest request, StreamObserver<HoldReceipt> out) {
+    answer(HoldMessages.toCall(request), request.getWaitSeconds(), out, EscrowService::holdReceipt);
+  }
+
+  @Override
+  public void getHold(GetHoldRequest request, StreamObserver<HoldReceipt> out) {
+    answer(HoldMessages.toCall(request), request.getWaitSeconds(), out, EscrowService::holdReceipt);
   }
 
   @Override
@@ -158,6 +190,10 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
 
   private static Receipt receipt(Reply reply) {
     return Messages.toMessage((Reply.Yes) reply);
+  }
+
+  private static HoldReceipt holdReceipt(Reply reply) {
+    return HoldMessages.toMessage((Reply.Hold) reply);
   }
 
   private static Balance balance(Reply reply) {

@@ -2,6 +2,7 @@ package dev.escrow.server.http;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.node.AdminApi;
@@ -59,8 +60,7 @@ final class AdminRoutes {
             account,
             totalUnits,
             reply ->
-                respond.accept(
-                    logged(reply, deed, yes -> Responses.of(yes, /* isPurchase= */ true))));
+                respond.accept(logged(reply, deed, yes -> Responses.of(yes, Call.Kind.PURCHASE))));
   }
 
   static Errand declareLost(String name, View view) {

@@ -9,6 +9,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.server.ingress.BufferAge;
 import dev.escrow.server.ingress.Ingress;
+import dev.escrow.server.ingress.LookupHorizon;
 import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.security.Access;
@@ -80,7 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     HttpVersion version = HttpVersion.HTTP_1_1;
     boolean keepAlive;
     boolean headOnly;
-    boolean purchase;
+    Call.Kind kind = Call.Kind.REDEEM;
     int answerBytes;
     @Nullable String reader;
     @Nullable Supplier<FullHttpResponse> response;
@@ -223,7 +224,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
             });
       }
       case Router.ToNode(Call call) -> {
-        turn.purchase = call.kind() == Call.Kind.PURCHASE;
+        turn.kind = call.kind();
         turnByTag[tag] = turn;
         long now = ingress.nanos();
         earliestNanos = age.earliestOfTaken(earliestNanos, now);
@@ -269,10 +270,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   @Override
   public void reply(long tag, Reply reply) {
     Turn turn = turnByTag[(int) tag];
-    if (reply instanceof Reply.Problem problem && problem.code() == Code.NOT_FOUND) {
+    if (LookupHorizon.appliesTo(reply)) {
       turn.response = () -> Problems.notCharged(ingress.view().lookupHorizonSeconds());
     } else {
-      turn.response = () -> Responses.of(reply, turn.purchase);
+      turn.response = () -> Responses.of(reply, turn.kind);
     }
   }
 

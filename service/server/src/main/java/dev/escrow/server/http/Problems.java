@@ -88,11 +88,13 @@ final class Problems {
       case OVERLOADED -> "The call was turned away";
       case ID_REUSED -> "The ID was used with other units";
       case EXPIRED -> "The ID can no longer be used";
-      case NOT_FOUND -> "No charge is known";
+      case NOT_FOUND -> "Nothing is known under this ID";
       case INVALID -> "The request is not valid";
       case UNAUTHENTICATED -> "A valid token is needed";
       case FORBIDDEN -> "The token does not allow this";
       case TOO_LARGE -> "The request is too large";
+      case CLOSED -> "The hold is closed";
+      case EXCEEDS -> "The hold has fewer units";
     };
   }
 
@@ -110,6 +112,9 @@ final class Problems {
               out.writeNumberField("status", status.code());
               out.writeStringField("code", problem.code().text());
               out.writeStringField("detail", problem.detail());
+              if (problem.state() != null) {
+                out.writeStringField("state", problem.state().text());
+              }
               more.write(out);
             });
     return Responses.response(status, PROBLEM_JSON, body);

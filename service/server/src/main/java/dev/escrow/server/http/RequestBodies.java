@@ -9,49 +9,86 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.function.Function;
+import java.util.Arrays;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads requests' bodies. Each is a JSON object with exactly one member. */
+/** Reads requests' bodies. Each is a JSON object, in which an unknown member is a mistake. */
 final class RequestBodies {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final BigDecimal MAX_UNITS = BigDecimal.valueOf(Call.MAX_UNITS);
   private static final int MAX_QUOTED_LENGTH = 40;
 
-  private interface ValueReader<T> {
-    T read(JsonParser in) throws IOException, InvalidRequestException;
+  private static final Member UNITS = Member.counting("units", Call.MAX_UNITS);
+  private static final Member TIMEOUT = Member.counting("timeout_s", Call.MAX_HOLD_SECONDS);
+  private static final Member NEWEST_ENTRY =
+      new Member("newest_entry", "\"TIME\"", RequestBodies::readTime);
+
+  /** What a caller asks of a new hold. */
+  record HoldTerms(long units, long timeoutSeconds) {}
+
+  private interface ValueReader {
+    Object read(JsonParser in) throws IOException, InvalidRequestException;
+  }
+
+  /**
+   * @param sample stands for its value in the advice to a caller
+   */
+  private record Member(String name, String sample, ValueReader reader) {
+    static Member counting(String name, long most) {
+      var limit = BigDecimal.valueOf(most);
+      return new Member(name, "N", in -> readCount(in, name, limit));
+    }
   }
 
   private RequestBodies() {}
 
-  /** The N of <code>{"units": N}</code>. As in JSON Schema, 3.0 and 3e0 are the integer 3. */
+  /** The N of <code>{"units": N}</code>. */
   static long units(byte[] body) throws InvalidRequestException {
-    return onlyMember(body, "units", "N", RequestBodies::readUnits);
+    return (long) read(body, 1, UNITS)[0];
+  }
+
+  /** The N of <code>{"timeout_s": N}</code>. */
+  static long timeoutSeconds(byte[] body) throws InvalidRequestException {
+    return (long) read(body, 1, TIMEOUT)[0];
+  }
+
+  /** The members of <code>{"units": N, "timeout_s": N}</code>, of which the second is optional. */
+  static HoldTerms holdTerms(byte[] body) throws InvalidRequestException {
+    Object[] values = read(body, 1, UNITS, TIMEOUT);
+    return new HoldTerms(
+        (long) values[0], values[1] instanceof Long seconds ? seconds : Call.DEFAULT_HOLD_SECONDS);
+  }
+
+  /** Accepts no body, or an object without members. */
+  static void requireEmpty(byte[] body) throws InvalidRequestException {
+    if (body.length > 0) {
+      read(body, 0);
+    }
   }
 
   /** The time in <code>{"newest_entry": "TIME"}</code>, or null if there is no body. */
   static @Nullable Instant newestEntry(byte[] body) throws InvalidRequestException {
-    return body.length == 0
-        ? null
-        : onlyMember(body, "newest_entry", "\"TIME\"", RequestBodies::readTime);
+    return body.length == 0 ? null : (Instant) read(body, 1, NEWEST_ENTRY)[0];
   }
 
-  private static long readUnits(JsonParser in) throws IOException, InvalidRequestException {
+  /** As in JSON Schema, 3.0 and 3e0 are the integer 3. */
+  private static long readCount(JsonParser in, String name, BigDecimal most)
+      throws IOException, InvalidRequestException {
     if (!in.currentToken().isNumeric()) {
       throw new InvalidRequestException(
           in.currentToken() == JsonToken.VALUE_STRING
-              ? "units is a string; write the number without quotes"
-              : "units must be a number");
+              ? name + " is a string; write the number without quotes"
+              : name + " must be a number");
     }
     // The range is checked first, because rescaling a number such as 1e999999999 takes minutes.
-    BigDecimal units = in.getDecimalValue();
-    if (units.compareTo(BigDecimal.ONE) < 0 || units.compareTo(MAX_UNITS) > 0) {
-      throw new InvalidRequestException("units must be from 1 to " + Call.MAX_UNITS);
+    BigDecimal count = in.getDecimalValue();
+    if (count.compareTo(BigDecimal.ONE) < 0 || count.compareTo(most) > 0) {
+      throw new InvalidRequestException(name + " must be from 1 to " + most);
     }
     try {
-      return units.longValueExact();
+      return count.longValueExact();
     } catch (ArithmeticException e) {
-      throw new InvalidRequestException("units has a fraction; it must be a whole number");
+      throw new InvalidRequestException(name + " has a fraction; it must be a whole number");
     }
   }
 
@@ -63,41 +100,59 @@ final class RequestBodies {
     }
   }
 
-  private static <T> T onlyMember(byte[] body, String name, String sample, ValueReader<T> reader)
+  /**
+   * The members' values in order, with null for each that is absent.
+   *
+   * @param required how many of the members, from the first, must be present
+   */
+  private static Object[] read(byte[] body, int required, Member... members)
       throws InvalidRequestException {
-    Function<String, InvalidRequestException> mistake =
-        what ->
-            new InvalidRequestException(
-                "the body %s; send {\"%s\": %s}".formatted(what, name, sample));
     try (JsonParser in = JSON.createParser(body)) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
-        throw mistake.apply(in.hasCurrentToken() ? "is not a JSON object" : "is empty");
+        throw mistake(in.hasCurrentToken() ? "is not a JSON object" : "is empty", members);
       }
-      T value = null;
-      for (String member = in.nextFieldName(); member != null; member = in.nextFieldName()) {
-        if (!member.equals(name)) {
-          String shown = member.substring(0, Math.min(member.length(), MAX_QUOTED_LENGTH));
-          throw mistake.apply("has the unknown member '" + shown + "'");
-        }
-        if (value != null) {
-          throw mistake.apply("has " + name + " twice");
+      Object[] values = new Object[members.length];
+      for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+        int place = placeOf(name, members);
+        if (values[place] != null) {
+          throw mistake("has " + name + " twice", members);
         }
         in.nextToken();
-        value = reader.read(in);
+        values[place] = members[place].reader.read(in);
       }
-      if (value == null) {
-        throw mistake.apply("lacks " + name);
+      for (int place = 0; place < required; place++) {
+        if (values[place] == null) {
+          throw mistake("lacks " + members[place].name, members);
+        }
       }
       if (in.nextToken() != null) {
-        throw mistake.apply("goes on after its object");
+        throw mistake("goes on after its object", members);
       }
-      return value;
+      return values;
     } catch (IOException | NumberFormatException e) {
       String place =
           e instanceof JsonProcessingException syntax && syntax.getLocation() != null
               ? " near byte " + syntax.getLocation().getByteOffset()
               : "";
-      throw mistake.apply("is not valid JSON" + place);
+      throw mistake("is not valid JSON" + place, members);
     }
+  }
+
+  private static int placeOf(String name, Member... members) throws InvalidRequestException {
+    for (int place = 0; place < members.length; place++) {
+      if (members[place].name.equals(name)) {
+        return place;
+      }
+    }
+    String shown = name.substring(0, Math.min(name.length(), MAX_QUOTED_LENGTH));
+    throw mistake("has the unknown member '" + shown + "'", members);
+  }
+
+  private static InvalidRequestException mistake(String what, Member... members) {
+    String sample =
+        Arrays.stream(members)
+            .map(member -> "\"%s\": %s".formatted(member.name, member.sample))
+            .collect(Collectors.joining(", "));
+    return new InvalidRequestException("the body %s; send {%s}".formatted(what, sample));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Topology;
@@ -46,17 +47,28 @@ final class Responses {
     void write(JsonGenerator out) throws IOException;
   }
 
-  static FullHttpResponse of(Reply reply, boolean isPurchase) {
+  static FullHttpResponse of(Reply reply, Call.Kind kind) {
     return switch (reply) {
       case Reply.Problem problem -> Problems.of(problem);
       case Reply.Yes yes ->
           json(
               out -> {
                 out.writeNumberField("units", yes.units());
-                if (!isPurchase) {
+                if (kind != Call.Kind.PURCHASE) {
                   out.writeStringField("site", yes.site());
                 }
                 out.writeBooleanField("replayed", yes.replayed());
+              });
+      case Reply.Hold hold ->
+          json(
+              out -> {
+                out.writeStringField("site", hold.site());
+                out.writeNumberField("units", hold.units());
+                out.writeStringField("state", hold.state().text());
+                out.writeNumberField("captured", hold.captured());
+                if (kind != Call.Kind.EXTEND && kind != Call.Kind.GET_HOLD) {
+                  out.writeBooleanField("replayed", hold.replayed());
+                }
               });
       case Reply.Balance balance ->
           json(
@@ -64,6 +76,8 @@ final class Responses {
                 out.writeNumberField("purchased", balance.purchased());
                 out.writeNumberField("redeemed", balance.redeemed());
                 out.writeNumberField("remaining", balance.remaining());
+                out.writeNumberField("reserved", balance.reserved());
+                out.writeNumberField("available", balance.available());
                 out.writeObjectField("held", balance.held());
                 out.writeBooleanField("complete", true);
               });
@@ -75,6 +89,8 @@ final class Responses {
                   out.writeNumberField("purchased", totals.purchased());
                   out.writeNumberField("redeemed", totals.redeemed());
                   out.writeNumberField("remaining", totals.remaining());
+                  out.writeNumberField("reserved", totals.reserved());
+                  out.writeNumberField("available", totals.available());
                   out.writeNumberField("unchecked", totals.unchecked());
                 }
                 out.writeObjectField("held", partial.held());
@@ -85,6 +101,7 @@ final class Responses {
               out -> {
                 out.writeStringField("site", local.site());
                 out.writeNumberField("held", local.held());
+                out.writeNumberField("reserved", local.reserved());
               });
     };
   }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString REQUIRE_READY = AsciiString.cached("escrow-require-ready");
+  private static final Map<String, Call.Kind> HOLD_ACTIONS =
+      Map.of(
+          "capture", Call.Kind.CAPTURE, "release", Call.Kind.RELEASE, "extend", Call.Kind.EXTEND);
 
   /** Who answers a request. */
   sealed interface Route {}
@@ -179,6 +183,7 @@ final class Router {
     boolean endsHere = request.depth() == 2;
     return switch (request.action()) {
       case "redemptions" -> redemptions(request);
+      case "holds" -> holds(request);
       case "blocked-purchases" -> blockedPurchase(request);
       case String action when endsHere && action.equals("purchases") ->
           request.is(HttpMethod.POST) ? write(Call.Kind.PURCHASE, request) : wrongMethod("POST");
@@ -226,6 +231,57 @@ final class Router {
           String id = RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY));
           return new ToNode(new Call(kind, request.name(), id, RequestBodies.units(request.body)));
         });
+  }
+
+  /** The paths are {@code holds}, {@code holds/SITE/ID} and {@code holds/SITE/ID/ACTION}. */
+  private Route holds(Request request) {
+    Call.Kind kind =
+        switch (request.depth()) {
+          case 2 -> Call.Kind.HOLD;
+          case 4 -> Call.Kind.GET_HOLD;
+          case 5 -> HOLD_ACTIONS.get(request.target.segment(6));
+          default -> null;
+        };
+    if (kind == null) {
+      return problem(
+          new Reply.Problem(
+              Code.INVALID,
+              "a hold's path is holds/SITE/ID, with its ID percent-encoded, and then nothing, /capture, /release or /extend"));
+    }
+    boolean isRead = kind == Call.Kind.GET_HOLD;
+    if (isRead ? !reads(request.head) : !request.is(HttpMethod.POST)) {
+      return wrongMethod(isRead ? "GET, HEAD" : "POST");
+    }
+    return call(
+        kind,
+        request,
+        () -> new ToNode(kind == Call.Kind.HOLD ? newHold(request) : callOnHold(kind, request)));
+  }
+
+  private static Call newHold(Request request) throws InvalidRequestException {
+    refuseParameters(request);
+    String id = RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY));
+    RequestBodies.HoldTerms terms = RequestBodies.holdTerms(request.body);
+    return Call.hold(request.name(), id, terms.units(), terms.timeoutSeconds());
+  }
+
+  private static Call callOnHold(Call.Kind kind, Request request) throws InvalidRequestException {
+    if (request.target.query() != null || request.target.path().contains("#")) {
+      throw new InvalidRequestException(
+          "this call takes no query parameters; percent-encode any '?' or '#' in the hold's ID");
+    }
+    String account = request.name();
+    String site = request.target.segment(4);
+    String id = request.target.segment(5);
+    return switch (kind) {
+      case CAPTURE -> Call.capture(account, site, id, RequestBodies.units(request.body));
+      case EXTEND -> Call.extend(account, site, id, RequestBodies.timeoutSeconds(request.body));
+      case RELEASE -> {
+        RequestBodies.requireEmpty(request.body);
+        yield Call.release(account, site, id);
+      }
+      default -> Call.getHold(account, site, id);
+    };
   }
 
   /** A GET only asks what is known of the ID. */

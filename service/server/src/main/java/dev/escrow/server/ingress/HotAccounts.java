@@ -38,7 +38,7 @@ public final class HotAccounts {
 
   void notice(Call call, long nowNanos) {
     int weight = callsPerSample;
-    if (call.kind() == Call.Kind.REDEEM
+    if ((call.kind() == Call.Kind.REDEEM || call.kind() == Call.Kind.HOLD)
         && ThreadLocalRandom.current().nextInt(weight) == 0
         && call.problem() == null) {
       count(call.account(), weight, nowNanos);

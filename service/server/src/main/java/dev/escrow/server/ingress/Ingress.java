@@ -153,7 +153,7 @@ public final class Ingress {
   }
 
   private Reply withHorizon(Reply reply) {
-    return reply instanceof Reply.Problem problem && problem.code() == Code.NOT_FOUND
+    return LookupHorizon.appliesTo(reply)
         ? LookupHorizon.notCharged(view().lookupHorizonSeconds())
         : reply;
   }

@@ -11,6 +11,13 @@ import dev.escrow.api.Reply;
 public final class LookupHorizon {
   private LookupHorizon() {}
 
+  /** Whether the reply says that an ID was not charged. */
+  public static boolean appliesTo(Reply reply) {
+    return reply instanceof Reply.Problem problem
+        && problem.code() == Code.NOT_FOUND
+        && !problem.equals(Reply.Problem.NO_SUCH_HOLD);
+  }
+
   /** The ledger's {@code not_found} as callers get it. */
   public static Reply.Problem notCharged(long withinSeconds) {
     return new Reply.Problem(

@@ -93,7 +93,11 @@ public final class Metrics {
     if (reply instanceof Reply.Problem problem) {
       return problem.code().ordinal();
     }
-    return reply instanceof Reply.Yes yes && yes.replayed() ? REPLAYED : OK;
+    boolean replayed =
+        reply instanceof Reply.Yes yes
+            ? yes.replayed()
+            : reply instanceof Reply.Hold hold && hold.replayed();
+    return replayed ? REPLAYED : OK;
   }
 
   /** How many redemptions have had each result. */

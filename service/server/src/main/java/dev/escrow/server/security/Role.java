@@ -12,9 +12,10 @@ import java.util.Set;
  */
 public enum Role {
   /** Includes lookups, which a redeemer needs to settle an attempt that got no answer. */
-  REDEEM(Kind.REDEEM, Kind.LOOKUP),
+  REDEEM(
+      Kind.REDEEM, Kind.LOOKUP, Kind.HOLD, Kind.CAPTURE, Kind.RELEASE, Kind.EXTEND, Kind.GET_HOLD),
   PURCHASE(Kind.PURCHASE),
-  READ(Kind.LOOKUP, Kind.BALANCE, Kind.LOCAL_BALANCE),
+  READ(Kind.LOOKUP, Kind.BALANCE, Kind.LOCAL_BALANCE, Kind.GET_HOLD),
   ADMIN(Kind.values());
 
   @SuppressWarnings("ImmutableEnumChecker") // It never changes.

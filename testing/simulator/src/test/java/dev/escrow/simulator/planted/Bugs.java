@@ -12,6 +12,7 @@ final class Bugs {
               ExpiryBugs.ALL,
               DuplicateBugs.ALL,
               RightsBugs.ALL,
+              HoldBugs.ALL,
               ReplicationBugs.ALL)
           .flatMap(List::stream)
           .toList();

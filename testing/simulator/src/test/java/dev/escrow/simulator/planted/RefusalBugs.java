@@ -55,8 +55,8 @@ final class RefusalBugs {
               "ceiling-omits-lost-net",
               "Insufficient leaves out the rights that came from fenced sites",
               "ledger/steward/Book",
-              "remainder() + unchecked(members())",
-              "remainder() + unchecked(members()) - netFromFenced()",
+              "available() + unchecked(members())",
+              "available() + unchecked(members()) - netFromFenced()",
               ORACLE),
           new Bug(
               "no-barrier",

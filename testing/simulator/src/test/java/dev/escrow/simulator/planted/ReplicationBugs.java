@@ -12,8 +12,8 @@ final class ReplicationBugs {
               "image-lacks-pledges",
               "A checkpoint leaves out the pledges",
               "ledger/holder/Holdings",
-              "pledges.forEach(",
-              "Map.<Key, List<Long>>of().forEach(",
+              "pledges.save(state);",
+              "",
               ORACLE),
           new Bug(
               "past-deadline",

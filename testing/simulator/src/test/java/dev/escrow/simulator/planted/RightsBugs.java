@@ -31,8 +31,8 @@ final class RightsBugs {
           new Bug(
               "broken-pledge",
               "A site keeps a loan that it had pledged back",
-              "ledger/holder/Holdings",
-              "units -= takenBack;",
+              "ledger/holder/Pledges",
+              "left -= takenBack;",
               "",
               new Seeds("rights were made")),
           new Bug(

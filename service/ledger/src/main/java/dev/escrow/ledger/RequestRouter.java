@@ -1,0 +1,84 @@
+package dev.escrow.ledger;
+
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.hold.Holds;
+import dev.escrow.ledger.holder.HeldLeases;
+import dev.escrow.ledger.holder.Holdings;
+import dev.escrow.ledger.holder.Redemptions;
+import dev.escrow.ledger.membership.Handover;
+import dev.escrow.ledger.membership.Membership;
+import dev.escrow.ledger.membership.Quorum;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.purchase.Headroom;
+import dev.escrow.ledger.purchase.Suspensions;
+import dev.escrow.ledger.read.Reads;
+import dev.escrow.ledger.state.Index;
+import dev.escrow.ledger.steward.Books;
+
+/** Hands each request of an entry to the part of the ledger that decides it. */
+record RequestRouter(
+    LedgerContext site,
+    Holdings holdings,
+    Books books,
+    Redemptions redemptions,
+    Holds holds,
+    HeldLeases heldLeases,
+    Headroom headroom,
+    Suspensions suspensions,
+    Reads reads,
+    Quorum quorum,
+    Membership membership,
+    Handover handover) {
+  /** A hint that the request will soon be decided. */
+  void expect(Request request) {
+    int prefix = Index.prefixOf(request.account());
+    if (request instanceof Request.Redeem || request instanceof Request.HoldCall) {
+      holdings.table.expect(prefix);
+    } else if (request instanceof Request.Purchase purchase) {
+      (purchase.id().minted() ? holdings.table : books.table).expect(prefix);
+    }
+  }
+
+  /** A read that another site should decide gets the best that this site can do without it. */
+  void decide(long ticket, Request request, Entry entry) {
+    boolean disksFull = entry.disksFull();
+    RequestId id = request.id();
+    if (id != null && id.minted() && site.topology.roster().isFenced(id.mintedFor())) {
+      site.answer(ticket, Answer.No.MINTED_FOR_FENCED);
+      return;
+    }
+    if (!site.reconfiguration.isActive()
+        && !(request instanceof Request.Fence || request instanceof Request.LocalBalance)) {
+      site.answer(ticket, Answer.No.UNDECIDED);
+      return;
+    }
+    boolean ours = request.decidedBy(site.topology, site.self) == site.self;
+    switch (request) {
+      case Request.Redeem hold when ours && hold.isHold() -> holds.reserve(ticket, hold);
+      case Request.Redeem redeem when ours ->
+          redemptions.redeem(ticket, redeem, disksFull ? Answer.No.DISKS_FULL : null);
+      case Request.HoldCall call -> site.answer(ticket, holds.decide(call));
+      case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
+      case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
+      case Request.Fence fence ->
+          site.answer(
+              ticket, quorum.fence(fence, membership.linksOf(entry.view()), membership::adopt));
+      case Request.Reconcile order when ours ->
+          site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
+      case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
+      case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
+      case Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
+          site.answer(ticket, Answer.No.UNDECIDED);
+      case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
+      case Request.Lookup lookup when !ours && lookup.id().minted() ->
+          site.answer(ticket, Answer.No.UNDECIDED);
+      case Request.Lookup lookup -> site.answer(ticket, redemptions.lookUp(lookup));
+      case Request.Balance balance when ours -> reads.poll(ticket, balance);
+      case Request.Balance balance -> site.answer(ticket, reads.partialBalance(balance.account()));
+      case Request.LocalBalance local -> site.answer(ticket, reads.localBalance(local.account()));
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.escrow.ledger.hold;
+
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.holder.Holdings;
+import dev.escrow.ledger.holder.Redemptions;
+import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.HoldStatus;
+import dev.escrow.ledger.model.HoldStatus.State;
+import dev.escrow.ledger.model.Request.HoldCall;
+import dev.escrow.ledger.model.Request.Redeem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what happens to this site's holds. A new hold gets its rights as a redemption does, by
+ * {@link Redemptions}. From then on they are here, so every other call is answered in its own entry
+ * and needs no other site.
+ */
+public final class Holds {
+  /** Every request in an entry waits for its timers. */
+  private static final int TIMERS_PER_ENTRY = 2_048;
+
+  /** While more timers are due, the ledger should get an entry this often. */
+  private static final long BACKLOG_MILLIS = 10;
+
+  private final LedgerContext site;
+  private final HoldStore store;
+  private final Holdings holdings;
+  private final RequestIds ids;
+  private final Redemptions redemptions;
+  private final HoldLimits limits;
+
+  /** How many timers there were as this entry began. */
+  private long timers;
+
+  public Holds(
+      LedgerContext site,
+      HoldStore store,
+      Holdings holdings,
+      RequestIds ids,
+      Redemptions redemptions,
+      HoldLimits limits) {
+    this.site = site;
+    this.store = store;
+    this.holdings = holdings;
+    this.ids = ids;
+    this.redemptions = redemptions;
+    this.limits = limits;
+  }
+
+  /** Times out the holds that are due. It comes before an entry's requests. */
+  public void beginEntry() {
+    store.advance(TIMERS_PER_ENTRY, this::timeOut);
+    timers = store.timers();
+  }
+
+  private void timeOut(Timer timer) {
+    store.close(timer.hold(), timer.units(), HoldStatus.TIMED_OUT);
+    holdings.closeHold(timer.account(), timer.units(), null);
+    site.observer.timedOut(timer.account(), timer.hold(), timer.units());
+  }
+
+  /** How long the ledger may go without an entry, for all that the timers need. */
+  public long maxIdleMillis() {
+    long due = store.dueSecond();
+    return due == Long.MAX_VALUE ? due : Math.max(BACKLOG_MILLIS, 1000 * due - site.nowMillis);
+  }
+
+  /** Decides a new hold, now or once it has its rights. */
+  public void reserve(long ticket, Redeem request) {
+    boolean isAtLimit =
+        store.openHolds() >= limits.openAtSite()
+            || holdings.openHolds(request.account()) >= limits.openInAccount();
+    redemptions.redeem(ticket, request, isAtLimit ? No.TOO_MANY_HOLDS : lackOfRoomForATimer());
+  }
+
+  private @Nullable No lackOfRoomForATimer() {
+    if (site.disks != Entry.Disks.AMPLE) {
+      return No.DISKS_FULL;
+    }
+    return timers >= limits.timers() ? No.TOO_MANY_HOLDS : null;
+  }
+
+  public Answer decide(HoldCall call) {
+    if (call.site() != site.self) {
+      return site.topology.roster().isFenced(call.site()) ? No.HOLD_AT_FENCED : No.UNDECIDED;
+    }
+    Hold hold = store.find(call.hold());
+    if (hold == null) {
+      return redemptions.ruleOutEarlierAttempts(call.account(), call.hold())
+          ? No.NO_SUCH_HOLD
+          : No.UNDECIDED;
+    }
+    if (!hold.status().isOpen()) {
+      return answerWhenClosed(call, hold);
+    }
+    return switch (call.action()) {
+      case CAPTURE -> capture(call, hold);
+      case RELEASE -> close(call, hold, HoldStatus.RELEASED, null);
+      case EXTEND -> extend(call, hold);
+      case READ -> hold.yes(site.self, false);
+    };
+  }
+
+  private Answer answerWhenClosed(HoldCall call, Hold hold) {
+    State state = hold.status().state();
+    Answer replay = hold.yes(site.self, true);
+    return switch (call.action()) {
+      case READ -> hold.yes(site.self, false);
+      case CAPTURE -> {
+        if (state != State.CAPTURED) {
+          yield closedBy(state);
+        }
+        yield call.amount() == hold.status().captured() ? replay : No.ID_REUSED;
+      }
+      case RELEASE -> state == State.CAPTURED ? closedBy(state) : replay;
+      case EXTEND -> closedBy(state);
+    };
+  }
+
+  private static No closedBy(State state) {
+    return switch (state) {
+      case CAPTURED -> No.HOLD_CAPTURED;
+      case RELEASED -> No.HOLD_RELEASED;
+      case TIMED_OUT -> No.HOLD_TIMED_OUT;
+      case OPEN -> throw new IllegalArgumentException("the hold is open");
+    };
+  }
+
+  /** A job that has run must be billed, so disks that turn new holds away still take captures. */
+  private Answer capture(HoldCall call, Hold hold) {
+    if (call.amount() > hold.units()) {
+      return No.EXCEEDS_HOLD;
+    }
+    if (site.disks == Entry.Disks.CRITICAL) {
+      return No.DISKS_FULL;
+    }
+    if (redemptions.isBeingDecided(call.redemption().key())) {
+      return No.UNDECIDED; // A steward could count both this charge and that redemption's grant.
+    }
+    var charge = new Redeem(call.account(), call.redemption(), call.amount());
+    Answer earlier = ids.settled(charge);
+    if (earlier == No.ID_REUSED) {
+      return earlier;
+    }
+    // A minted ID that has expired since its hold was made is charged all the same.
+    boolean isPaid = earlier instanceof Answer.Yes;
+    return close(call, hold, new HoldStatus(State.CAPTURED, call.amount()), isPaid ? null : charge);
+  }
+
+  private Answer close(HoldCall call, Hold hold, HoldStatus status, @Nullable Redeem charge) {
+    store.cancelTimer(hold);
+    holdings.closeHold(call.account(), hold.units(), charge);
+    return store.close(call.hold(), hold.units(), status).yes(site.self, false);
+  }
+
+  private Answer extend(HoldCall call, Hold hold) {
+    long deadline = store.deadlineAfter(call.amount());
+    if (deadline > hold.deadlineSecond()) {
+      No shortage = lackOfRoomForATimer();
+      if (shortage != null) {
+        return shortage;
+      }
+      store.cancelTimer(hold);
+      store.set(new Timer(call.account(), call.hold(), hold.units(), deadline));
+    }
+    return hold.yes(site.self, false);
+  }
+}

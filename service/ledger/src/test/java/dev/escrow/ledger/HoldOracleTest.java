@@ -1,0 +1,25 @@
+package dev.escrow.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Plays the games of {@link OracleTest}, with holds in place of two redemptions in three. */
+@Tag("long")
+class HoldOracleTest {
+  @Test
+  void noGameWithHoldsGivesAWrongAnswer() {
+    assertThat(OracleTest.play(/* withHolds= */ true))
+        .as("what the games must have covered")
+        .containsKeys(
+            "holds CAPTURED",
+            "holds RELEASED",
+            "holds TIMED_OUT",
+            "refusals because of holds",
+            "duplicates returned",
+            "copies of grants",
+            "refusals after a fence",
+            "joins");
+  }
+}

@@ -1,0 +1,181 @@
+package dev.escrow.ledger;
+
+import static dev.escrow.ledger.Oracle.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Answer.Yes;
+import dev.escrow.ledger.model.HoldStatus;
+import dev.escrow.ledger.model.HoldStatus.State;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request.HoldCall;
+import dev.escrow.ledger.model.Request.HoldCall.Action;
+import dev.escrow.ledger.model.Request.Redeem;
+import dev.escrow.ledger.model.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What has really become of one account's holds. It judges every answer about them. */
+final class TrueHolds {
+  private static final long PERIOD_MILLIS = 1000 * Topology.DEFAULT_RETENTION_SECONDS;
+
+  private static final class Fact {
+    final int site;
+    final Redeem request;
+    HoldStatus status = HoldStatus.OPEN;
+
+    // These are on its site's clock.
+    long deadlineMillis;
+    long closedMillis;
+
+    /** How many holds had closed before it did. */
+    long closing = Long.MAX_VALUE;
+
+    Fact(int site, Redeem request, long nowMillis) {
+      this.site = site;
+      this.request = request;
+      deadlineMillis = nowMillis + 1000L * request.holdSeconds();
+    }
+
+    Answer yes(boolean replayed) {
+      return new Yes(request.units(), site, replayed, status);
+    }
+  }
+
+  private record Name(int site, Key hold) {}
+
+  private final List<Fact> facts = new ArrayList<>();
+  private final Map<Name, Fact> latest = new HashMap<>();
+  private final Consumer<String> count;
+  private long closings;
+
+  TrueHolds(Consumer<String> count) {
+    this.count = count;
+  }
+
+  /** It marks a moment, for {@link #setAsideSince}. */
+  long closings() {
+    return closings;
+  }
+
+  /** What is in open holds at these sites. */
+  long reservedAt(int sites) {
+    return setAsideSince(closings, sites);
+  }
+
+  /**
+   * What the holds at these sites that have been open since that moment may count for, beyond the
+   * charges of their captures. Under an own ID, the charge may turn out to be a duplicate.
+   */
+  long setAsideSince(long moment, int sites) {
+    return facts.stream()
+        .filter(fact -> fact.closing >= moment && (sites >> fact.site & 1) != 0)
+        .mapToLong(
+            fact ->
+                fact.request.units() - (fact.request.id().minted() ? fact.status.captured() : 0))
+        .sum();
+  }
+
+  /** Whether the site has a hold under this request's ID that it must remember. */
+  boolean remembers(int site, Key hold, long nowMillis) {
+    Fact fact = latest.get(new Name(site, hold));
+    return fact != null && (fact.status.isOpen() || nowMillis - fact.closedMillis < PERIOD_MILLIS);
+  }
+
+  void judge(int site, Redeem request, Answer answer, long nowMillis) {
+    Name name = new Name(site, request.id().key());
+    Fact earlier = latest.get(name);
+    if (answer instanceof Yes yes && !yes.replayed()) {
+      check(!remembers(site, name.hold, nowMillis), "held twice: an ID has made a second hold");
+      var fact = new Fact(site, request, nowMillis);
+      facts.add(fact);
+      latest.put(name, fact);
+      check(answer.equals(fact.yes(false)), "wrong answer: a new hold is not as asked");
+      count.accept("holds");
+    } else if (answer instanceof Yes) {
+      check(
+          earlier != null
+              && earlier.request.units() == request.units()
+              && answer.equals(earlier.yes(true)),
+          "wrong answer: a hold is replayed wrongly");
+    } else if (answer == No.ID_REUSED) {
+      check(
+          earlier != null && earlier.request.units() != request.units(),
+          "wrong answer: a hold's ID was not reused");
+    } else if (answer == No.INSUFFICIENT || answer == No.CUT_OFF || answer == No.EXPIRED) {
+      check(!remembers(site, name.hold, nowMillis), "wrong refusal: the hold was made");
+    }
+  }
+
+  /**
+   * @param mayBeRedeemed whether a redemption of its ID may stand in the way of a capture
+   */
+  void judge(int site, HoldCall call, Answer answer, boolean mayBeRedeemed, long nowMillis) {
+    Fact fact = latest.get(new Name(site, call.hold()));
+    if (fact == null || answer == No.NO_SUCH_HOLD || answer == No.UNDECIDED) {
+      check(answer == No.NO_SUCH_HOLD || answer == No.UNDECIDED, "wrong answer: there is no hold");
+      check(
+          !remembers(site, call.hold(), nowMillis) || (answer == No.UNDECIDED && mayBeRedeemed),
+          "lost: a hold is not found");
+    } else if (!fact.status.isOpen()) {
+      check(answer.equals(answerWhenClosed(fact, call)), "wrong answer: the hold was closed");
+    } else if (call.action() == Action.CAPTURE && call.amount() > fact.request.units()) {
+      check(answer == No.EXCEEDS_HOLD, "overspent: more was captured than was held");
+    } else if (answer != No.ID_REUSED || !mayBeRedeemed) {
+      apply(fact, call, nowMillis);
+      check(answer.equals(fact.yes(false)), "wrong answer: the hold was open");
+    }
+  }
+
+  private static Answer answerWhenClosed(Fact fact, HoldCall call) {
+    boolean isCaptured = fact.status.state() == State.CAPTURED;
+    if (call.action() == Action.READ) {
+      return fact.yes(false);
+    }
+    if (call.action() == Action.CAPTURE && isCaptured) {
+      return call.amount() == fact.status.captured() ? fact.yes(true) : No.ID_REUSED;
+    }
+    if (call.action() == Action.RELEASE && !isCaptured) {
+      return fact.yes(true);
+    }
+    return No.valueOf("HOLD_" + fact.status.state());
+  }
+
+  private void apply(Fact fact, HoldCall call, long nowMillis) {
+    switch (call.action()) {
+      case CAPTURE -> close(fact, new HoldStatus(State.CAPTURED, call.amount()), nowMillis);
+      case RELEASE -> close(fact, HoldStatus.RELEASED, nowMillis);
+      case EXTEND ->
+          fact.deadlineMillis = Math.max(fact.deadlineMillis, nowMillis + 1000 * call.amount());
+      case READ -> {}
+    }
+  }
+
+  void onTimedOut(int site, Key hold, long nowMillis) {
+    Fact fact = requireNonNull(latest.get(new Name(site, hold)));
+    check(fact.status.isOpen(), "overspent: a closed hold has timed out");
+    check(nowMillis >= fact.deadlineMillis, "lost: a hold has timed out early");
+    close(fact, HoldStatus.TIMED_OUT, nowMillis);
+  }
+
+  private void close(Fact fact, HoldStatus status, long nowMillis) {
+    fact.status = status;
+    fact.closedMillis = nowMillis;
+    fact.closing = closings++;
+    count.accept("holds " + status.state());
+  }
+
+  /** It follows each of the site's entries. */
+  void checkSite(int site, long reserved, long nowMillis) {
+    check(reserved == reservedAt(1 << site), "books: what is reserved is not what is in holds");
+    for (Fact fact : facts) {
+      check(
+          fact.site != site || !fact.status.isOpen() || nowMillis < fact.deadlineMillis + 1_000,
+          "stall: a hold has not timed out");
+    }
+  }
+}

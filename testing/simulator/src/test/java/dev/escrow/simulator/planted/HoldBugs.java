@@ -1,0 +1,112 @@
+package dev.escrow.simulator.planted;
+
+import java.util.List;
+
+/** Mistakes in reserving rights, and in freeing them again. */
+final class HoldBugs {
+  private static final TestClass HOLD_ORACLE = new TestClass("ledger/HoldOracleTest");
+  private static final TestClass HOLDS = new TestClass("ledger/hold/HoldsTest");
+
+  static final List<Bug> ALL =
+      List.of(
+          new Bug(
+              "close-unreported",
+              "A barrier does not bring the news that a hold has closed",
+              "ledger/holder/Holdings",
+              "raise(row, UNREPORTED | HOLD_CLOSED);",
+              "raise(row, HOLD_CLOSED);",
+              HOLD_ORACLE),
+          new Bug(
+              "ceiling-outlives-hold",
+              "A refusal rests on a past ceiling that counted a hold which had closed",
+              "ledger/steward/Steward",
+              "report.holdClosed()",
+              "false",
+              HOLD_ORACLE),
+          new Bug(
+              "ceiling-omits-holds",
+              "Rights in holds count as available, so nothing is refused for want of them",
+              "ledger/steward/Book",
+              "remainder() - sum(members(), this::inHolds)",
+              "remainder()",
+              HOLD_ORACLE),
+          new Bug(
+              "fenced-holds-count",
+              "A fenced site's holds come off the ceiling as well as the remainder",
+              "ledger/steward/Book",
+              "sum(members(), this::inHolds)",
+              "sum(members() | site.topology.roster().fenced(), this::inHolds)",
+              HOLD_ORACLE),
+          new Bug(
+              "hold-compared",
+              "A hold's grant waits for the index to find a charge that is never made",
+              "ledger/model/Request",
+              "id.minted() || isHold()",
+              "id.minted()",
+              HOLD_ORACLE),
+          new Bug(
+              "hold-key-shared",
+              "A hold and a redemption of one ID are taken for each other's retries",
+              "ledger/model/RequestId",
+              "key.low() ^ 1",
+              "key.low()",
+              HOLD_ORACLE),
+          new Bug(
+              "capture-beside-ask",
+              "A capture charges an ID whose redemption waits for a grant",
+              "ledger/hold/Holds",
+              "redemptions.isBeingDecided(call.redemption().key())",
+              "false",
+              HOLDS),
+          new Bug(
+              "capture-charges-again",
+              "A capture charges an ID that its site has redeemed",
+              "ledger/hold/Holds",
+              "isPaid ? null : charge",
+              "charge",
+              HOLDS),
+          new Bug(
+              "capture-exceeds",
+              "A capture may take more than was held",
+              "ledger/hold/Holds",
+              "call.amount() > hold.units()",
+              "false",
+              HOLD_ORACLE),
+          new Bug(
+              "timer-outlives-hold",
+              "A hold that was closed times out too",
+              "ledger/hold/Holds",
+              "store.cancelTimer(hold); holdings.closeHold",
+              "holdings.closeHold",
+              HOLD_ORACLE),
+          new Bug(
+              "timeout-rounded-down",
+              "A hold times out up to a second early",
+              "ledger/hold/HoldStore",
+              "Math.ceilDiv(site.nowMillis, 1000)",
+              "site.nowSecond()",
+              HOLD_ORACLE),
+          new Bug(
+              "extension-shortens",
+              "An extension can shorten a hold",
+              "ledger/hold/Holds",
+              "deadline > hold.deadlineSecond()",
+              "true",
+              HOLD_ORACLE),
+          new Bug(
+              "open-hold-forgotten",
+              "An open hold's record expires like a closed one's",
+              "ledger/hold/HoldStore",
+              "Math.min(site.nowSecond() - keptSeconds, least(TimerQueue::oldestSecond))",
+              "site.nowSecond() - keptSeconds",
+              HOLDS),
+          new Bug(
+              "cut-off-outlives-hold",
+              "A kept cut_off is repeated after a site in reach has released enough",
+              "ledger/holder/Holdings",
+              "raise(row, COUNTED_WITH_HOLDS);",
+              "",
+              HOLDS));
+
+  private HoldBugs() {}
+}
