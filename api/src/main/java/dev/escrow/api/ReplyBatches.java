@@ -71,8 +71,13 @@ public final class ReplyBatches {
 
     /** Returns what was added since the last batch, which may be nothing, and starts the next. */
     public ReplyBatch take(
-        int leader, boolean ready, long nowNanos, Behind behind, long addedDelayNanos) {
-      batch.setSite(site).setNumber(number).setLeader(leader).setReady(ready);
+        int leader,
+        long fronts,
+        boolean ready,
+        long nowNanos,
+        Behind behind,
+        long addedDelayNanos) {
+      batch.setSite(site).setNumber(number).setLeader(leader).setFronts(fronts).setReady(ready);
       batch.setBehindNanos(behind.freshNanos()).setOverdueBehindNanos(behind.overdueNanos());
       ReplyBatch taken = batch.setNodeNanos(nowNanos).setAddedDelayNanos(addedDelayNanos).build();
       batch = ReplyBatch.newBuilder();
@@ -93,6 +98,7 @@ public final class ReplyBatches {
         batch.getSite(),
         batch.getNumber(),
         batch.getLeader(),
+        batch.getFronts(),
         batch.getReady(),
         batch.getNodeNanos(),
         new Behind(batch.getBehindNanos(), batch.getOverdueBehindNanos()),

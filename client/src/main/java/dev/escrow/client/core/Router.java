@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.api.NodeClock;
 import dev.escrow.api.NodeHint;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In a small site the leader is best, which saves a hop. The leader of a large one has enough to
  * do, and reading a call costs more than deciding it. So there every client uses the same few
- * followers, the <i>fronts</i>, which pass on many clients' calls in few messages.
+ * followers, the <i>fronts</i>, which the leader names. They pass on many clients' calls in few
+ * messages.
  *
  * <p>Failing those, any node will do that leads or can forward. During an election the choice is no
  * node: an attempt held here leaves the moment that there is a leader, while one forwarded to the
@@ -47,7 +49,12 @@ final class Router {
 
   private final List<Link> fronts = new ArrayList<>();
 
-  private int firstFront = Integer.MAX_VALUE;
+  /** The places in the list of the fronts, and of the nodes that would be fronts if they worked. */
+  private final BitSet dialled = new BitSet();
+
+  /** See {@link NodeHint#fronts}. */
+  private long named;
+
   private Link best;
   private Fitness bestFitness = Fitness.SILENT;
   private long lastServedNanos;
@@ -66,27 +73,44 @@ final class Router {
     chooseFronts();
   }
 
-  /** The square root of the site's size, since each front costs the leader messages. */
-  private int frontCount() {
-    int nodes = links.size();
-    return nodes < LARGE_SITE_NODES ? 0 : Math.max(MIN_FRONTS, (int) Math.sqrt(nodes));
+  private boolean isLargeSite() {
+    return links.size() >= LARGE_SITE_NODES;
   }
 
   /**
-   * The fronts are the last working followers of the list, because a leader takes its relays from
-   * the first half. The nodes passed over are still dialled, so that they resume when they can.
+   * Takes the fronts that the leader has named, and makes up for any that do not work with the last
+   * working followers of the list. The nodes passed over are still dialled, so that they resume
+   * when they can.
    */
   private void chooseFronts() {
+    NodeHint latest = best.hint();
+    named = latest == null || latest.fronts() == 0 ? named : latest.fronts();
     fronts.clear();
-    for (int node = links.size() - 1; node >= 0 && fronts.size() < frontCount(); node--) {
-      Link link = links.get(node);
-      NodeHint hint = link.hint();
-      if (hint == null ? !link.hasFailed() : hint.ready() && hint.leader() != hint.number()) {
-        fronts.add(link);
-      }
-      link.maybeOpen();
-      firstFront = node;
+    dialled.clear();
+    if (!isLargeSite()) {
+      return;
     }
+    links.stream().filter(this::isNamed).forEach(this::offerAsFront);
+    int wanted =
+        named != 0 ? Long.bitCount(named) : Math.max(MIN_FRONTS, (int) Math.sqrt(links.size()));
+    for (int node = links.size() - 1; node >= 0 && fronts.size() < wanted; node--) {
+      if (!isNamed(links.get(node))) {
+        offerAsFront(links.get(node));
+      }
+    }
+  }
+
+  private boolean isNamed(Link link) {
+    return link.number() < Long.SIZE && (named >>> link.number() & 1) != 0;
+  }
+
+  private void offerAsFront(Link link) {
+    NodeHint hint = link.hint();
+    if (hint == null ? !link.hasFailed() : hint.ready() && hint.leader() != hint.number()) {
+      fronts.add(link);
+    }
+    link.maybeOpen();
+    dialled.set(link.node);
   }
 
   /** Where the waiting attempts go now, or null if they should wait. */
@@ -174,7 +198,7 @@ final class Router {
       scout();
     } else if (open > 2) {
       links.stream()
-          .filter(link -> link != best && link.node < firstFront)
+          .filter(link -> link != best && !dialled.get(link.node))
           .filter(link -> link.isOpen() && link.unusedFor(UNUSED_NANOS))
           .findFirst()
           .ifPresent(Link::close);
@@ -208,7 +232,7 @@ final class Router {
       return Fitness.NOT_READY;
     }
     if (hint.leader() == hint.number()) {
-      return frontCount() == 0 ? Fitness.PREFERRED : Fitness.SERVES;
+      return isLargeSite() ? Fitness.SERVES : Fitness.PREFERRED;
     }
     if (hint.leader() < 0 || mayNotKnowOfLoss(link, hint.leader())) {
       return Fitness.LEADERLESS;

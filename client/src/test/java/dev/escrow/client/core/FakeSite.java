@@ -34,6 +34,9 @@ final class FakeSite implements Connector, Timers {
   Function<Call, Reply> decide = call -> YES;
   long decisionMillis;
 
+  /** The fronts that every node names, a bit each. */
+  long fronts;
+
   /** Each call that a node reads takes this much of its one core, whatever the answer. */
   long callNanos;
 
@@ -205,7 +208,7 @@ final class FakeSite implements Connector, Timers {
       busyUntilNanos = nowNanos + busyNanos;
       long clockNanos = nowNanos + busyNanos + clockOffsetNanos;
       Behind behind = Behind.NONE.plus(behindNanos);
-      var hint = new NodeHint(site, number, leader, ready, clockNanos, behind, 0);
+      var hint = new NodeHint(site, number, leader, fronts, ready, clockNanos, behind, 0);
       schedule(busyNanos + MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;

@@ -53,6 +53,27 @@ class LargeSiteTest {
     assertThat(answeredBy).containsOnly(13, 14, 15, 19);
   }
 
+  @Test
+  void callsMoveToTheFrontsThatTheLeaderNames() {
+    callEachMilli(100);
+    site.fronts = 1 << 2 | 1 << 5 | 1 << 7 | 1 << 11 | 1 << 19;
+    callEachMilli(100);
+    assertThat(answeredBy).hasSize(200);
+
+    answeredBy.clear();
+    callEachMilli(100);
+    assertThat(answeredBy).containsOnly(2, 5, 7, 11, 19);
+  }
+
+  @Test
+  void theLastFollowersStandInForNamedFrontsThatAreDownOrUnlisted() {
+    site.node(5).kill();
+    site.fronts = 1 << 2 | 1 << 5 | 1 << 7 | 1L << 40;
+    site.runMillis(500);
+    callEachMilli(100);
+    assertThat(answeredBy).hasSize(100).containsOnly(2, 7, 18, 19);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {16, 17, 18, 19})
   void aRetryAvoidsTheFrontThatLeftItsCallUndecided(int faulty) {

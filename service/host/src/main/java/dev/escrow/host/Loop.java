@@ -24,6 +24,12 @@ public interface Loop {
    */
   double idleProcessors();
 
+  /**
+   * The processor time that this machine takes for a fixed piece of work, or 0 if that is not known
+   * yet. It serves only to compare machines, and changes only when the difference lasts.
+   */
+  int referenceNanos();
+
   /** Runs the task after those already queued. */
   void execute(Runnable task);
 

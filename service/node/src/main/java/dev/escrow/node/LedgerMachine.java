@@ -125,6 +125,11 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
+  public boolean hasOtherDuty() {
+    return node.indexes().isHomeNode();
+  }
+
+  @Override
   public long imageBytes() {
     return ledger.imageBytes();
   }

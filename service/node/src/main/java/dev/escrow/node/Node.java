@@ -298,6 +298,11 @@ public final class Node {
     return log.leader();
   }
 
+  /** See {@link ReplicatedLog#fronts}. */
+  public long fronts() {
+    return log.fronts();
+  }
+
   public boolean serving() {
     return log.ready() && !ledger().stopped();
   }

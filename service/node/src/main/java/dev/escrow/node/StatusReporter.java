@@ -101,6 +101,7 @@ final class StatusReporter {
             && !log.shortOfDisk()
             && node.hadLeaderWithin(UNREADY_AFTER_NANOS),
         log.leader(),
+        log.fronts(),
         log.term(),
         progress,
         reach,

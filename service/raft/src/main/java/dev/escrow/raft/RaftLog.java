@@ -28,6 +28,7 @@ import dev.escrow.raft.recovery.Vouching;
 import dev.escrow.raft.replication.Applier;
 import dev.escrow.raft.replication.Following;
 import dev.escrow.raft.replication.Leadership;
+import dev.escrow.raft.replication.OwnMachine;
 import dev.escrow.raft.replication.Relay;
 import dev.escrow.raft.snapshot.CatchUp;
 import dev.escrow.raft.snapshot.CatchUpSource;
@@ -141,6 +142,7 @@ public final class RaftLog implements ReplicatedLog {
   private final CatchUp catchUp;
   private final CatchUpSource catchUpSource;
   private final Relay relay;
+  private final OwnMachine ownMachine;
   private final Following following;
   private final Departures departures;
   private final Obstacles obstacles;
@@ -156,6 +158,7 @@ public final class RaftLog implements ReplicatedLog {
   private long ticks;
   private long handOverDeadlineTick;
   private long heardNanos;
+  private Members fronts = Members.NONE;
 
   /**
    * The founders are the members of a site whose log is still empty. Name every node that it has
@@ -196,8 +199,11 @@ public final class RaftLog implements ReplicatedLog {
     elections = new Elections(peers, replica, syncer, recovery, consensus, random);
     catchUp = new CatchUp(host, machine, peers, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints, recovery::run);
+    ownMachine = new OwnMachine(host.loop(), replica, machine);
     relay = new Relay(peers, host.loop());
-    following = new Following(peers, replica, syncer, consensus, recovery, catchUp, relay, machine);
+    following =
+        new Following(
+            peers, replica, syncer, consensus, recovery, catchUp, relay, machine, ownMachine);
     departures = new Departures(replica, this.founders);
     obstacles = new Obstacles(replica, recovery, rivals, following);
   }
@@ -253,6 +259,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public int leader() {
     return announced.leader();
+  }
+
+  @Override
+  public long fronts() {
+    return Departures.bitsOf((leadership == null ? fronts : leadership.fronts()).nodes());
   }
 
   @Override
@@ -456,6 +467,9 @@ public final class RaftLog implements ReplicatedLog {
     if (hasLeft(from) && !(message instanceof Message.RollCall)) {
       return; // A node that has left may ask how the site stands, but has no say in it.
     }
+    if (message instanceof Message.Relayed relayed && relayed.append().term() >= replica.term()) {
+      fronts = relayed.fronts();
+    }
     switch (message) {
       case Append append -> follow(from, from, append);
       case Message.Relayed relayed when from == relayed.leader() -> {
@@ -643,6 +657,7 @@ public final class RaftLog implements ReplicatedLog {
         elections.awaitSuccessor(leadership.openingTicks());
       }
       leadership = null;
+      ownMachine.stoppedLeading();
       if (ousted) {
         elections.noteMistake();
         peers.sendAll(replica.members().nodes(), new Message.Deposed());
@@ -650,7 +665,8 @@ public final class RaftLog implements ReplicatedLog {
     } else if (leadership == null && consensus.isLeader()) {
       boolean afterOutage = !recovery.caughtUp() && !replica.committed().equals(Position.ORIGIN);
       leadership =
-          new Leadership(peers, replica, syncer, consensus, vouching, host.loop(), afterOutage);
+          new Leadership(
+              peers, replica, syncer, consensus, vouching, host.loop(), ownMachine, afterOutage);
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }
 

@@ -15,6 +15,7 @@ import dev.escrow.raft.model.EntryBatch;
 import dev.escrow.raft.model.Frame;
 import dev.escrow.raft.model.HardState;
 import dev.escrow.raft.model.Lineage;
+import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.Manifest;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Membership;
@@ -78,7 +79,8 @@ class DecodersTest {
             300,
             299,
             DiskSpace.LOW,
-            new byte[] {7}),
+            new byte[] {7},
+            new MachineReport(90_000, true)),
         new Message.RequestVote(Message.Poll.SUCCESSION, 9, -2, HERE),
         new Message.Vote(Message.Poll.ELECTION, 9, -3, true, 5, RUNS),
         new Message.Known(9, RUNS),

@@ -76,7 +76,7 @@ public final class Site {
     return new TreeSet<>(IntStream.range(from, until).boxed().toList());
   }
 
-  Site found() {
+  public Site found() {
     start(founders);
     awaitRecovery();
     return this;

@@ -222,6 +222,7 @@ public final class ScriptedNode implements Backend, AdminApi {
     return new NodeStatus(
         ready,
         leader,
+        0,
         3,
         progress,
         Map.of("fra", Reach.UP),

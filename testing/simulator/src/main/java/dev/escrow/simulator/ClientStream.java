@@ -134,6 +134,7 @@ final class ClientStream implements Connector.Connection {
               target.siteName(),
               target.machine().id().number(),
               running.node().leaderNumber(),
+              running.node().fronts(),
               running.node().serving(),
               running.loop().nanos(),
               running.node().behind(),

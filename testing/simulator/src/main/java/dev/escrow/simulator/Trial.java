@@ -20,10 +20,15 @@ public record Trial(int nodes, long seed, long rate, JsonNode report) {
   private static final double MAX_P999_MS = 150;
 
   private static final double MIN_SERVED_SHARE = 0.98;
+  private static final double MAX_FOLLOWER_SHARE = 0.98;
 
-  /** Whether the site kept up with the calls, and answered them soon enough. */
+  /** Whether every node kept up with the calls, and the site answered them soon enough. */
   public boolean isCarried() {
-    return served() >= MIN_SERVED_SHARE * rate && waitMs("p999") <= MAX_P999_MS;
+    return served() >= MIN_SERVED_SHARE * rate
+        && waitMs("p999") <= MAX_P999_MS
+        && roles()
+            .propertyStream()
+            .allMatch(role -> role.getKey().equals("leader") || keepsUp(role.getValue()));
   }
 
   public static String csvHeader() {
@@ -88,6 +93,11 @@ public record Trial(int nodes, long seed, long rate, JsonNode report) {
             Comparator.comparingDouble(
                 site -> site.valueStream().mapToDouble(Trial::busyShare).max().orElse(0)))
         .orElseThrow();
+  }
+
+  /** A majority commits without a follower that falls behind, so the waits would not show it. */
+  private static boolean keepsUp(JsonNode usage) {
+    return Math.max(busyShare(usage), usage.path("loop_share").asDouble()) <= MAX_FOLLOWER_SHARE;
   }
 
   private static double busyShare(JsonNode usage) {

@@ -60,25 +60,39 @@ final class Incarnation implements Loop, Network {
   }
 
   @Override
+  public int referenceNanos() {
+    return processor.referenceNanos();
+  }
+
+  @Override
   public double idleProcessors() {
     return processor.idleCores();
   }
 
   @Override
   public void execute(Runnable task) {
-    schedule(0, task);
+    world.add(0, taskOf(task));
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    world.add(
-        delayNanos > 0 ? Math.max(delayNanos, delayNanos + processor.taskNanos()) : 0,
-        new Task() {
-          @Override
-          void run() {
-            task.run();
-          }
-        });
+    if (delayNanos > 0) {
+      world.add(Math.max(delayNanos, delayNanos + processor.taskNanos()), taskOf(task));
+    } else if (processor.taskNanos() > 0) {
+      // A real loop reads what has arrived during this task before it looks at its timers.
+      world.schedule(processor.taskNanos(), () -> processor.onceReceived(taskOf(task)::happen));
+    } else {
+      execute(task);
+    }
+  }
+
+  private Task taskOf(Runnable task) {
+    return new Task() {
+      @Override
+      void run() {
+        task.run();
+      }
+    };
   }
 
   @Override

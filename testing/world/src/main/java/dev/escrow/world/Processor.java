@@ -21,6 +21,14 @@ public final class Processor {
 
   private static final long SAMPLE_NANOS = 100_000_000;
 
+  /** How long Linux lets a thread run on a machine with one core while another waits. */
+  private static final long TIME_SLICE_NANOS = 750_000;
+
+  private static final long REFERENCE_NANOS = 100_000;
+
+  /** A machine misjudges its speed by up to a tenth, where machines differ twofold. */
+  private static final double MAX_RANK_ERROR = 0.14;
+
   /** Stalls follow a Pareto distribution of shape 2 from the shortest, cut off at the longest. */
   private static final long SHORTEST_STALL_NANOS = 5_000_000;
 
@@ -43,6 +51,7 @@ public final class Processor {
   private final Hardware hardware;
   private final boolean charges;
   private final double slowness;
+  private final int referenceNanos;
   private final Core loopCore = new Core();
   private final Core networkCore;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
@@ -67,6 +76,15 @@ public final class Processor {
     hardware = world.hardware();
     charges = !hardware.isInstant();
     slowness = StrictMath.pow(hardware.speedRatio(), rank - 0.5);
+    double measuredRank =
+        rank
+            + new SplittableRandom(Double.doubleToLongBits(rank))
+                .nextDouble(-MAX_RANK_ERROR, MAX_RANK_ERROR);
+    referenceNanos =
+        (int)
+            (REFERENCE_NANOS
+                * hardware.workFactor()
+                * StrictMath.pow(hardware.speedRatio(), measuredRank - 0.5));
     networkCore = hardware.hasSecondCore() ? new Core() : loopCore;
     if (hardware.stallsPerSecond() > 0) scheduleStall(world.splitRandom());
   }
@@ -91,9 +109,20 @@ public final class Processor {
     networkCore.spend(activity, (long) (nanos * hardware.workFactor()));
   }
 
-  /** Charges for work that waits until all that has been charged so far is done. */
+  /**
+   * Charges for work that waits until all that has been charged so far is done. It takes a time
+   * slice at once, and then lets the other threads go first.
+   */
   public void workInBackground(Activity activity, long nanos) {
-    world.schedule(backlogNanos(), () -> workOffLoop(activity, nanos));
+    long sliceNanos = Math.min(nanos, TIME_SLICE_NANOS);
+    world.schedule(
+        backlogNanos(),
+        () -> {
+          workOffLoop(activity, sliceNanos);
+          if (nanos > sliceNanos) {
+            onceReceived(() -> runInTurn(() -> workInBackground(activity, nanos - sliceNanos)));
+          }
+        });
   }
 
   /** Charges for a message on a connection from outside the cluster, such as a client's. */
@@ -207,6 +236,11 @@ public final class Processor {
       busySinceSampleNanos = 0;
     }
     return Math.max(0, (hardware.hasSecondCore() ? 2 : 1) - busyCores);
+  }
+
+  /** See {@link dev.escrow.host.Loop#referenceNanos}. */
+  public int referenceNanos() {
+    return referenceNanos;
   }
 
   /** How long the present task has taken so far. It is zero between tasks. */

@@ -6,11 +6,13 @@ import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.model.Configuration;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part of its site's duplicate index: an {@link IndexReplica} for each slot. */
@@ -18,12 +20,20 @@ public final class IndexHost {
   /** Trimming the log and deleting a generation's files both take less than this. */
   private static final long SHED_AFTER_NANOS = SECONDS.toNanos(10);
 
+  /** A slot's first two sites get nearly all of its records. */
+  private static final int BUSY_READERS = 2;
+
   private final Host host;
   private final ReplicatedLog log;
   private final Supplier<Ledger> ledger;
   private final List<IndexReplica> replicas = new ArrayList<>();
   private final RecentEnds recentEnds = new RecentEnds();
   private @Nullable IndexRouter router;
+
+  // Whether this is a home node, and what that was worked out from.
+  private boolean isHomeNode;
+  private @Nullable Configuration homeConfiguration;
+  private List<Integer> homeMembers = List.of();
 
   // The leader that has last written to this node, and how many hops each has had from the other.
   private int leader = ReplicatedLog.NOBODY;
@@ -64,6 +74,26 @@ public final class IndexHost {
     router =
         new IndexRouter(host, log, ledger.get(), pipes, recentEnds, this::receiveLocally, onReport);
     return router;
+  }
+
+  /** Whether this is one of the nodes that hold a slot's index, in a site that keeps that slot. */
+  public boolean isHomeNode() {
+    Configuration latest = ledger.get().topology().configuration();
+    if (!latest.equals(homeConfiguration) || !log.members().equals(homeMembers)) {
+      homeConfiguration = latest;
+      homeMembers = log.members();
+      isHomeNode =
+          IntStream.range(0, replicas.size())
+              .filter(
+                  slot ->
+                      latest
+                          .ranking(slot)
+                          .limit(BUSY_READERS)
+                          .anyMatch(site -> site == host.self().site()))
+              .anyMatch(
+                  slot -> Bits.has(ReplicaChoice.home(slot, homeMembers), host.self().number()));
+    }
+    return isHomeNode;
   }
 
   public void stopLeading() {

@@ -132,12 +132,21 @@ final class ReplicaChoice {
    * so that a record which two of the three have stored is always found.
    */
   long missingForRecovery(int slot) {
-    long home = first(slot, REPLICAS, -1L);
+    long home = home(slot, members);
     long away = home & ~present;
     return 2 * Long.bitCount(away) < Long.bitCount(home) ? 0 : away;
   }
 
+  /** The slot's home nodes among these members, a bit each. */
+  static long home(int slot, List<Integer> members) {
+    return first(members, slot, REPLICAS, -1L);
+  }
+
   private long first(int slot, int count, long among) {
+    return first(members, slot, count, among);
+  }
+
+  private static long first(List<Integer> members, int slot, int count, long among) {
     return members.stream()
         .filter(node -> Bits.has(among, node))
         .sorted(ranking(slot))

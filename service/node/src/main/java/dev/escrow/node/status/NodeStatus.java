@@ -12,6 +12,7 @@ import java.util.Optional;
  * What a node knows of itself and its site.
  *
  * @param leader the number of the node believed to lead, or -1
+ * @param fronts see {@link ReplicatedLog#fronts}
  * @param reach how this site sees each member of the cluster, by name
  * @param addedDelayNanos see {@link Node#addedDelayNanos}
  * @param fenced the sites that are fenced
@@ -24,6 +25,7 @@ import java.util.Optional;
 public record NodeStatus(
     boolean ready,
     int leader,
+    long fronts,
     long term,
     ReplicatedLog.Progress progress,
     Map<String, Reach> reach,

@@ -194,6 +194,9 @@ public interface ReplicatedLog {
   /** The nodes that this log knows of and that cannot lead it, being no members: one bit each. */
   long departed();
 
+  /** The nodes that clients should call, one bit each, or none if no leader has named any. */
+  long fronts();
+
   Progress progress();
 
   /**

@@ -36,6 +36,11 @@ public interface StateMachine {
    */
   byte[] summary();
 
+  /** Whether this node has heavy work besides the log, so that others should lead and relay. */
+  default boolean hasOtherDuty() {
+    return false;
+  }
+
   /** About how much a checkpoint would have to write afresh, however little had changed. */
   long imageBytes();
 

@@ -6,15 +6,12 @@ import dev.escrow.raft.model.EntryBatch;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.model.Replica;
-import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.replication.Followers.Follower;
 import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Message.Append;
 import dev.escrow.raft.wire.Peers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +19,7 @@ import java.util.TreeMap;
 /**
  * How a leader's new entries reach its followers. In a large site its own link and core could not
  * serve them all, so they form groups, each served by one follower as its {@link Relay} (after
- * PigPaxos, Charapko et al., 2021). A relay has less else to do, so it sends twice as many copies.
+ * PigPaxos, Charapko et al., 2021). {@link Roles} chooses the relays.
  *
  * <p>A relay that fails only delays its group. Whoever has not been heard from gets heartbeats
  * directly, which show the leader what it lacks.
@@ -30,9 +27,6 @@ import java.util.TreeMap;
 final class FanOut {
   /** Up to this many followers, the extra hop costs more than it saves. */
   private static final int MAX_DIRECT = 6;
-
-  /** A majority must not hang on any one relay. */
-  private static final int MIN_GROUPS = 3;
 
   private static final int SILENT_TICKS = 3;
 
@@ -50,9 +44,7 @@ final class FanOut {
   private final Peers peers;
   private final Replica replica;
   private final Followers followers;
-
-  /** Each keeps its duty for as long as it can, since a change may reorder its group's entries. */
-  private final Map<Integer, Integer> relayByGroup = new HashMap<>();
+  private final Roles roles;
 
   private final ArrayDeque<Passage> passages = new ArrayDeque<>();
 
@@ -64,10 +56,11 @@ final class FanOut {
 
   private int askedSoFar;
 
-  FanOut(Peers peers, Replica replica, Followers followers) {
+  FanOut(Peers peers, Replica replica, Followers followers, Roles roles) {
     this.peers = peers;
     this.replica = replica;
     this.followers = followers;
+    this.roles = roles;
     due = replica.committed();
   }
 
@@ -81,7 +74,7 @@ final class FanOut {
       passages.clear();
       return;
     }
-    long copies = Math.ceilDiv(streaming.size(), groups());
+    long copies = Math.ceilDiv(streaming.size(), roles.groups());
     delayTicks =
         Math.min(MAX_DELAY_TICKS, copies * append.batch().bytes() / RELAYED_BYTES_PER_TICK);
     passages.add(new Passage(append.batch().last(), followers.now() + 2 + delayTicks));
@@ -89,47 +82,24 @@ final class FanOut {
 
   private void sendThroughRelays(List<Integer> streaming, Append append, long staleIndex) {
     if (streaming.size() <= MAX_DIRECT) {
-      relayByGroup.clear();
+      roles.dismissRelays();
       peers.sendAll(streaming, append);
       return;
     }
-    int groups = groups();
-    relayByGroup.keySet().removeIf(group -> group >= groups);
+    Map<Integer, Integer> relayByGroup =
+        roles.chooseRelays(streaming, node -> fit(node, staleIndex));
+    int groups = relayByGroup.size();
     Map<Integer, List<Integer>> nodesByRelay = new TreeMap<>();
-    for (int group = 0; group < groups; group++) {
-      relayByGroup.put(group, relayFor(group, streaming, staleIndex));
-      nodesByRelay.put(relayByGroup.get(group), new ArrayList<>());
-    }
+    relayByGroup.values().forEach(relay -> nodesByRelay.put(relay, new ArrayList<>()));
     for (int node : streaming) {
-      int relay = relays(node) ? node : requireNonNull(relayByGroup.get(node % groups));
+      int relay = roles.relays(node) ? node : requireNonNull(relayByGroup.get(node % groups));
       requireNonNull(nodesByRelay.get(relay)).add(node);
     }
     nodesByRelay.forEach(
         (relay, nodes) ->
-            peers.send(relay, new Message.Relayed(peers.self(), Members.of(nodes), append)));
-  }
-
-  /**
-   * Relays come from the first half of the working followers, because clients call the last ones.
-   * The middle of that half is best, since the very first nodes hear from other sites. A relay that
-   * seems unfit stays if no node is fit: the leader itself is then probably overworked.
-   */
-  private int relayFor(int group, List<Integer> streaming, long staleIndex) {
-    List<Integer> firstHalf = streaming.subList(0, streaming.size() / 2);
-    int current = relayByGroup.getOrDefault(group, ReplicatedLog.NOBODY);
-    if (firstHalf.contains(current) && fit(current, staleIndex)) {
-      return current;
-    }
-    int middle = firstHalf.get(firstHalf.size() / 2);
-    return streaming.stream()
-        .filter(node -> node == current || !relays(node))
-        .min(
-            Comparator.comparing((Integer node) -> !fit(node, staleIndex))
-                .thenComparing(node -> !firstHalf.contains(node))
-                .thenComparing(node -> node != current)
-                .thenComparing(node -> node % groups() != group)
-                .thenComparingInt(node -> Math.abs(node - middle)))
-        .orElseThrow();
+            peers.send(
+                relay,
+                new Message.Relayed(peers.self(), Members.of(nodes), roles.fronts(), append)));
   }
 
   /**
@@ -170,14 +140,6 @@ final class FanOut {
       asked.add(silent.get(Math.floorMod(askedSoFar++, silent.size())));
     }
     peers.sendAll(asked, heartbeat);
-  }
-
-  boolean relays(int node) {
-    return relayByGroup.containsValue(node);
-  }
-
-  private int groups() {
-    return Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
   }
 
   private boolean relayed() {

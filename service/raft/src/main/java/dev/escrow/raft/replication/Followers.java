@@ -2,6 +2,7 @@ package dev.escrow.raft.replication;
 
 import dev.escrow.raft.election.Elections;
 import dev.escrow.raft.model.DiskSpace;
+import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.ReplicatedLog;
@@ -34,6 +35,8 @@ final class Followers {
 
     DiskSpace space = DiskSpace.AMPLE;
     byte[] summary = {};
+    MachineReport machine = MachineReport.UNKNOWN;
+    long demotedTick = Long.MIN_VALUE / 2;
     long syncedIndex;
     long commitIndex;
     long heardTick;
@@ -87,6 +90,7 @@ final class Followers {
     follower.commitIndex = response.commitIndex();
     follower.space = response.space();
     follower.summary = response.summary();
+    follower.machine = response.machine();
     follower.heardTick = now;
     if (response.counts()) {
       follower.countedTick = now;

@@ -6,6 +6,7 @@ import dev.escrow.raft.consensus.Consensus;
 import dev.escrow.raft.election.Elections;
 import dev.escrow.raft.model.CrashVector;
 import dev.escrow.raft.model.EntryBatch;
+import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.recovery.Recovery;
@@ -38,6 +39,7 @@ public final class Following {
   private final CatchUp catchUp;
   private final Relay relay;
   private final StateMachine machine;
+  private final OwnMachine own;
   private int leader = NOBODY;
   private int leaderTerm;
 
@@ -68,8 +70,10 @@ public final class Following {
       Recovery recovery,
       CatchUp catchUp,
       Relay relay,
-      StateMachine machine) {
+      StateMachine machine,
+      OwnMachine own) {
     this.machine = machine;
+    this.own = own;
     this.relay = relay;
     this.peers = peers;
     this.replica = replica;
@@ -117,7 +121,8 @@ public final class Following {
             0,
             0,
             syncer.space(),
-            machine.summary()));
+            machine.summary(),
+            MachineReport.UNKNOWN));
   }
 
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
@@ -205,7 +210,8 @@ public final class Following {
             reportedIndex,
             commitIndex,
             syncer.space(),
-            machine.summary());
+            machine.summary(),
+            own.report());
     if (courier == leader) {
       peers.send(leader, response);
     } else if (courier == peers.self()) {

@@ -48,6 +48,9 @@ public final class Leadership {
   /** After an outage, the callers that were turned away come back within about this time. */
   private static final int RUSH_TICKS = 160;
 
+  /** A new leader keeps its place for 5 s, however slow its machine. */
+  private static final int SETTLED_TICKS = 200;
+
   /** A change of leader delays some callers, which is allowed only in a fault's first second. */
   private static final int SLOW_DISK_TICKS = 24;
 
@@ -69,6 +72,7 @@ public final class Leadership {
   private final Vouching vouching;
   private final Loop loop;
   private final Followers followers;
+  private final Roles roles;
   private final FanOut fanOut;
   private final Position opening;
   private final boolean afterOutage;
@@ -105,6 +109,7 @@ public final class Leadership {
       Consensus consensus,
       Vouching vouching,
       Loop loop,
+      OwnMachine own,
       boolean afterOutage) {
     this.peers = peers;
     this.replica = replica;
@@ -117,7 +122,8 @@ public final class Leadership {
     tickedNanos = loop.nanos();
     wokeNanos = tickedNanos - ABSENT_NANOS;
     followers = new Followers(peers.self(), replica);
-    fanOut = new FanOut(peers, replica, followers);
+    roles = new Roles(replica, followers, own);
+    fanOut = new FanOut(peers, replica, followers, roles);
     opening = replica.last();
     goalIndex = opening.index();
     Arrays.fill(recentCommits, replica.committed().index());
@@ -284,6 +290,7 @@ public final class Leadership {
     watchOwnDisk();
     openingTicks += established() ? 0 : 1;
     followers.tick();
+    roles.chooseFronts();
     resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;
     recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();
     stalledTicks =
@@ -312,7 +319,30 @@ public final class Leadership {
         && !paused()
         && replica.membership().equals(replica.committedMembership())) {
       changeMembers();
+      handOverToFasterMachine();
     }
+  }
+
+  public Members fronts() {
+    return roles.fronts();
+  }
+
+  /** It waits until the site is at rest from its election, and from any change of members. */
+  private void handOverToFasterMachine() {
+    if (followers.now() >= SETTLED_TICKS
+        && handOverTicksLeft == 0
+        && replica.members().equals(replica.membership().goal())
+        && roles.hasFasterLeader(committedAMomentAgo())) {
+      tryHandOver("another machine is faster");
+    }
+  }
+
+  /** Whatever the reason for a hand-over, the fastest machine spares the site a second one. */
+  private int chooseSuccessor() {
+    int fastest = roles.fastestSuccessor(committedAMomentAgo());
+    return fastest != ReplicatedLog.NOBODY
+        ? fastest
+        : followers.successor(replica.membership().goal());
   }
 
   /** Stops taking entries for a while and calls on a successor, if there is one. */
@@ -336,7 +366,7 @@ public final class Leadership {
         || replica.committed().index() < replica.lastIndex()) {
       return;
     }
-    successor = followers.successor(replica.membership().goal());
+    successor = chooseSuccessor();
     if (successor != ReplicatedLog.NOBODY) {
       nextUrgeTick = followers.now() + 2;
       peers.send(successor, new TimeoutNow(term(), replica.last()));
@@ -424,8 +454,8 @@ public final class Leadership {
             other ->
                 followers.streaming(other)
                     && followers.get(other).commitIndex > follower.commitIndex);
-    if (!sources.stream().allMatch(fanOut::relays)) {
-      sources.removeIf(fanOut::relays);
+    if (!sources.stream().allMatch(roles::relays)) {
+      sources.removeIf(roles::relays);
     }
     return sources.isEmpty() ? peers.self() : sources.get(Math.floorMod(++turn, sources.size()));
   }

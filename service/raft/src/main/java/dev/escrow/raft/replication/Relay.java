@@ -38,7 +38,9 @@ public final class Relay {
   public void passOn(Relayed relayed) {
     leader = relayed.leader();
     groupSize = relayed.group().size();
-    peers.sendAll(relayed.group().nodes(), new Relayed(leader, Members.NONE, relayed.append()));
+    peers.sendAll(
+        relayed.group().nodes(),
+        new Relayed(leader, Members.NONE, relayed.fronts(), relayed.append()));
   }
 
   public void gather(int node, AppendResponse response) {

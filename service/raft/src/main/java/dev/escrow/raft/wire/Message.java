@@ -4,6 +4,7 @@ import dev.escrow.raft.model.CrashVector;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.EntryBatch;
 import dev.escrow.raft.model.Lineage;
+import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.Manifest;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Membership;
@@ -44,7 +45,8 @@ public sealed interface Message {
       long syncedIndex,
       long commitIndex,
       DiskSpace space,
-      byte[] summary)
+      byte[] summary,
+      MachineReport machine)
       implements Message {}
 
   /**
@@ -58,8 +60,10 @@ public sealed interface Message {
 
   /**
    * The leader's entries by way of a relay. The relay's own copy names the group to pass it on to.
+   *
+   * @param fronts the nodes that clients should call
    */
-  record Relayed(int leader, Members group, Append append) implements Message {}
+  record Relayed(int leader, Members group, Members fronts, Append append) implements Message {}
 
   /** What a relay has gathered from its group. */
   record Reports(List<Report> gathered) implements Message {}

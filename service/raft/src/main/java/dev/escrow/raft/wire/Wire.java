@@ -7,6 +7,7 @@ import dev.escrow.raft.model.CrashVector;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.EntryBatch;
 import dev.escrow.raft.model.Lineage;
+import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.Manifest;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Position;
@@ -35,7 +36,7 @@ import java.util.Optional;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 public final class Wire {
-  public static final int VERSION = 8;
+  public static final int VERSION = 9;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 
@@ -93,6 +94,7 @@ public final class Wire {
       case Nothing m -> out.tag(14).word(m.ticket());
       case Relayed m -> {
         m.group().write(out.tag(15).count(m.leader()));
+        m.fronts().write(out);
         write(m.append(), out);
       }
       case Message.Deposed _ -> out.tag(18);
@@ -120,6 +122,7 @@ public final class Wire {
         .count(response.commitIndex())
         .count(response.space().ordinal())
         .blob(response.summary());
+    response.machine().write(out);
   }
 
   private static Append readAppend(Decoder in) {
@@ -137,7 +140,8 @@ public final class Wire {
         in.count(),
         in.count(),
         in.oneOf(DiskSpace.ALL),
-        in.blob());
+        in.blob(),
+        MachineReport.read(in));
   }
 
   public static Message decode(byte[] bytes) {
@@ -196,7 +200,8 @@ public final class Wire {
           new Offer(in.word(), in.count(), Manifest.read(in), CrashVector.read(in), in.flag());
       case 13 -> new Chunk(in.word(), in.blob());
       case 14 -> new Nothing(in.word());
-      case 15 -> new Relayed(Members.readNode(in), Members.read(in), readAppend(in));
+      case 15 ->
+          new Relayed(Members.readNode(in), Members.read(in), Members.read(in), readAppend(in));
       case 16 -> new ForRelay(readStanding(in));
       case 17 -> new Reports(in.all(() -> new Report(Members.readNode(in), readStanding(in))));
       case 18 -> new Message.Deposed();

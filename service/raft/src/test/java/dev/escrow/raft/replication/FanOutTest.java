@@ -38,7 +38,7 @@ class FanOutTest {
     }
   }
 
-  private static Set<Integer> observeRelays(Site site) {
+  static Set<Integer> observeRelays(Site site) {
     Set<Integer> relays = new TreeSet<>();
     Wires.Fault tap =
         site.world

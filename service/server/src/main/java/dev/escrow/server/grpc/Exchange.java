@@ -308,6 +308,7 @@ final class Exchange implements StreamObserver<CallBatch>, Ingress.Listener {
     ReplyBatch batch =
         replies.take(
             view.status().leader(),
+            view.status().fronts(),
             view.ready(),
             ingress.nanos(),
             session.behind(),

@@ -54,6 +54,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final ExecutorService readers = Executors.newWorkStealingPool(READERS);
 
   private final IdleProcessors idle = new IdleProcessors(PROCESSORS, readers);
+  private final MachineSpeed speed =
+      new MachineSpeed(readers, new MachineSpeed.Compression(), System.nanoTime());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnComing = new AtomicBoolean();
@@ -87,6 +89,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public boolean hasSpareProcessors() {
     return PROCESSORS >= AMPLE_PROCESSORS;
+  }
+
+  @Override
+  public int referenceNanos() {
+    return speed.referenceNanos(nanos());
   }
 
   @Override

@@ -74,6 +74,11 @@ public final class OfflineLoop implements Loop {
   }
 
   @Override
+  public int referenceNanos() {
+    return 0;
+  }
+
+  @Override
   public double idleProcessors() {
     return Runtime.getRuntime().availableProcessors();
   }

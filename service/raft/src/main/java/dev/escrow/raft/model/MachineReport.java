@@ -1,0 +1,27 @@
+package dev.escrow.raft.model;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+
+/**
+ * What a follower tells its leader of its machine, so that the fastest get the duties.
+ *
+ * @param referenceNanos see {@link dev.escrow.host.Loop#referenceNanos}
+ * @param ledLately whether it has led in the last few minutes. It may have stopped for a reason
+ *     that its speed does not show, such as a slow disk
+ */
+public record MachineReport(int referenceNanos, boolean ledLately) {
+  public static final MachineReport UNKNOWN = new MachineReport(0, false);
+
+  public boolean isMeasured() {
+    return referenceNanos > 0;
+  }
+
+  public void write(Encoder out) {
+    out.count(referenceNanos).flag(ledLately);
+  }
+
+  public static MachineReport read(Decoder in) {
+    return new MachineReport(in.below(Integer.MAX_VALUE), in.flag());
+  }
+}

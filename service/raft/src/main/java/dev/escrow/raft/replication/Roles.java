@@ -1,0 +1,191 @@
+package dev.escrow.raft.replication;
+
+import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
+
+import dev.escrow.raft.model.MachineReport;
+import dev.escrow.raft.model.Members;
+import dev.escrow.raft.model.Replica;
+import dev.escrow.raft.replication.Followers.Follower;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Gives a large site's duties to its fastest machines. Every node applies every entry, so a slow
+ * machine has no time left for more. The fastest leads, the next relay, and those after them are
+ * the <i>fronts</i>, which clients call. Where no machine has been measured, the last nodes are the
+ * fronts, and the relays come from the first half.
+ *
+ * <p>Roles are only the leader's advice, and are not logged. A wrong choice costs time, never an
+ * answer, and the next leader comes to the same choice from the same reports. See
+ * journal/roles-by-speed.md.
+ */
+final class Roles {
+  /** A smaller site has no fronts or relays, and its clients call the leader. */
+  static final int LARGE_SITE_NODES = 8;
+
+  /** A majority must not hang on any one relay. */
+  private static final int MIN_GROUPS = 3;
+
+  private static final int NODES_PER_FRONT = 3;
+  private static final int MIN_FRONTS = 4;
+
+  /** Each front costs the leader a few packets for every entry. */
+  private static final int MAX_FRONTS = 7;
+
+  /** A change of leader holds callers up for a moment, so it must gain at least this factor. */
+  private static final double LEAST_GAIN_TO_LEAD = 1.25;
+
+  /** A fast relay that has failed its group ranks last for 30 s, or it would be back at once. */
+  private static final int DEMOTED_TICKS = 1_200;
+
+  private static final long UNMEASURED = Integer.MAX_VALUE;
+  private static final long DEMOTED = Long.MAX_VALUE;
+
+  private final Replica replica;
+  private final Followers followers;
+  private final OwnMachine own;
+  private final Map<Integer, Integer> relayByGroup = new HashMap<>();
+  private Members fronts = Members.NONE;
+
+  // When the relays were last compared with the other nodes, and who those were.
+  private long reviewedTick = -1;
+  private List<Integer> reviewedNodes = List.of();
+
+  Roles(Replica replica, Followers followers, OwnMachine own) {
+    this.replica = replica;
+    this.followers = followers;
+    this.own = own;
+  }
+
+  /** The leader has more else to do than a relay has, so it sends half as many copies. */
+  int groups() {
+    return Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
+  }
+
+  Members fronts() {
+    return fronts;
+  }
+
+  void chooseFronts() {
+    if (!isLarge()) {
+      fronts = Members.NONE;
+      return;
+    }
+    List<Integer> healthy = followers.members(followers::healthy);
+    List<Integer> kept =
+        healthy.stream()
+            .filter(node -> rank(node) < UNMEASURED)
+            .sorted(Comparator.comparingLong(this::rank))
+            .limit(groups())
+            .toList();
+    fronts =
+        Members.of(
+            healthy.reversed().stream()
+                .sorted(
+                    Comparator.comparing((Integer node) -> kept.contains(node))
+                        .thenComparingLong(this::rank))
+                .limit(
+                    Math.clamp(replica.members().size() / NODES_PER_FRONT, MIN_FRONTS, MAX_FRONTS))
+                .toList());
+  }
+
+  /**
+   * Returns each group's relay. Among equals the present one stays, since a change may reorder its
+   * group's entries.
+   *
+   * @param streaming the followers that take entries
+   * @param fit whether a follower has kept up well enough to relay
+   */
+  Map<Integer, Integer> chooseRelays(List<Integer> streaming, Predicate<Integer> fit) {
+    boolean reviewed = reviewedTick == followers.now() && streaming.equals(reviewedNodes);
+    reviewedTick = followers.now();
+    reviewedNodes = streaming;
+    int groups = groups();
+    relayByGroup.keySet().removeIf(group -> group >= groups);
+    for (int group = 0; group < groups; group++) {
+      int current = relayByGroup.getOrDefault(group, NOBODY);
+      boolean failing = current != NOBODY && !fit.test(current);
+      if (failing && 2 * streaming.stream().filter(fit).count() > streaming.size()) {
+        followers.get(current).demotedTick = followers.now();
+      }
+      if (!reviewed || failing || current == NOBODY) {
+        relayByGroup.put(group, bestRelay(group, current, streaming, fit));
+      }
+    }
+    return relayByGroup;
+  }
+
+  /**
+   * Among equals the middle of the first half is best, since the very first nodes hear from other
+   * sites. If no node is fit, the leader itself is probably overworked, and the choice stands.
+   */
+  private int bestRelay(int group, int current, List<Integer> streaming, Predicate<Integer> fit) {
+    int endOfHalf = streaming.get(streaming.size() / 2);
+    int middle = streaming.get(streaming.size() / 2 / 2);
+    return streaming.stream()
+        .filter(node -> node == current || !relays(node))
+        .min(
+            Comparator.comparing((Integer node) -> !fit.test(node))
+                .thenComparing(fronts::contains)
+                .thenComparingLong(this::rank)
+                .thenComparing(node -> node >= endOfHalf)
+                .thenComparing(node -> node != current)
+                .thenComparing(node -> node % groups() != group)
+                .thenComparingInt(node -> Math.abs(node - middle)))
+        .orElseThrow();
+  }
+
+  void dismissRelays() {
+    relayByGroup.clear();
+  }
+
+  boolean relays(int node) {
+    return relayByGroup.containsValue(node);
+  }
+
+  /** Whether a follower is so much faster than this leader that it should take over. */
+  boolean hasFasterLeader(long staleIndex) {
+    int best = fastestSuccessor(staleIndex);
+    return best != NOBODY
+        && LEAST_GAIN_TO_LEAD * (double) rank(best) <= own.report().referenceNanos();
+  }
+
+  /**
+   * The fastest follower that may be asked to lead, or nobody.
+   *
+   * @param staleIndex one that has synced less than this is too slow
+   */
+  int fastestSuccessor(long staleIndex) {
+    return followers.members(node -> mayLead(node, staleIndex)).stream()
+        .min(Comparator.comparingLong(this::rank))
+        .orElse(NOBODY);
+  }
+
+  private boolean mayLead(int node, long staleIndex) {
+    Follower follower = followers.get(node);
+    return rank(node) < UNMEASURED
+        && followers.healthy(node)
+        && !follower.machine.ledLately()
+        && follower.failedHandOvers == 0
+        && follower.syncedIndex >= staleIndex
+        && replica.membership().goal().contains(node);
+  }
+
+  /** Lower is better. */
+  private long rank(int node) {
+    Follower follower = followers.get(node);
+    MachineReport machine = follower.machine;
+    if (!machine.isMeasured()) {
+      return UNMEASURED;
+    }
+    boolean demoted = followers.now() - follower.demotedTick < DEMOTED_TICKS;
+    return demoted ? DEMOTED : machine.referenceNanos();
+  }
+
+  private boolean isLarge() {
+    return replica.members().size() >= LARGE_SITE_NODES;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.escrow.raft.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.raft.Site;
+import dev.escrow.world.Hardware;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Tag("long")
+class RolesTest {
+  /** The slowest of these machines take four times as long as the fastest. */
+  private static final Hardware UNEVEN = new Hardware(false, 10_000, 1_500, 0, 0, 1, 4, 0);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theFastestMachinesLeadAndRelayAndTheNextAreFronts(long seed) {
+    Site site = unevenSite(seed, 20);
+    site.runMillis(6_000);
+
+    List<Integer> followers = byMeasuredSpeed(site, site.followers());
+    assertThat(1.25 * figure(site, followers.getFirst()))
+        .isGreaterThan(figure(site, site.leader()));
+    assertThat(FanOutTest.observeRelays(site)).hasSameElementsAs(followers.subList(0, 3));
+    for (int node : site.wanted()) {
+      assertThat(fronts(site, node)).hasSameElementsAs(followers.subList(3, 9));
+    }
+  }
+
+  @Test
+  void aFrontThatDiesIsReplacedByTheNextFastestFollower() {
+    Site site = unevenSite(1, 20);
+    site.runMillis(6_000);
+    List<Integer> followers = byMeasuredSpeed(site, site.followers());
+
+    site.machine(followers.get(3)).kill();
+    site.runMillis(600);
+
+    assertThat(fronts(site, site.leader())).hasSameElementsAs(followers.subList(4, 10));
+  }
+
+  @Test
+  void aFastRelayThatHasStalledDoesNotRelayAgainForHalfAMinute() {
+    Site site = unevenSite(1, 20);
+    site.runMillis(6_000);
+    int relay = byMeasuredSpeed(site, site.followers()).getFirst();
+
+    site.machine(relay).pause();
+    site.runMillis(200);
+    site.machine(relay).resume();
+    site.runMillis(25_000);
+    assertThat(FanOutTest.observeRelays(site)).hasSize(3).doesNotContain(relay);
+
+    site.runMillis(6_000);
+    assertThat(FanOutTest.observeRelays(site)).contains(relay);
+  }
+
+  @Test
+  void fastMachinesWithSlowDisksAreEachGivenTheLeadAtMostOnce() {
+    Site site = unevenSite(1, 9);
+    List<Integer> fastest = byMeasuredSpeed(site, List.copyOf(site.wanted())).subList(0, 3);
+    fastest.forEach(node -> site.disk(node).slowDown(60_000_000));
+
+    List<Integer> leaders = leadersDuring(site, 60);
+
+    assertThat(leaders.stream().filter(fastest::contains)).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(site.leader()).isNotIn(fastest);
+  }
+
+  @Test
+  void aSiteOfSevenKeepsASlowLeader() {
+    Site site = unevenSite(1, 7);
+    int slowest = byMeasuredSpeed(site, List.copyOf(site.wanted())).getLast();
+    for (int tries = 0; tries < 50 && site.leader() != slowest; tries++) {
+      int leader = site.leader();
+      site.machine(leader).pause();
+      site.runMillis(1_500);
+      site.machine(leader).resume();
+      site.runMillis(500);
+    }
+
+    assertThat(leadersDuring(site, 10)).containsExactly(slowest);
+    assertThat(fronts(site, slowest)).isEmpty();
+  }
+
+  private static Site unevenSite(long seed, int size) {
+    var site = new Site(seed, size);
+    site.world.setHardware(UNEVEN);
+    return site.found();
+  }
+
+  private static List<Integer> leadersDuring(Site site, int seconds) {
+    List<Integer> leaders = new ArrayList<>();
+    for (int step = 0; step < 20 * seconds; step++) {
+      int leader = site.leader();
+      if (leader >= 0 && (leaders.isEmpty() || leaders.getLast() != leader)) {
+        leaders.add(leader);
+      }
+      site.runMillis(50);
+    }
+    return leaders;
+  }
+
+  private static List<Integer> byMeasuredSpeed(Site site, List<Integer> nodes) {
+    return nodes.stream().sorted(Comparator.comparingDouble(node -> figure(site, node))).toList();
+  }
+
+  private static double figure(Site site, int node) {
+    return site.machine(node).processor().referenceNanos();
+  }
+
+  private static Set<Integer> fronts(Site site, int node) {
+    long bits = site.log(node).fronts();
+    return Set.copyOf(
+        IntStream.range(0, Long.SIZE).filter(n -> (bits >>> n & 1) != 0).boxed().toList());
+  }
+}
