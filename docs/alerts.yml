@@ -90,14 +90,14 @@ groups:
           action: Read its log. While the rest of its site is well, it can start on an empty disk.
 
       - alert: EscrowIdsOutgrowMemory
-        # Each new ID costs the leader this many reads. At a steady rate they take hours to double.
+        # Each new ID costs this node up to so many reads. At a steady rate they take hours to double.
         # The figure leaves out the reads of the duplicate index.
         expr: escrow_id_expected_reads > 0.4 and escrow_id_filters_loading == 0
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: "The request IDs of {{ $labels.instance }} are outgrowing its memory"
-          action: Run `escrow size`. Add memory, to one node at a time.
+          action: Run `escrow size`. Add nodes, or add memory to one node at a time.
 
       - alert: EscrowSlowAnswers
         expr: >-

@@ -11,6 +11,7 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.local.Rehearsal;
 import dev.escrow.node.Node;
+import dev.escrow.node.lookup.Ownership;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.server.Logging;
 import dev.escrow.server.NodeBackend;
@@ -168,7 +169,7 @@ final class NodeCommand implements Callable<Void> {
       LoggerFactory.getLogger(Server.class)
           .info("This node has no start-up cache, so it starts slowly; run: escrow train");
     }
-    reportCapacity(file);
+    reportCapacity(file, file.find(name).site());
     var editions = new Editions(config, file, file.find(name));
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));
@@ -184,11 +185,13 @@ final class NodeCommand implements Callable<Void> {
     return new NodeBackend(node);
   }
 
-  private void reportCapacity(ClusterFile file) {
+  private void reportCapacity(ClusterFile file, int site) {
+    int slices = Ownership.sliceCount(file.cluster().members().get(site).size());
     long keptSeconds = IdKind.MINTED.keptSeconds(file.topology().retentionSeconds());
     long filterBytes = Store.Settings.DEFAULTS.filterBytes();
     long diskBytes = data.toFile().getTotalSpace();
-    long byMemory = Sizing.highestRate(keptSeconds, sizing -> sizing.fitsMemory(filterBytes));
+    long byMemory =
+        Sizing.highestRate(keptSeconds, sizing -> sizing.fitsMemory(filterBytes, slices));
     long byDisk = Sizing.highestRate(keptSeconds, sizing -> sizing.diskBytes() <= diskBytes);
     var log = LoggerFactory.getLogger(Server.class);
     log.info(

@@ -2,6 +2,8 @@ package dev.escrow.cli;
 
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.lookup.Ownership;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
     name = "size",
     description = "Work out the memory and disk that each node of a site needs for request IDs.",
     showDefaultValues = true,
-    footer = {"", "Example: ./escrow size --rate 107000 --average 56000"})
+    footer = {"", "Example: ./escrow size --nodes 20 --rate 80000 --average 42000"})
 final class SizeCommand implements Runnable {
   /** The launcher's share of a machine's memory for the heap. */
   private static final double HEAP_SHARE = 0.75;
@@ -25,6 +27,7 @@ final class SizeCommand implements Runnable {
   private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
 
   private record Needs(
+      int slices,
       long ids,
       long diskBytes,
       long moreDiskBytesIfOwnIds,
@@ -37,6 +40,12 @@ final class SizeCommand implements Runnable {
       paramLabel = "N",
       description = "The site's own redemptions a second, at its peak.")
   double rate;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "The site's nodes. From 9 on, they divide the IDs' filters among them.")
+  int nodes = 3;
 
   @Option(
       names = "--average",
@@ -78,6 +87,9 @@ final class SizeCommand implements Runnable {
       throw new IllegalArgumentException(
           "the rate and retention must be positive, and the average no more than the rate");
     }
+    if (nodes < 1 || nodes > Cluster.MAX_NODES_PER_SITE) {
+      throw new IllegalArgumentException("--nodes must be from 1 to " + Cluster.MAX_NODES_PER_SITE);
+    }
     if (!(stewarded >= 0 && copied >= 0)) {
       throw new IllegalArgumentException("--stewarded and --copied must not be negative");
     }
@@ -99,15 +111,20 @@ final class SizeCommand implements Runnable {
           "Add %,d GB for the duplicate indexes, on any node that may hold them all.%n%n"
               .formatted(Math.ceilDiv(indexBytes, 1_000_000_000)));
     }
-    text.append("Memory   Reads for each ID   Reads a second at the leader");
+    if (slices() > 1) {
+      text.append(
+          "Each node keeps the filters of one of %d slices. The reads are those of a slice's last owner.%n%n"
+              .formatted(slices()));
+    }
+    text.append("Memory   Reads for each ID   Reads a second at one node");
     for (Machine m : machines) {
       text.append(
-          "%n%2d GiB %19.3f %,30d   %s"
+          "%n%2d GiB %19.3f %,28d   %s"
               .formatted(
                   m.memoryGib, m.readsPerId, m.readsPerSecond, m.enough ? "enough" : "too little"));
     }
     output.print(
-        new Needs(sizing.ids(), sizing.diskBytes(), listBytes, indexBytes, machines),
+        new Needs(slices(), sizing.ids(), sizing.diskBytes(), listBytes, indexBytes, machines),
         text.toString());
   }
 
@@ -125,6 +142,10 @@ final class SizeCommand implements Runnable {
     return average > 0 ? peak * average / rate : peak;
   }
 
+  private int slices() {
+    return Ownership.sliceCount(nodes);
+  }
+
   private long ownKeptSeconds() {
     return IdKind.OWN.keptSeconds(retentionSeconds());
   }
@@ -132,8 +153,8 @@ final class SizeCommand implements Runnable {
   private Machine machine(Sizing sizing, int memoryGib) {
     long heapBytes = (long) (HEAP_SHARE * ((long) memoryGib << 30));
     long records = (long) (averaged(stewarded) * ownKeptSeconds());
-    Sizing.Reads each = sizing.reads(Store.Settings.filterBytesIn(heapBytes), records);
-    long reads = Math.round(rate * each.perId() + stewarded * each.perRecord());
+    Sizing.Reads each = sizing.reads(Store.Settings.filterBytesIn(heapBytes), slices(), records);
+    long reads = Math.round(rate / slices() * each.perId() + stewarded * each.perRecord());
     return new Machine(memoryGib, each.perId(), reads, reads <= Sizing.MOST_READS_PER_SECOND);
   }
 }

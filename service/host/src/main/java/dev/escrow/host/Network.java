@@ -73,7 +73,9 @@ public interface Network {
     /** A busy node's beacons, as notes that need no UDP. See {@link Network#beaconWhileBusy}. */
     BUSY,
     /** Between a site's leader and the nodes that hold its duplicate index. */
-    INDEX;
+    INDEX,
+    /** Questions about request IDs to the nodes that keep their filters, and the replies. */
+    LOOKUPS;
 
     /** Such a message is never resent, so one that is lost holds up no other. */
     public boolean isDatagram() {
@@ -83,7 +85,7 @@ public interface Network {
     public boolean crossesSites() {
       return switch (this) {
         case SITES, BEACON, EXPRESS, VOUCHING, DETOUR, DETOUR_DATAGRAM, BUSY -> true;
-        case LOG, CATCH_UP, CALLS, PULSE, INDEX -> false;
+        case LOG, CATCH_UP, CALLS, PULSE, INDEX, LOOKUPS -> false;
       };
     }
   }

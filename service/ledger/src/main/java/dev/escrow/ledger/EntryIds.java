@@ -1,5 +1,7 @@
 package dev.escrow.ledger;
 
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
 import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.channel.MessageCodec;
 import dev.escrow.ledger.context.Entry;
@@ -16,6 +18,7 @@ import dev.escrow.ledger.state.LedgerStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that the ledger will look up on its {@link LedgerStorage} when it applies some frames
@@ -28,23 +31,36 @@ public final class EntryIds {
   private final List<Key> purchases = new ArrayList<>();
   private final List<Key> holds = new ArrayList<>();
 
+  public EntryIds() {}
+
   public EntryIds(List<Frame> frames, List<Request> requests, List<IndexReport> reports) {
     for (Frame frame : frames) {
       frame.records().forEach(record -> MessageCodec.skim(record, this::add));
     }
     reports.forEach(this::add);
-    for (Request request : requests) {
-      RequestId id = request.id();
-      if (id != null) {
-        of(IdKind.of(request, id)).add(id.key());
-      } else if (request instanceof Request.HoldCall call) {
-        add(call);
-      }
+    requests.forEach(this::add);
+  }
+
+  public void add(Request request) {
+    RequestId id = request.id();
+    if (id != null) {
+      of(IdKind.of(request, id)).add(id.key());
+    } else if (request instanceof Request.HoldCall call) {
+      add(call);
     }
   }
 
   public static EntryIds of(Entry entry) {
     return new EntryIds(entry.frames(), entry.requests(), entry.indexReports());
+  }
+
+  /**
+   * A key with the prefix of all the request's keys, or null if it has none of a {@linkplain
+   * IdKind#isSliced sliced} kind.
+   */
+  public static @Nullable Key slicedKeyOf(Request request) {
+    RequestId id = request instanceof Request.HoldCall call ? call.redemption() : request.id();
+    return id != null && IdKind.of(request, id).isSliced() ? id.key() : null;
   }
 
   private void add(Request.HoldCall call) {
@@ -72,6 +88,21 @@ public final class EntryIds {
 
   public void addAll(EntryIds more) {
     IdKind.ALL.forEach(kind -> of(kind).addAll(more.of(kind)));
+  }
+
+  public int size() {
+    return IdKind.ALL.stream().mapToInt(kind -> of(kind).size()).sum();
+  }
+
+  public Encoder encode(Encoder out) {
+    IdKind.ALL.forEach(kind -> out.all(of(kind), key -> key.encode(out)));
+    return out;
+  }
+
+  public static EntryIds decode(Decoder in) {
+    var ids = new EntryIds();
+    IdKind.ALL.forEach(kind -> in.repeat(() -> ids.of(kind).add(Key.decode(in))));
+    return ids;
   }
 
   public List<Key> of(IdKind kind) {

@@ -9,10 +9,10 @@ import dev.escrow.ledger.EntryIds;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.node.leader.EntryBatcher;
-import dev.escrow.node.leader.IdPrefetch;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
 import dev.escrow.node.leader.ReplicaSummary;
+import dev.escrow.node.lookup.IdPrefetch;
 import dev.escrow.node.request.OtherClock;
 import dev.escrow.node.request.SeenEntries;
 import dev.escrow.node.request.Translator;
@@ -163,6 +163,7 @@ final class LedgerMachine implements StateMachine {
     seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
     translator.learnSites(ledger.topology().sites());
     recent.forgetAll(loop.nanos());
+    node.lookups().restored();
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.View;
 import dev.escrow.ledger.placement.Layered;
 import dev.escrow.ledger.steward.Placement;
@@ -25,6 +26,7 @@ import dev.escrow.node.detector.Reachability;
 import dev.escrow.node.front.Forwarding;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
+import dev.escrow.node.lookup.IdLookups;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.Caller;
@@ -42,6 +44,7 @@ import dev.escrow.node.wire.HandoverState;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.store.Store;
+import dev.escrow.store.ids.ChargesObserver;
 import dev.escrow.store.lsm.WorkListener;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -69,6 +72,7 @@ public final class Node {
   private final RaftLog log;
   private final RecentCharges recent;
   private final Attempts attempts;
+  private final IdLookups lookups;
   private final Forwarding forwarding;
   private final LinkStateTable linkStates;
   private final Couriers couriers;
@@ -137,7 +141,10 @@ public final class Node {
         new RaftLog(
             host, new LinkedHashSet<>(cluster.listed(site)), machine, neighbours, logSettings);
     attempts = new Attempts(loop, this::admit);
-    forwarding = new Forwarding(host, log, attempts, ledgerClock, seen, this::admit, this::leader);
+    lookups =
+        new IdLookups(host, log, store, () -> ledger().entries(), counters, attempts.nextNumber());
+    forwarding =
+        new Forwarding(host, log, attempts, lookups, ledgerClock, seen, this::admit, this::leader);
     linkStates = new LinkStateTable(cluster.topology(), site, loop.random(), loop.nanos());
     couriers = new Couriers(host, this::cluster, other -> ledger().departedFrom(other));
     keepalive = new ElectionKeepalive(host, linkStates, couriers, log::members);
@@ -183,6 +190,7 @@ public final class Node {
   public void start() {
     packetRouter.listen(Channel.CALLS, forwarding::receive);
     packetRouter.listen(Channel.INDEX, indexes::receive);
+    packetRouter.listen(Channel.LOOKUPS, lookups::receive);
     packetRouter.start();
     reconfigure(cluster);
     log.start();
@@ -197,6 +205,11 @@ public final class Node {
   /** For the simulator, which charges for that work. */
   public void reportWorkTo(WorkListener listener) {
     store.reportWorkTo(listener);
+  }
+
+  /** For the simulator, which checks every finding. */
+  public void observeIds(IdKind kind, ChargesObserver observer) {
+    store.observe(kind, observer);
   }
 
   /** Has the task run soon after each change of the site's leader. */
@@ -315,6 +328,10 @@ public final class Node {
     return log;
   }
 
+  IdLookups lookups() {
+    return lookups;
+  }
+
   IndexHost indexes() {
     return indexes;
   }
@@ -341,6 +358,7 @@ public final class Node {
     long pauseNanos = TICK_NANOS;
     router.noteServing();
     reporter.noteBeacons();
+    lookups.tick();
     forwarding.tick();
     indexes.advance();
     keepalive.standBy(cluster.topology().size(), serving());
@@ -436,6 +454,7 @@ public final class Node {
               linkStates,
               couriers,
               indexes,
+              lookups,
               afterAbsence);
       try {
         if (handoverState != null) {

@@ -93,7 +93,7 @@ final class StatusReporter {
     Store.Usage usage = store.usage(ledger.nowSecond(), host.disk().freeBytes());
     if (usage.lacksMemory()) {
       alarms.add(
-          "the request IDs have outgrown this node's memory, so as leader it reads its disk too often and callers wait; add memory, to one node at a time (see `escrow size`)");
+          "the request IDs have outgrown this node's memory, so its lookups read the disk too often and callers wait; add nodes, or add memory to one node at a time (see `escrow size`)");
     }
     return new NodeStatus(
         node.serving()

@@ -20,7 +20,7 @@ class PackagesTest {
   private static final List<String> ORDER =
       Stream.of(
               module("server", "grpc http ingress migrate peer security machine config"),
-              module("node", "front leader status wan dedup detector wire request config"),
+              module("node", "front leader lookup status wan dedup detector wire request config"),
               module("store", "dedup ids lsm spool file"),
               module("raft", "replication election consensus recovery snapshot wal wire model"),
               module(

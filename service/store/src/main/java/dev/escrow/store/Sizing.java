@@ -7,7 +7,9 @@ import dev.escrow.store.dedup.RecordTable;
 import dev.escrow.store.ids.MergePolicy;
 import dev.escrow.store.lsm.Filter;
 import dev.escrow.store.lsm.Filters;
+import dev.escrow.store.lsm.Filters.Demand;
 import dev.escrow.store.lsm.Shape;
+import dev.escrow.store.lsm.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -71,35 +73,43 @@ public record Sizing(double idsPerSecond, long keptSeconds) {
   /** The pages that are read for each of the site's new IDs, and for each record it compares. */
   public record Reads(double perId, double perRecord) {}
 
-  /** The pages that the leader reads for each new ID, with this much memory for filters. */
+  /**
+   * The pages that a node with every filter reads for each new ID, with so much memory for them.
+   */
   public double readsPerId(long filterBytes) {
-    return reads(filterBytes, 0).perId;
+    return reads(filterBytes, 1, 0).perId;
   }
 
-  /** The reads of a leader whose memory is shared with a steward's index of so many records. */
-  public Reads reads(long filterBytes, long records) {
-    List<Shape> shapes = new ArrayList<>();
+  /**
+   * The reads of a node that keeps the filters of one of so many slices, and shares its memory with
+   * a steward's index of so many records.
+   */
+  public Reads reads(long filterBytes, int slices, long records) {
+    var slice = new Slice(slices / 2, slices);
+    List<Demand> demands = new ArrayList<>();
     long keys = generationIds();
-    shapes.addAll(Collections.nCopies(MergePolicy.GENERATIONS, Shape.of(keys)));
+    demands.addAll(Collections.nCopies(MergePolicy.GENERATIONS, Demand.of(Shape.of(keys), slice)));
     for (int level = 1; level <= MergePolicy.LEVELS; level++) {
       keys = Math.ceilDiv(keys, MergePolicy.WINDOWS_PER_LEVEL);
-      shapes.addAll(Collections.nCopies(MergePolicy.WINDOWS_PER_LEVEL, Shape.of(keys)));
+      demands.addAll(
+          Collections.nCopies(MergePolicy.WINDOWS_PER_LEVEL, Demand.of(Shape.of(keys), slice)));
     }
-    int ownRuns = shapes.size();
+    int ownRuns = demands.size();
     int fanIn = 1 << RecordRuns.FAN_IN_BITS;
     int alike = INDEX_GENERATIONS - 1;
     for (long rows = records / INDEX_GENERATIONS; rows > 0; rows /= fanIn) {
-      shapes.addAll(Collections.nCopies(alike, Shape.of(rows)));
+      demands.addAll(Collections.nCopies(alike, Demand.of(Shape.of(rows), Slice.WHOLE)));
       alike = rows / fanIn < RecordTable.MAX_ROWS ? 0 : fanIn - 1;
     }
-    int[] planes = Filters.share(shapes, filterBytes);
+    int[] planes = Filters.share(demands, filterBytes);
     return new Reads(
         Arrays.stream(planes, 0, ownRuns).mapToDouble(Filter::falseMatches).sum(),
         Arrays.stream(planes, ownRuns, planes.length).mapToDouble(Filter::falseMatches).sum());
   }
 
-  public boolean fitsMemory(long filterBytes) {
-    return idsPerSecond * readsPerId(filterBytes) <= MOST_READS_PER_SECOND;
+  /** One node may have to make all of its slice's reads, if the other owners are down. */
+  public boolean fitsMemory(long filterBytes, int slices) {
+    return idsPerSecond / slices * reads(filterBytes, slices, 0).perId <= MOST_READS_PER_SECOND;
   }
 
   private long generationIds() {

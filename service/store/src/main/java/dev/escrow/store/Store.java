@@ -14,12 +14,14 @@ import dev.escrow.store.file.Manifest;
 import dev.escrow.store.file.Scrubber;
 import dev.escrow.store.file.Workspace;
 import dev.escrow.store.ids.Charges;
+import dev.escrow.store.ids.ChargesObserver;
 import dev.escrow.store.ids.Findings;
 import dev.escrow.store.ids.Forecast;
 import dev.escrow.store.ids.Growth;
 import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.ReadCounts;
 import dev.escrow.store.lsm.Search;
+import dev.escrow.store.lsm.Slice;
 import dev.escrow.store.lsm.WorkListener;
 import dev.escrow.store.spool.SpillingSpool;
 import java.util.Collections;
@@ -75,7 +77,8 @@ public final class Store {
    * @param ids how many take up room, expired ones included until their generation is dropped
    * @param idsPerSecond the recent rate of redemptions' IDs
    * @param secondsUntilDiskFull at that rate, or infinity if IDs expire before the disk is full
-   * @param readsPerNewId the pages that a lookup of a new redemption's ID is expected to read
+   * @param readsPerNewId the pages that a lookup of a new ID of its slice is expected to read
+   * @param slice the redemptions' IDs whose filters this node keeps
    * @param indexReadsPerSecond the pages that the duplicate indexes are expected to read
    * @param loadingFilters whether filters are still being read, as they are after a restart
    * @param reads the pages that lookups have read in the background since the node started
@@ -89,17 +92,19 @@ public final class Store {
       long filterBytes,
       long filterBudgetBytes,
       double readsPerNewId,
+      Slice slice,
       double indexReadsPerSecond,
       boolean loadingFilters,
       long reads,
       long readsOnLoop) {
     public static final Usage NONE =
-        new Usage(0, 0, 0, Double.POSITIVE_INFINITY, 0, 0, 0, 0, false, 0, 0);
+        new Usage(0, 0, 0, Double.POSITIVE_INFINITY, 0, 0, 0, Slice.WHOLE, 0, false, 0, 0);
 
-    /** Whether lookups need so many reads, for lack of memory, that they slow a leader down. */
+    /** Whether lookups need so many reads, for lack of memory, that they make callers wait. */
     public boolean lacksMemory() {
       return !loadingFilters
-          && idsPerSecond * readsPerNewId + indexReadsPerSecond > Sizing.MOST_READS_PER_SECOND;
+          && idsPerSecond / slice.count() * readsPerNewId + indexReadsPerSecond
+              > Sizing.MOST_READS_PER_SECOND;
     }
   }
 
@@ -113,6 +118,7 @@ public final class Store {
   private final LedgerStorage storage = new CurrentShelf();
   private final SortedMap<Integer, SpillingSpool> spools = new TreeMap<>();
   private final SortedMap<Integer, DiskIndexStorage> indexes = new TreeMap<>();
+  private Slice slice = Slice.WHOLE;
   private Workspace workspace;
 
   public Store(Host host) {
@@ -143,6 +149,10 @@ public final class Store {
 
   public void reportWorkTo(WorkListener listener) {
     reads.listener = listener;
+  }
+
+  public void observe(IdKind kind, ChargesObserver observer) {
+    chargesByKind.get(kind.ordinal()).observeWith(observer);
   }
 
   /** The storage and its parts stay valid across a restore. */
@@ -200,6 +210,41 @@ public final class Store {
     chargesByKind.get(kind.ordinal()).prime(ids, findings);
   }
 
+  /**
+   * Whether another replica's findings are fit to {@link #prime} with: it found them in a state
+   * that this one has lately been in. They are then true, and what has been put since is in memory.
+   */
+  public boolean recognizes(IdKind kind, Findings findings) {
+    return chargesByKind.get(kind.ordinal()).recognizes(findings);
+  }
+
+  /**
+   * Keeps the filters of only this slice of the {@linkplain IdKind#isSliced sliced} IDs, and loads
+   * those that it lacks. Any other ID is still found, at the cost of a read of every large run.
+   */
+  public void keepFiltersOf(Slice owned) {
+    if (!owned.equals(slice)) {
+      slice = owned;
+      slicedCharges().forEach(charges -> charges.keepFiltersOf(owned));
+    }
+  }
+
+  public Slice slice() {
+    return slice;
+  }
+
+  /** Whether so much of the filters has yet to be loaded that most lookups would read the disk. */
+  public boolean isCold() {
+    return filters.isLoading()
+        && slicedCharges().anyMatch(charges -> Search.falseMatches(charges.searchedRuns()) > 1);
+  }
+
+  private Stream<Charges> slicedCharges() {
+    return IdKind.ALL.stream()
+        .filter(IdKind::isSliced)
+        .map(kind -> chargesByKind.get(kind.ordinal()));
+  }
+
   /** Whether so many charges wait in memory for the disk that the caller should put no more. */
   public boolean congested() {
     long capacity = 0;
@@ -252,6 +297,7 @@ public final class Store {
             .sum(),
         settings.filterBytes(),
         readsPerNewId(forecasts),
+        slice,
         indexes.values().stream().mapToDouble(DiskIndexStorage::readsPerSecond).sum(),
         filters.isLoading(),
         reads.offLoop,

@@ -77,7 +77,7 @@ class MergedFindingsTest {
       Lookup other = ended.remove(random.nextInt(ended.size()));
       List<Key> keys = new ArrayList<>(one.keys);
       keys.addAll(other.keys);
-      rig.store().prime(IdKind.MINTED, keys, one.findings.and(other.findings));
+      rig.store().prime(IdKind.MINTED, keys, one.findings.and(List.of(other.findings)));
     }
   }
 }

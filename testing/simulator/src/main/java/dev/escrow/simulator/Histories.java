@@ -6,11 +6,13 @@ import dev.escrow.ledger.channel.Outbox;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ final class Histories {
 
   private static final class History {
     final Map<Long, Request> unanswered = new HashMap<>();
+    final Map<IdKind, WholeIndex> ids = new EnumMap<>(IdKind.class);
     long[] digests = new long[1024];
     int chapters;
     @Nullable Ledger latest;
@@ -111,6 +114,13 @@ final class Histories {
   /** A site may then be told that it went back in time, though it did not. */
   void allowForgedReceipts() {
     receiptsMayBeForged = true;
+  }
+
+  WholeIndex ids(int site, IdKind kind) {
+    return sites
+        .get(site)
+        .ids
+        .computeIfAbsent(kind, _ -> new WholeIndex("site " + site + "'s " + kind + " IDs"));
   }
 
   Observer observe(NodeId replica, Supplier<Ledger> ledger) {

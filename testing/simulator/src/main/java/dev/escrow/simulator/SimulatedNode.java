@@ -6,6 +6,7 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
@@ -202,6 +203,7 @@ final class SimulatedNode {
         new Work(machine.processor(), () -> requireNonNull(running).node().leads(), observer);
     var node = new Node(cluster, host, settings, work);
     if (fullStore) node.reportWorkTo(work);
+    IdKind.ALL.forEach(kind -> node.observeIds(kind, histories.ids(host.self().site(), kind)));
     node.allowFounding();
     node.onNewLeader(
         () -> {

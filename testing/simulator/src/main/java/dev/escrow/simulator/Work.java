@@ -43,6 +43,9 @@ final class Work implements Observer, WorkListener {
   /** Testing one ID against a day's 32 runs, with the reads that false matches cause. */
   private static final long LOOKUP_NANOS = 6_000;
 
+  /** Reading a page of each of those runs, for an ID whose filters are not in memory. */
+  private static final long UNFILTERED_LOOKUP_NANOS = 32 * 10_000;
+
   /** Writing and merging one record of a duplicate index. */
   private static final long INDEX_RECORD_NANOS = 2_600;
 
@@ -82,6 +85,11 @@ final class Work implements Observer, WorkListener {
   @Override
   public void searchedIds(int keys) {
     processor.workOffLoop(Activity.LOOKUPS, times(keys, LOOKUP_NANOS));
+  }
+
+  @Override
+  public void searchedWithoutFilters(int keys) {
+    processor.workOffLoop(Activity.LOOKUPS, times(keys, UNFILTERED_LOOKUP_NANOS));
   }
 
   @Override

@@ -74,6 +74,22 @@ class PacingTest {
     }
   }
 
+  /** Asking six owners takes 12 packets and a round trip, about 7 ms here. */
+  @Test
+  void aFollowersRedemptionsWaitForTheirLookupsAndNotForALaterEntry() {
+    Story story = site(SLOW);
+
+    for (int nth = 0; nth < 4; nth++) {
+      NodeRef front = front(story, nth);
+      double readMillis = meanWaitMillis(story, front);
+      List<Asked> asked =
+          story.everyMilli(2000, _ -> story.ask(front, Call.redeem(ACCOUNT, story.ownId(), 1)));
+      asked.forEach(call -> call.gets("yes", 100));
+      assertThat(asked.stream().mapToDouble(Asked::tookMillis).average().orElseThrow())
+          .isLessThan(readMillis + 9);
+    }
+  }
+
   private static Story site(Hardware hardware) {
     var story = new Story(hardware, 20, "iad");
     story.buy("iad", story.ownId(), 1_000_000).answer();
@@ -84,13 +100,16 @@ class PacingTest {
     return new NodeRef(0, 19 - nth == story.leader("iad").node() ? 15 : 19 - nth);
   }
 
-  /** Two calls in each millisecond of a second: one at the node, and one at the leader. */
+  /**
+   * Two calls in each millisecond of a second: one at the node, and one at the leader. They have no
+   * IDs, whose lookups cost packets that are no part of the pacing.
+   */
   private static List<Asked> call(Story story, NodeRef at) {
     return story.everyMilli(
         1000,
         _ -> {
-          story.redeem("iad", story.ownId(), 1);
-          return story.ask(at, Call.redeem(ACCOUNT, story.ownId(), 1));
+          story.ask(story.leader("iad"), Call.localBalance(ACCOUNT));
+          return story.ask(at, Call.localBalance(ACCOUNT));
         });
   }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * been voided also has a note of {@linkplain #returnedKey how much of it has been returned}.
  */
 public final class OwnIds {
-  /** It is odd, so different numbers give different keys. */
+  /** Its multiples are spread evenly, so different numbers give different keys. */
   private static final long KEY_STRIDE = 0x9e3779b97f4a7c15L;
 
   private final LedgerContext site;
@@ -47,7 +47,12 @@ public final class OwnIds {
 
   /** The key of the ID's record of this rank. The first has rank 0, and the ID's own key. */
   private static Key keyOf(Key id, int rank) {
-    return new Key(id.high() + rank * KEY_STRIDE, id.low());
+    return new Key(derivedHigh(id, rank), id.low());
+  }
+
+  /** A derived key keeps the ID's prefix, so that the node which finds the ID can find it too. */
+  private static long derivedHigh(Key id, long number) {
+    return id.high() ^ ((number * KEY_STRIDE) >>> Key.PREFIX_BITS);
   }
 
   /** The keys that are looked up once the first record has been found, unless there are three. */
@@ -60,7 +65,7 @@ public final class OwnIds {
   }
 
   public static Key returnedKey(Key id, long position) {
-    return new Key(id.high() + position * KEY_STRIDE, ~id.low());
+    return new Key(derivedHigh(id, position), id.low() + KEY_STRIDE);
   }
 
   boolean isVoided(Key id, Charge charge) {

@@ -32,6 +32,11 @@ public enum IdKind {
     return id.minted() ? MINTED : OWN;
   }
 
+  /** Whether a large site divides these IDs among its nodes. Purchases are too few to need it. */
+  public boolean isSliced() {
+    return this != PURCHASE;
+  }
+
   /** How long IDs of this kind are remembered at least, given the cluster's retention setting. */
   public long retentionSeconds(long settingSeconds) {
     return this == PURCHASE

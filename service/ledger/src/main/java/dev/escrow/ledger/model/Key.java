@@ -9,6 +9,9 @@ import dev.escrow.ledger.proto.KeyProto;
  * callers cannot steer them.
  */
 public record Key(long high, long low) {
+  /** So many leading bits of a request ID decide which nodes look it up. */
+  public static final int PREFIX_BITS = 16;
+
   public void encode(Encoder out) {
     out.word(high).word(low);
   }

@@ -13,6 +13,7 @@ import dev.escrow.node.config.Millis;
 import dev.escrow.node.config.Timing;
 import dev.escrow.node.detector.Reachability;
 import dev.escrow.node.leader.Leader;
+import dev.escrow.node.lookup.IdLookups;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.Forwarded;
@@ -25,8 +26,10 @@ import dev.escrow.node.request.Forwarded.Parked;
 import dev.escrow.node.request.OtherClock;
 import dev.escrow.node.request.Questions;
 import dev.escrow.node.request.SeenEntries;
+import dev.escrow.node.request.Slots;
 import dev.escrow.node.request.Throttle;
 import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.store.IdFindings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch names the term that it is for. So it either enters the log before any later leader's
  * entries or never does, and it is safe to send its attempts again when the leader changes.
+ *
+ * <p>The follower first has the batch's IDs looked up, and sends the findings along, so that the
+ * leader is spared that work.
  *
  * <p>Within a term, {@link Resending} makes up for lost batches and answers. A follower that waits
  * in silence sends an empty batch, which is answered at once, so that both ends see what they miss.
@@ -80,6 +86,7 @@ public final class Forwarding {
   private final Host host;
   private final ReplicatedLog log;
   private final Attempts attempts;
+  private final IdLookups lookups;
   private final OtherClock ledgerClock;
   private final SeenEntries seen;
   private final Consumer<Attempt> toLeader;
@@ -128,6 +135,7 @@ public final class Forwarding {
       Host host,
       ReplicatedLog log,
       Attempts attempts,
+      IdLookups lookups,
       OtherClock ledgerClock,
       SeenEntries seen,
       Consumer<Attempt> toLeader,
@@ -135,6 +143,7 @@ public final class Forwarding {
     this.host = host;
     this.log = log;
     this.attempts = attempts;
+    this.lookups = lookups;
     this.ledgerClock = ledgerClock;
     this.seen = seen;
     this.toLeader = toLeader;
@@ -204,7 +213,7 @@ public final class Forwarding {
     if (!sent.isEmpty() && now - probeNanos >= probeAfterNanos && hasOtherLeader()) {
       probeNanos = now;
       probeAfterNanos = Math.min(2 * probeAfterNanos, LONGEST_PROBE_NANOS);
-      sendBatch(List.of(), now);
+      sendEmptyBatch(now);
     }
   }
 
@@ -213,19 +222,12 @@ public final class Forwarding {
       return;
     }
     flushScheduled = true;
-    long waitNanos = nextFlushNanos() - host.loop().nanos();
+    long waitNanos = Slots.next(flushedNanos, slotNanos, gapNanos) - host.loop().nanos();
     if (waitNanos > 0) {
       host.loop().schedule(waitNanos, this::flush);
     } else {
       host.loop().execute(this::flush);
     }
-  }
-
-  /** The next slot that is not right after the last batch, but a whole gap after it at most. */
-  private long nextFlushNanos() {
-    long leastNanos = gapNanos / 3;
-    long moreNanos = Math.floorMod(slotNanos - flushedNanos - leastNanos, Math.max(1, gapNanos));
-    return flushedNanos + Math.min(leastNanos + moreNanos, gapNanos);
   }
 
   private void flush() {
@@ -237,10 +239,11 @@ public final class Forwarding {
     if (clockTerm != log.term()
         || readings.term != clockTerm
         || now - clockReadNanos >= NodeClock.FRESH_NANOS) {
-      sendBatch(List.of(), now); // It asks for the leader's clock.
+      sendEmptyBatch(now); // It asks for the leader's clock.
       return;
     }
     flushedNanos = now;
+    List<Attempt> released = new ArrayList<>();
     List<Forwarded> copies = new ArrayList<>();
     var latest = new OtherClock.Reading(ledgerReadNanos, ledgerTime.millis);
     long leaderNanos = leaderClock.atLeast(ledgerReadNanos);
@@ -253,6 +256,7 @@ public final class Forwarding {
           }
           attempt.passOn();
           sent.put(attempt.number, attempt);
+          released.add(attempt);
           copies.add(
               attempt.copy(
                   deadlineNanos,
@@ -266,8 +270,26 @@ public final class Forwarding {
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
       probeNanos = now;
       probeAfterNanos = FIRST_PROBE_NANOS;
-      sendBatch(copies.subList(first, Math.min(first + MAX_BATCH, copies.size())), now);
+      int end = Math.min(first + MAX_BATCH, copies.size());
+      sendOnceLookedUp(released.subList(first, end), copies.subList(first, end), now);
     }
+  }
+
+  /** If the leader changes meanwhile, the attempts are sent to the next one afresh. */
+  private void sendOnceLookedUp(List<Attempt> batch, List<Forwarded> copies, long begunNanos) {
+    long term = log.term();
+    long begunSession = session;
+    lookups.tryToFind(
+        batch,
+        () -> {
+          if (term == log.term() && begunSession == session) {
+            sendBatch(batch, copies, begunNanos);
+          }
+        });
+  }
+
+  private void sendEmptyBatch(long nowNanos) {
+    sendBatch(List.of(), List.of(), nowNanos);
   }
 
   private long dateOf(Attempt attempt) {
@@ -276,11 +298,17 @@ public final class Forwarding {
     return lastNanos - bestNanos < 0 ? lastNanos : bestNanos;
   }
 
-  private void sendBatch(List<Forwarded> batch, long nowNanos) {
+  /**
+   * @param begunNanos when its lookups began. The leader takes them for part of the batch's trip,
+   *     and so has later batches begin that much sooner
+   */
+  private void sendBatch(List<Attempt> batch, List<Forwarded> copies, long begunNanos) {
+    long nowNanos = host.loop().nanos();
     toCurrentLeader.begin(out.tag(ATTEMPTS).count(log.term()).count(session), nowNanos);
-    out.word(host.loop().nanos()).all(batch, forwarded -> forwarded.encode(out));
+    out.word(begunNanos).all(copies, forwarded -> forwarded.encode(out));
+    BatchFindings.encode(batch, out);
     long untilNanos = nowNanos;
-    for (Forwarded copy : batch) {
+    for (Forwarded copy : copies) {
       untilNanos =
           Reachability.later(untilNanos, copy.deadlineNanos() - leaderAheadNanos(nowNanos));
     }
@@ -294,12 +322,7 @@ public final class Forwarding {
     switch (kind) {
       case ATTEMPTS -> {
         if (current) {
-          receiveAttempts(
-              from.number(),
-              in.count(),
-              Resending.Header.decode(in),
-              in.word(),
-              in.all(() -> Forwarded.decode(in)));
+          receiveAttempts(from.number(), in);
         }
       }
       case ANSWERS -> {
@@ -332,8 +355,12 @@ public final class Forwarding {
     }
   }
 
-  private void receiveAttempts(
-      int from, long fromSession, Resending.Header header, long sentNanos, List<Forwarded> batch) {
+  private void receiveAttempts(int from, Decoder in) {
+    long fromSession = in.count();
+    Resending.Header header = Resending.Header.decode(in);
+    long sentNanos = in.word();
+    List<Forwarded> batch = in.all(() -> Forwarded.decode(in));
+    List<@Nullable IdFindings> findings = BatchFindings.decode(batch.size(), in);
     if (!log.leads()) {
       return;
     }
@@ -349,10 +376,13 @@ public final class Forwarding {
     if (batch.isEmpty() || follower.resending.hasGap()) {
       follower.flush();
     }
-    for (Forwarded f : batch) {
+    for (int i = 0; i < batch.size(); i++) {
+      Forwarded f = batch.get(i);
       follower.awaitedUntilNanos =
           Reachability.later(follower.awaitedUntilNanos, f.deadlineNanos());
-      toLeader.accept(Attempt.of(f, f.request(), now, Attempt.Source.FOLLOWER, follower));
+      var attempt = Attempt.of(f, f.request(), now, Attempt.Source.FOLLOWER, follower);
+      attempt.findings = findings.get(i);
+      toLeader.accept(attempt);
     }
   }
 

@@ -6,8 +6,9 @@ import dev.escrow.host.Loop;
 import dev.escrow.ledger.EntryIds;
 import dev.escrow.ledger.channel.Frame;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.lookup.IdLookups;
+import dev.escrow.node.lookup.IdPrefetch;
 import dev.escrow.node.wan.Inbox;
-import dev.escrow.store.Store;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BulkLookups {
   /** Nobody waits for these lookups, so only one that takes this long shows a failing disk. */
-  private static final long STUCK_NANOS = Millis.toNanos(5_000);
+  static final long STUCK_NANOS = Millis.toNanos(5_000);
 
   private static final long SLOW_NANOS = Millis.toNanos(10);
 
@@ -37,7 +38,7 @@ final class BulkLookups {
   }
 
   private final Loop loop;
-  private final Store store;
+  private final IdLookups lookups;
   private final Inbox inbox;
   private final Runnable onReady;
   private final ArrayDeque<Part> ready = new ArrayDeque<>();
@@ -49,9 +50,9 @@ final class BulkLookups {
   private int readyIds;
   private boolean slow;
 
-  BulkLookups(Loop loop, Store store, Inbox inbox, Runnable onReady) {
+  BulkLookups(Loop loop, IdLookups lookups, Inbox inbox, Runnable onReady) {
     this.loop = loop;
-    this.store = store;
+    this.lookups = lookups;
     this.inbox = inbox;
     this.onReady = onReady;
   }
@@ -62,8 +63,8 @@ final class BulkLookups {
       var part = new Part(inbox.takeBulkPiece(), loop.nanos());
       ids += part.ids;
       unready.add(part);
-      IdPrefetch.lookUp(
-          store, new EntryIds(part.frames, List.of(), List.of()), found -> finish(part, found));
+      var keys = new EntryIds(part.frames, List.of(), List.of());
+      lookups.findAll(keys, found -> finish(part, new IdPrefetch(keys, found)));
     }
   }
 

@@ -12,6 +12,9 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.lookup.AwaitedFindings;
+import dev.escrow.node.lookup.IdLookups;
+import dev.escrow.node.lookup.IdPrefetch;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.wan.EntrySize;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses what goes into a leader's next entry, from the attempts that are queued here and the
- * frames in the {@link Inbox}, and has the store look up their IDs.
+ * frames in the {@link Inbox}, and gathers the findings for their IDs.
  *
  * <p>Fresh calls and urgent frames go first. Overdue calls and other sites' IDs are the
  * <i>backlog</i>, and share equally {@linkplain EntrySize#backlogBeside what is left}.
@@ -64,7 +67,10 @@ public final class EntryBatcher {
   private final Attempts attempts;
   private final Inbox inbox;
   private final EntrySize size;
+  private final IdLookups lookups;
   private final BulkLookups bulk;
+  private final ReportLookups reportLookups;
+  private final AwaitedFindings awaited;
 
   private final ArrayDeque<Attempt> fresh = new ArrayDeque<>();
   private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
@@ -81,7 +87,7 @@ public final class EntryBatcher {
   private Behind behind = Behind.NONE;
 
   /**
-   * @param onBulkReady called when IDs of the backlog have been looked up
+   * @param onLookedUp called when IDs have been looked up that no draft has yet
    */
   EntryBatcher(
       Loop loop,
@@ -90,7 +96,9 @@ public final class EntryBatcher {
       Attempts attempts,
       Inbox inbox,
       EntrySize size,
-      Runnable onBulkReady) {
+      IdLookups lookups,
+      EntryGap gap,
+      Runnable onLookedUp) {
     this.loop = loop;
     this.ledger = ledger;
     trickledNanos = loop.nanos();
@@ -98,20 +106,39 @@ public final class EntryBatcher {
     this.attempts = attempts;
     this.inbox = inbox;
     this.size = size;
-    bulk = new BulkLookups(loop, store, inbox, onBulkReady);
+    this.lookups = lookups;
+    bulk = new BulkLookups(loop, lookups, inbox, onLookedUp);
+    reportLookups = new ReportLookups(loop, lookups, onLookedUp);
+    awaited =
+        new AwaitedFindings(
+            loop,
+            lookups,
+            gap::nanos,
+            gap::dueNanos,
+            attempt -> {
+              if (add(attempt)) {
+                onLookedUp.run();
+              }
+            });
   }
 
-  /** Queues the attempt, or turns it away. */
-  void add(Attempt attempt) {
+  /**
+   * Tells whether the attempt is now queued for an entry. If not, it awaits findings or has been
+   * turned away.
+   */
+  boolean add(Attempt attempt) {
     ArrayDeque<Attempt> queue = attempt.priority == Priority.FRESH ? fresh : overdue;
     if (lacksSpaceFor(attempt)) {
       attempts.answer(attempt, Answer.No.DISKS_FULL);
     } else if (queue.size() >= EntrySize.MOST_PER_SPELL
         && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
+    } else if (awaited.needsAnOwner(attempt)) {
+      awaited.add(attempt);
     } else {
-      queue.add(attempt);
+      return queue.add(attempt);
     }
+    return false;
   }
 
   int queued() {
@@ -151,12 +178,18 @@ public final class EntryBatcher {
    */
   Behind behind() {
     return new Behind(
-        fresh.isEmpty() ? 0 : behind.freshNanos(), overdue.isEmpty() ? 0 : behind.overdueNanos());
+        Math.max(fresh.isEmpty() ? 0 : behind.freshNanos(), awaited.behind().freshNanos()),
+        Math.max(overdue.isEmpty() ? 0 : behind.overdueNanos(), awaited.behind().overdueNanos()));
   }
 
   /** Whether something should have an entry now. */
   boolean pressing() {
-    return lookingUp || ready != null || queued() > 0 || bulk.readyIds() > 0 || inbox.pressing();
+    return lookingUp
+        || ready != null
+        || queued() > 0
+        || bulk.readyIds() > 0
+        || reportLookups.hasReady()
+        || inbox.pressing();
   }
 
   boolean isLookingUp() {
@@ -164,7 +197,9 @@ public final class EntryBatcher {
   }
 
   boolean lookupsAreSlow(long nowNanos) {
-    return (lookingUp && nowNanos - begunNanos >= SLOW_LOOKUP_NANOS) || bulk.isStuck(nowNanos);
+    return (lookingUp && nowNanos - begunNanos >= SLOW_LOOKUP_NANOS)
+        || bulk.isStuck(nowNanos)
+        || reportLookups.isStuck(nowNanos);
   }
 
   Entry.Disks disks() {
@@ -239,11 +274,11 @@ public final class EntryBatcher {
   }
 
   /** Begins a draft, unless one is being looked up, and runs the task once it is ready. */
-  void begin(boolean withCalls, List<IndexReport> reports, long nowNanos, Runnable onReady) {
+  void begin(boolean withCalls, List<IndexReport> newReports, long nowNanos, Runnable onReady) {
     if (lookingUp) {
       return;
     }
-    List<Attempt> batch = new ArrayList<>(Math.min(queued(), size.requests()));
+    var batch = new DraftedAttempts(store, Math.min(queued(), size.requests()));
     int room = size.backlogBeside(0);
     if (withCalls) {
       room = size.backlogBeside(move(fresh, size.requests(), batch));
@@ -254,36 +289,45 @@ public final class EntryBatcher {
     List<IdPrefetch> prefetches = new ArrayList<>();
     bulk.take(room, lookedUp, prefetches);
     lookAhead();
+    List<IndexReport> reports = reportLookups.admit(newReports, prefetches);
 
     List<Frame> frames =
         bulk.isEmpty() ? inbox.takeFrames(size.requests()) : inbox.takeUrgent(size.requests());
-    var ids =
-        new EntryIds(frames, batch.stream().map(attempt -> attempt.request).toList(), reports);
+    var ids = new EntryIds(frames, batch.requestsWithoutFindings(), List.of());
     frames.addAll(0, lookedUp);
     takenFrames = frames;
     lookingUp = true;
     begunNanos = nowNanos;
-    IdPrefetch.lookUp(
-        store,
+    lookups.findAll(
         ids,
-        prefetch -> {
-          prefetches.forEach(prefetch::add);
+        findings -> {
           lookingUp = false;
-          ready = new Draft(batch, frames, reports, prefetch);
+          ready =
+              new Draft(
+                  batch.attempts(),
+                  frames,
+                  reports,
+                  batch.prefetchWith(new IdPrefetch(ids, findings), prefetches));
           onReady.run();
         });
   }
 
   /** Returns how many it moved. */
-  private static int move(ArrayDeque<Attempt> queue, int most, List<Attempt> batch) {
-    int before = batch.size();
-    while (!queue.isEmpty() && batch.size() - before < most) {
+  private int move(ArrayDeque<Attempt> queue, int most, DraftedAttempts batch) {
+    int moved = 0;
+    while (!queue.isEmpty() && moved < most) {
       Attempt attempt = queue.remove();
       if (!attempt.done) {
-        batch.add(attempt);
+        batch.dropUnrecognizedFindings(attempt);
+        if (awaited.needsAnOwner(attempt)) {
+          awaited.add(attempt);
+        } else {
+          batch.add(attempt);
+          moved++;
+        }
       }
     }
-    return batch.size() - before;
+    return moved;
   }
 
   private static long oldestNanos(ArrayDeque<Attempt> queue, long nowNanos) {
@@ -303,6 +347,7 @@ public final class EntryBatcher {
 
   /** Returns the frames of an unfinished draft to the inbox. */
   void abandon() {
+    awaited.abandon();
     bulk.abandon();
     inbox.putBack(takenFrames);
   }

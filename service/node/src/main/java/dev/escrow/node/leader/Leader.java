@@ -20,6 +20,7 @@ import dev.escrow.node.dedup.IndexHost;
 import dev.escrow.node.dedup.IndexRouter;
 import dev.escrow.node.detector.LinkStateTable;
 import dev.escrow.node.detector.Reachability;
+import dev.escrow.node.lookup.IdLookups;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.SeenEntries;
@@ -116,6 +117,7 @@ public final class Leader {
       LinkStateTable linkStates,
       Couriers couriers,
       IndexHost indexes,
+      IdLookups lookups,
       boolean afterAbsence) {
     this.host = host;
     this.log = log;
@@ -131,7 +133,9 @@ public final class Leader {
     term = log.term();
     entryGap = new EntryGap(loop, cluster.members().get(self).size());
     inbox = new Inbox(self, sites, ledger);
-    batcher = new EntryBatcher(loop, ledger, store, attempts, inbox, entrySize, this::proposeSoon);
+    batcher =
+        new EntryBatcher(
+            loop, ledger, store, attempts, inbox, entrySize, lookups, entryGap, this::proposeSoon);
     stale =
         new StaleAttempts(
             loop, ledger, attempts, this::ageMillis, this::enqueue, this::proposeSoon);
@@ -322,8 +326,7 @@ public final class Leader {
 
   private void enqueue(Attempt attempt) {
     if (attempt.ticket == Attempt.NO_TICKET || !pendingReplies.adopt(attempt)) {
-      batcher.add(attempt);
-      if (!attempt.done) {
+      if (batcher.add(attempt) && !attempt.done) {
         proposeSoon();
       }
     }

@@ -8,6 +8,7 @@ import dev.escrow.api.Window;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.node.config.Millis;
+import dev.escrow.store.IdFindings;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,9 @@ public final class Attempt {
 
   /** Under which the deciding site's ledger has parked its latest copy. */
   public long ticket = NO_TICKET;
+
+  /** What a lookup of its ID has found, if one has. The lookup's other attempts share them. */
+  public @Nullable IdFindings findings;
 
   /** Whether another site must decide it. */
   public boolean goesElsewhere;

@@ -10,6 +10,9 @@ public final class Counters {
   public long wanWaits;
   public long malformedMessages;
   public long linkRetries;
+  public long lookedUpIds;
+  public long repeatedLookups;
+  public long leadersLookups;
   long stalledMillis;
 
   public Map<String, Long> byName() {
@@ -18,6 +21,9 @@ public final class Counters {
     counters.put("escrow_moved_units_total", movedUnits);
     counters.put("escrow_wan_waits_total", wanWaits);
     counters.put("escrow_malformed_messages_total", malformedMessages);
+    counters.put("escrow_id_lookups_total", lookedUpIds);
+    counters.put("escrow_id_questions_repeated_total", repeatedLookups);
+    counters.put("escrow_id_leader_questions_total", leadersLookups);
     counters.put(NodeStatus.LINK_RETRIES, linkRetries);
     counters.put(NodeStatus.STALLED_MILLIS, stalledMillis);
     return counters;

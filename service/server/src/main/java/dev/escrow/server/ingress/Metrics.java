@@ -240,8 +240,8 @@ public final class Metrics {
             store.loadingFilters() ? 1 : 0),
         gauge(
             "escrow_id_expected_reads",
-            "Disk reads that each new ID costs this node when it leads.",
-            store.readsPerNewId()),
+            "Disk reads that each of the site's new IDs costs this node, if it makes all of its slice's lookups.",
+            store.readsPerNewId() / store.slice().count()),
         gauge(
             "escrow_disk_full_in_seconds",
             "When IDs will fill the disk at their recent rate; a year if they expire first.",

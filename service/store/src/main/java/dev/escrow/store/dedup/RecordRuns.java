@@ -14,6 +14,7 @@ import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.Page;
 import dev.escrow.store.lsm.Search;
 import dev.escrow.store.lsm.Shape;
+import dev.escrow.store.lsm.Slice;
 import dev.escrow.store.lsm.SortedFileWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -136,6 +137,7 @@ public final class RecordRuns {
         new SortedFileWriter.Order<>(
             RecordRun.format(folder.newRunName(bounds.generation()), bounds),
             () -> new RecordMerge(sources.stream().map(Supplier::get).toList()),
+            Slice.WHOLE,
             filtered ? planes : 0,
             durationNanos,
             _ -> {}),
@@ -261,7 +263,8 @@ public final class RecordRuns {
         write(
             bounds,
             inputs.stream().<Supplier<RecordCursor>>map(run -> run::cursor).toList(),
-            filters.planesAfterMerge(inputs, Shape.of(bounds.rows())),
+            filters.planesAfterMerge(
+                inputs, Filters.Demand.of(Shape.of(bounds.rows()), Slice.WHOLE)),
             bounds.rows() * MERGE_NANOS_PER_ROW,
             merged -> {
               mergingTiers.remove(tier);

@@ -15,6 +15,7 @@ import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.ReadCounts;
 import dev.escrow.store.lsm.Search;
 import dev.escrow.store.lsm.Shape;
+import dev.escrow.store.lsm.Slice;
 import dev.escrow.store.lsm.SortedFileWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -70,6 +71,8 @@ public final class Charges implements LedgerStorage.Charges {
 
   private final int maxTableCharges;
   private final ReadCounts reads;
+  private ChargesObserver observer = ChargesObserver.NONE;
+  private Slice slice = Slice.WHOLE;
   private Workspace workspace;
   private SSTables runs;
   private Memtable active;
@@ -96,7 +99,7 @@ public final class Charges implements LedgerStorage.Charges {
   /** Forgets every charge. Its files went with the workspace that it had. */
   public void reset(Workspace fresh, Filters filters) {
     workspace = fresh;
-    runs = new SSTables(fresh, filters);
+    runs = new SSTables(fresh, filters, slice);
     active = new Memtable(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
     sealed = new ArrayList<>();
     sealedCapacity = 0;
@@ -113,7 +116,9 @@ public final class Charges implements LedgerStorage.Charges {
   @Override
   public @Nullable Charge get(Key key) {
     Charge latest = latest(key);
-    return latest != null && latest.second() >= horizonSecond ? latest : null;
+    Charge charge = latest != null && latest.second() >= horizonSecond ? latest : null;
+    observer.read(key, charge, active.endPut(), horizonSecond);
+    return charge;
   }
 
   @Override
@@ -139,8 +144,17 @@ public final class Charges implements LedgerStorage.Charges {
     if (latest != null) {
       return latest;
     }
-    reads.listener.searchedIds(1);
+    reportSearch(List.of(key));
     return inRuns(key, runs.since(0));
+  }
+
+  private void reportSearch(List<Key> keys) {
+    int outside = 0;
+    for (Key key : keys) {
+      outside += slice.contains(key) ? 0 : 1;
+    }
+    reads.listener.searchedIds(keys.size());
+    reads.listener.searchedWithoutFilters(outside);
   }
 
   /** The key's record in the active table, or in a sealed one that has puts from this one on. */
@@ -166,6 +180,22 @@ public final class Charges implements LedgerStorage.Charges {
     return charges;
   }
 
+  public void observeWith(ChargesObserver watching) {
+    observer = watching;
+  }
+
+  /** Any other key is still found, but costs a read of every large run. */
+  public void keepFiltersOf(Slice owned) {
+    slice = owned;
+    runs.keepFiltersOf(owned);
+  }
+
+  /** Whether the findings are of a state that this replica has lately been in itself. */
+  public boolean recognizes(Findings findings) {
+    noteHistory();
+    return histories.haveLately(findings);
+  }
+
   /** Looks the keys up without making the loop wait. It may answer at once. */
   public void find(List<Key> keys, Consumer<Findings> done) {
     var findings = new Findings(active.endPut(), noteHistory(), new LinkedHashMap<>());
@@ -181,18 +211,23 @@ public final class Charges implements LedgerStorage.Charges {
         addUnlessForgotten(findings, keys.get(i), latest);
       }
     }
-    reads.listener.searchedIds(older.size());
+    reportSearch(older);
     List<SSTable> all = older.isEmpty() ? List.of() : runs.since(0);
-    if (all.isEmpty()) {
-      done.accept(findings);
-      return;
-    }
-    Consumer<List<Search.Hit<SSTable, Charge>>> finish =
-        hits -> {
-          newest(hits).forEach((key, charge) -> addUnlessForgotten(findings, key, charge));
+    Runnable finish =
+        () -> {
+          observer.found(keys, findings, horizonSecond);
           done.accept(findings);
         };
-    Search.start(workspace, reads, all, older, SSTable::read, finish);
+    if (all.isEmpty()) {
+      finish.run();
+      return;
+    }
+    Consumer<List<Search.Hit<SSTable, Charge>>> takeHits =
+        hits -> {
+          newest(hits).forEach((key, charge) -> addUnlessForgotten(findings, key, charge));
+          finish.run();
+        };
+    Search.start(workspace, reads, all, older, SSTable::read, takeHits);
   }
 
   private void addUnlessForgotten(Findings findings, Key key, Charge charge) {
@@ -213,6 +248,7 @@ public final class Charges implements LedgerStorage.Charges {
     if (keys.isEmpty() || findings.puts() > active.endPut() || histories.contradict(findings)) {
       return;
     }
+    observer.primed(keys, findings, active.endPut(), horizonSecond);
     while (unprimed != null) {
       primeNext(unprimed);
     }
@@ -269,6 +305,7 @@ public final class Charges implements LedgerStorage.Charges {
       seal();
     }
     latestSecond = charge.second();
+    observer.put(active.endPut(), key, charge);
     active.put(key, charge);
     sealIfFull();
   }
@@ -420,7 +457,12 @@ public final class Charges implements LedgerStorage.Charges {
     SortedFileWriter.write(
         workspace,
         new SortedFileWriter.Order<>(
-            SSTable.format(extent), table::cursor, Shape.of(extent.puts()).planes(), 0, _ -> {}),
+            SSTable.format(extent),
+            table::cursor,
+            slice,
+            Shape.of(extent.puts()).planes(),
+            0,
+            _ -> {}),
         run -> {
           runs.add(run);
           retireOldestSealed();

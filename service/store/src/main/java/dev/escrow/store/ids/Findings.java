@@ -5,12 +5,13 @@ import dev.escrow.base.Encoder;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Topology;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * What the leader found when it looked up an entry's request IDs, before it proposed the entry. The
- * entry carries this to every replica, so that none has to read its disk in order to apply it.
+ * What a replica found when it looked up some request IDs of one kind. An entry carries the
+ * findings for its IDs to every replica, so that none has to read its disk in order to apply it.
  *
  * <p>Findings describe committed history, which never changes. Old findings are therefore still
  * true, and a replica only has to add the charges that were put since.
@@ -22,16 +23,22 @@ import java.util.Map;
  */
 public record Findings(long puts, int history, Map<Key, Charge> charges) {
   /**
-   * These findings together with those of a lookup that began at another time. They date from the
-   * earlier of the two. A key's findings can differ only if it was put between the two times, and
-   * then a replica finds that charge, or a newer one, among those put since. The later history
-   * vouches for both.
+   * These findings together with those of lookups that began at other times. They date from the
+   * earliest. A key's findings can differ only if it was put between two of those times, and then a
+   * replica finds that charge, or a newer one, among those put since. The latest history vouches
+   * for all, so another replica's findings must have been {@linkplain Charges#recognizes
+   * recognized} first.
    */
-  public Findings and(Findings other) {
-    Map<Key, Charge> both = new LinkedHashMap<>(charges);
-    other.charges.forEach(both::putIfAbsent);
-    return new Findings(
-        Math.min(puts, other.puts), puts >= other.puts ? history : other.history, both);
+  public Findings and(Collection<Findings> others) {
+    Map<Key, Charge> all = new LinkedHashMap<>(charges);
+    long earliestPuts = puts;
+    Findings latest = this;
+    for (Findings other : others) {
+      other.charges.forEach(all::putIfAbsent);
+      earliestPuts = Math.min(earliestPuts, other.puts);
+      latest = other.puts > latest.puts ? other : latest;
+    }
+    return new Findings(earliestPuts, latest.history, all);
   }
 
   public void encode(Encoder out) {

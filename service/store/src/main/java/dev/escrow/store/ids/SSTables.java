@@ -9,6 +9,7 @@ import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.Workspace;
 import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.Shape;
+import dev.escrow.store.lsm.Slice;
 import dev.escrow.store.lsm.SortedFileWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,10 +45,12 @@ final class SSTables {
   private final boolean[] levelIsMerging = new boolean[MergePolicy.LEVELS + 1];
 
   private MergePolicy policy = new MergePolicy(Topology.DEFAULT_RETENTION_SECONDS);
+  private Slice slice;
   private long horizonSecond;
   private List<LedgerStorage.Seconds> spared = List.of();
 
-  SSTables(Workspace workspace, Filters filters) {
+  SSTables(Workspace workspace, Filters filters, Slice slice) {
+    this.slice = slice;
     this.workspace = workspace;
     this.filters = filters;
   }
@@ -80,16 +83,35 @@ final class SSTables {
     }
   }
 
+  /**
+   * Keeps only this slice's filters in memory. The written part of a merge's output changes over
+   * once the merge ends.
+   */
+  void keepFiltersOf(Slice owned) {
+    slice = owned;
+    fitToSlice(oldestFirst);
+    filters.rebalance();
+  }
+
+  private void fitToSlice(List<SSTable> runs) {
+    runs.forEach(run -> run.keep(run.filter().forSlice(slice)));
+  }
+
+  private void addFilters(List<SSTable> runs) {
+    fitToSlice(runs);
+    filters.add(runs);
+  }
+
   void add(SSTable newest) {
     oldestFirst.add(newest);
-    filters.add(List.of(newest));
+    addFilters(List.of(newest));
     tidy();
   }
 
   /** It drops none, since it has yet to be told which are spared. */
   void restore(List<SSTable> saved, long horizon) {
     oldestFirst.addAll(saved);
-    filters.add(saved);
+    addFilters(saved);
     horizonSecond = horizon;
   }
 
@@ -160,7 +182,8 @@ final class SSTables {
         "merged runs hold consecutive puts");
     levelIsMerging[level] = true;
     beingMerged.addAll(inputs);
-    int planes = filters.planesAfterMerge(inputs, Shape.of(extent.puts()));
+    int planes =
+        filters.planesAfterMerge(inputs, Filters.Demand.of(Shape.of(extent.puts()), slice));
     long durationNanos = SECONDS.toNanos(extent.lastSecond() - extent.firstSecond()) / MERGE_SPEED;
     Consumer<SSTable> usePart =
         part -> {
@@ -169,7 +192,12 @@ final class SSTables {
         };
     var order =
         new SortedFileWriter.Order<>(
-            SSTable.format(extent), () -> new MergeCursor(inputs), planes, durationNanos, usePart);
+            SSTable.format(extent),
+            () -> new MergeCursor(inputs),
+            slice,
+            planes,
+            durationNanos,
+            usePart);
     FrameFile output =
         SortedFileWriter.write(
             workspace,
@@ -183,7 +211,7 @@ final class SSTables {
               inputs.forEach(beingMerged::remove);
               workspace.endMerge(merged.file());
               discard(inputs);
-              filters.add(List.of(merged));
+              addFilters(List.of(merged));
               tidy();
             });
     workspace.beginMerge(output, bytesOf(inputs));

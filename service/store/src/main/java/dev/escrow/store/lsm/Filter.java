@@ -12,6 +12,9 @@ import java.util.Arrays;
  * false matches, at 1.1 bits a key. The planes are independent, and a node keeps in memory as many
  * as it has room for.
  *
+ * <p>Planes are in memory only for the partitions that hold keys of one {@link Slice}. In any other
+ * partition every key matches.
+ *
  * <p>During a merge, each key is looked up either in the inputs or in the part of the output that
  * is written. So their filters cover only some partitions, and match no key outside those.
  *
@@ -20,13 +23,14 @@ import java.util.Arrays;
  *
  * @param planes by plane and then by partition, each {@linkplain #withParity with its parity}
  */
-public record Filter(Shape shape, long[][][] planes, int firstPartition, int endPartition) {
+public record Filter(
+    Shape shape, Slice slice, long[][][] planes, int firstPartition, int endPartition) {
   /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
   private static final double CROWDED_SHARE = 1.5e-4;
 
   /** A filter that matches every key. */
   static Filter empty(Shape shape) {
-    return new Filter(shape, new long[0][][], 0, shape.partitions());
+    return new Filter(shape, Slice.WHOLE, new long[0][][], 0, shape.partitions());
   }
 
   /** Which of the 64 slots from its first a key selects. It always selects the first. */
@@ -44,9 +48,21 @@ public record Filter(Shape shape, long[][][] planes, int firstPartition, int end
     return guarded;
   }
 
-  /** The share of absent keys that it matches. */
+  /** The first partition that has planes in memory. */
+  int firstResident() {
+    return Math.max(firstPartition, slice.firstPartition(shape));
+  }
+
+  /** The partition after the last such, or the first if there is none. */
+  int endResident() {
+    return Math.max(firstResident(), Math.min(endPartition, slice.endPartition(shape)));
+  }
+
+  /** The share of its slice's absent keys that it matches. */
   double falseMatches() {
-    return falseMatches(planes.length) * (endPartition - firstPartition) / shape.partitions();
+    return falseMatches(planes.length)
+        * (endResident() - firstResident())
+        / shape.partitionsIn(slice);
   }
 
   public static double falseMatches(int planes) {
@@ -54,30 +70,45 @@ public record Filter(Shape shape, long[][][] planes, int firstPartition, int end
   }
 
   public long bytes() {
-    return planes.length
-        * shape.planeBytes()
-        / shape.partitions()
-        * (endPartition - firstPartition);
+    return planes.length * shape.partitionPlaneBytes() * (endResident() - firstResident());
   }
 
   Filter firstPlanes(int count) {
-    return new Filter(shape, Arrays.copyOf(planes, count), firstPartition, endPartition);
+    return new Filter(shape, slice, Arrays.copyOf(planes, count), firstPartition, endPartition);
   }
 
   Filter withPlane(long[][] next) {
     long[][][] more = Arrays.copyOf(planes, planes.length + 1);
     more[planes.length] = next;
-    return new Filter(shape, more, firstPartition, endPartition);
+    return new Filter(shape, slice, more, firstPartition, endPartition);
   }
 
   /** Gives up the partitions whose keys are all covered by the filter of a merge's output. */
   public Filter beyond(Filter output) {
     int first = (int) ((long) output.endPartition * shape.partitions() / output.shape.partitions());
+    return new Filter(shape, slice, planes, first, endPartition).trimmed();
+  }
+
+  /** The filter for another slice. It keeps its planes only if they cover all of that slice. */
+  public Filter forSlice(Slice other) {
+    if (other.equals(slice)) {
+      return this;
+    }
+    boolean covered =
+        other.firstPartition(shape) >= slice.firstPartition(shape)
+            && other.endPartition(shape) <= slice.endPartition(shape);
+    long[][][] kept = covered ? planes : new long[0][][];
+    return new Filter(shape, other, kept, firstPartition, endPartition).trimmed();
+  }
+
+  /** Lets go of the partitions that are not meant to be in memory. */
+  private Filter trimmed() {
+    int first = firstResident();
     long[][][] rest = new long[planes.length][shape.partitions()][];
     for (int plane = 0; plane < planes.length; plane++) {
-      System.arraycopy(planes[plane], first, rest[plane], first, endPartition - first);
+      System.arraycopy(planes[plane], first, rest[plane], first, endResident() - first);
     }
-    return new Filter(shape, rest, first, endPartition);
+    return new Filter(shape, slice, rest, firstPartition, endPartition);
   }
 
   /**
@@ -85,12 +116,15 @@ public record Filter(Shape shape, long[][][] planes, int firstPartition, int end
    * The keys are tested a plane at a time and without branches, so that their cache misses overlap.
    */
   public int match(long[] highs, long[] selections, int[] matching) {
+    int first = firstResident();
+    int end = endResident();
     int count = 0;
     for (int key = 0; key < highs.length; key++) {
       int partition = shape.partitionOf(highs[key]);
       matching[count] = key;
-      count += partition >= firstPartition && partition < endPartition ? 1 : 0;
+      count += partition >= first && partition < end ? 1 : 0;
     }
+    boolean allResident = count == highs.length;
     int parityAt = shape.planeWords();
     for (int plane = 0; plane < planes.length && count > 0; plane++) {
       long[][] partitions = planes[plane];
@@ -106,6 +140,13 @@ public record Filter(Shape shape, long[][][] planes, int firstPartition, int end
         kept += (~Long.bitCount(bits & selections[key]) & 1) | damaged;
       }
       count = kept;
+    }
+    for (int key = 0; !allResident && key < highs.length; key++) {
+      int partition = shape.partitionOf(highs[key]);
+      boolean resident = partition >= first && partition < end;
+      if (!resident && partition >= firstPartition && partition < endPartition) {
+        matching[count++] = key;
+      }
     }
     return count;
   }

@@ -36,22 +36,33 @@ public final class Filters {
     this.budgetBytes = budgetBytes;
   }
 
-  /** How many planes of each shape fit in so many bytes, with the fewest false matches in all. */
-  public static int[] share(List<Shape> shapes, long bytes) {
-    int[] planes = shapes.stream().mapToInt(Shape::planes).toArray();
-    long excess = shapes.stream().mapToLong(s -> s.planes() * s.planeBytes()).sum() - bytes;
+  /** What one run's filter could use: so many planes, each of so many bytes. */
+  public record Demand(int planes, long planeBytes) {
+    public static Demand of(Shape shape, Slice slice) {
+      return new Demand(shape.planes(), shape.partitionsIn(slice) * shape.partitionPlaneBytes());
+    }
+
+    private static Demand of(SortedFile run) {
+      return of(run.shape(), run.filter().slice());
+    }
+  }
+
+  /** How many planes of each run fit in so many bytes, with the fewest false matches in all. */
+  public static int[] share(List<Demand> demands, long bytes) {
+    int[] planes = demands.stream().mapToInt(Demand::planes).toArray();
+    long excess = demands.stream().mapToLong(d -> d.planes() * d.planeBytes()).sum() - bytes;
     while (excess > 0) {
       int cheapest = 0;
       long greatest = 0;
       for (int i = 0; i < planes.length; i++) {
-        long bytesPerMatch = planes[i] == 0 ? 0 : shapes.get(i).planeBytes() << planes[i];
+        long bytesPerMatch = planes[i] == 0 ? 0 : demands.get(i).planeBytes() << planes[i];
         if (bytesPerMatch > greatest) {
           greatest = bytesPerMatch;
           cheapest = i;
         }
       }
       planes[cheapest]--;
-      excess -= shapes.get(cheapest).planeBytes();
+      excess -= demands.get(cheapest).planeBytes();
     }
     return planes;
   }
@@ -84,18 +95,18 @@ public final class Filters {
    * How many planes the output of a merge may keep. Its filter grows as those of the inputs shrink,
    * and being larger it gets no more planes than they have, so it needs no memory set aside.
    */
-  public int planesAfterMerge(List<? extends SortedFile> inputs, Shape output) {
-    Stream<Shape> others =
-        runs.stream().filter(run -> !inputs.contains(run)).map(SortedFile::shape);
+  public int planesAfterMerge(List<? extends SortedFile> inputs, Demand output) {
+    Stream<Demand> others = runs.stream().filter(run -> !inputs.contains(run)).map(Demand::of);
     return share(Stream.concat(Stream.of(output), others).toList(), budgetBytes)[0];
   }
 
-  private List<Shape> shapes() {
-    return runs.stream().map(SortedFile::shape).toList();
+  private List<Demand> demands() {
+    return runs.stream().map(Demand::of).toList();
   }
 
-  private void rebalance() {
-    int[] most = share(shapes(), budgetBytes);
+  /** Drops and loads planes to suit the runs, and the slices of their filters, as they are now. */
+  public void rebalance() {
+    int[] most = share(demands(), budgetBytes);
     for (int i = 0; i < runs.size(); i++) {
       Filter filter = runs.get(i).filter();
       if (filter.planes().length > most[i]) {
@@ -109,7 +120,7 @@ public final class Filters {
 
   /** Loads the plane that saves the most reads for its size, so that lookups speed up soonest. */
   private void loadNext() {
-    int[] wanted = share(shapes(), (long) (LOADING_SHARE * budgetBytes));
+    int[] wanted = share(demands(), (long) (LOADING_SHARE * budgetBytes));
     List<SortedFile> lacking = new ArrayList<>();
     for (int i = 0; i < runs.size(); i++) {
       if (!runs.get(i).hasFences() || runs.get(i).filter().planes().length < wanted[i]) {
@@ -117,34 +128,37 @@ public final class Filters {
       }
     }
     lacking.stream()
-        .min(comparingLong(run -> run.shape().planeBytes() << run.filter().planes().length))
+        .min(comparingLong(run -> Demand.of(run).planeBytes() << run.filter().planes().length))
         .ifPresent(this::loadMoreOf);
   }
 
   private void loadMoreOf(SortedFile run) {
     int partitions = run.shape().partitions();
-    int plane = run.filter().planes().length;
+    Filter begun = run.filter();
+    int plane = begun.planes().length;
     loading = run;
     run.file().retain();
     if (!run.hasFences()) {
-      load(run, new int[partitions][], 0, run::readFences, run::keep);
+      load(run, new int[partitions][], 0, partitions, run::readFences, run::keep);
       return;
     }
     load(
         run,
         new long[partitions][],
-        0,
+        begun.firstResident(),
+        begun.endResident(),
         partition -> run.readPlane(partition, plane),
         loaded -> {
-          if (run.filter().planes().length == plane) { // Planes may have been dropped meanwhile.
+          // Planes may have been dropped meanwhile, or the slice changed.
+          if (run.filter().planes().length == plane && run.filter().slice().equals(begun.slice())) {
             run.keep(run.filter().withPlane(loaded));
           }
         });
   }
 
   private <T> void load(
-      SortedFile run, T[] parts, int first, IntFunction<T> read, Consumer<T[]> done) {
-    int end = Math.min(parts.length, first + PARTITIONS_PER_STEP);
+      SortedFile run, T[] parts, int first, int endOfAll, IntFunction<T> read, Consumer<T[]> done) {
+    int end = Math.min(endOfAll, first + PARTITIONS_PER_STEP);
     run.file()
         .workspace()
         .compute(
@@ -156,8 +170,8 @@ public final class Filters {
               return filled;
             },
             filled -> {
-              if (end < filled.length) {
-                load(run, filled, end, read, done);
+              if (end < endOfAll) {
+                load(run, filled, end, endOfAll, read, done);
               } else {
                 done.accept(filled);
                 run.file().release();

@@ -42,8 +42,13 @@ public record Shape(int partitions, int slots, int planes) {
     return (slots - 1) / Long.SIZE + 2;
   }
 
-  /** The size of one plane of all partitions in memory, with its parity. */
-  long planeBytes() {
-    return (long) partitions * (planeWords() + Math.ceilDiv(planeWords(), Long.SIZE)) * Long.BYTES;
+  /** The size of one plane of one partition in memory, with its parity. */
+  long partitionPlaneBytes() {
+    return (long) (planeWords() + Math.ceilDiv(planeWords(), Long.SIZE)) * Long.BYTES;
+  }
+
+  /** How many partitions have keys of the slice. A run of one partition has it in every slice. */
+  int partitionsIn(Slice slice) {
+    return slice.endPartition(this) - slice.firstPartition(this);
   }
 }

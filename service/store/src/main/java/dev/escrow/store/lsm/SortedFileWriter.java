@@ -33,6 +33,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   /**
    * What to write.
    *
+   * @param slice the keys for which the run keeps planes in memory
    * @param residentPlanes how many planes of its filter the run starts with in memory
    * @param durationNanos the time over which to spread the work
    * @param onProgress is given the readable part of the run, each time that it grows by a partition
@@ -40,6 +41,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   public record Order<C extends KeyCursor, R extends SortedFile>(
       Format<C, R> format,
       Supplier<C> source,
+      Slice slice,
       int residentPlanes,
       long durationNanos,
       Consumer<R> onProgress) {}
@@ -155,9 +157,12 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   }
 
   private void addPlanes() {
+    boolean resident =
+        partition >= order.slice.firstPartition(shape)
+            && partition < order.slice.endPartition(shape);
     for (long[] plane : filter.solve(planesWritten)) {
       file.add(SortedFile.payloadOf(plane));
-      if (planesWritten < planes.length) {
+      if (resident && planesWritten < planes.length) {
         planes[planesWritten][partition] = Filter.withParity(plane);
       }
       planesWritten++;
@@ -179,7 +184,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   private R toRun() {
     R run = order.format.run.apply(file, List.copyOf(partitions));
     run.keep(fences);
-    run.keep(new Filter(shape, planes, 0, partition));
+    run.keep(new Filter(shape, order.slice, planes, 0, partition));
     return run;
   }
 }

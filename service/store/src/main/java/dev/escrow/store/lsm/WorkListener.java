@@ -10,6 +10,9 @@ public interface WorkListener {
   /** So many request IDs are tested against all of their runs. */
   default void searchedIds(int keys) {}
 
+  /** So many of those lie outside the node's slice, so every large run is read for them. */
+  default void searchedWithoutFilters(int keys) {}
+
   /** So many request IDs are tested against all the runs of a duplicate index. */
   default void searchedIndex(int keys) {}
 

@@ -11,6 +11,7 @@ final class Bugs {
               FenceBugs.ALL,
               ExpiryBugs.ALL,
               DuplicateBugs.ALL,
+              LookupBugs.ALL,
               RightsBugs.ALL,
               HoldBugs.ALL,
               ReplicationBugs.ALL)

@@ -12,7 +12,8 @@ final class Jdk {
 
   /** The module of a class that is named like {@code ledger/dedup/Matcher}. */
   static String moduleOf(String name) {
-    return "service/" + name.substring(0, name.indexOf('/'));
+    String module = name.substring(0, name.indexOf('/'));
+    return (module.equals("simulator") ? "testing/" : "service/") + module;
   }
 
   static boolean compile(Path classes, List<String> arguments) {

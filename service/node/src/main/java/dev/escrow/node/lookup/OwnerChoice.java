@@ -1,0 +1,172 @@
+package dev.escrow.node.lookup;
+
+import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
+import static java.util.Comparator.comparingInt;
+
+import dev.escrow.node.config.Millis;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/**
+ * Whom this node asks about each slice, by how the other nodes have answered it.
+ *
+ * <p>A slice's owners take turns. One that lets a question down is <i>avoided</i> until it gives
+ * findings again, for which it is sent empty questions. An avoided node that gives no sign of being
+ * able to answer is <i>gone</i>.
+ */
+final class OwnerChoice {
+  private static final long PROBE_EVERY_NANOS = Millis.toNanos(40);
+  private static final long GONE_AFTER_NANOS = Millis.toNanos(100);
+
+  private static final long LEAST_PATIENCE_NANOS = Millis.toNanos(8);
+  private static final long MOST_PATIENCE_NANOS = Millis.toNanos(40);
+  private static final int ROUND_TRIPS_OF_PATIENCE = 3;
+  private static final int SMOOTHED_REPLIES = 32;
+
+  private static final class Avoided {
+    long probedNanos;
+
+    /** When it was first avoided, or last said that it was only busy. */
+    long aliveNanos;
+
+    Avoided(long nowNanos) {
+      probedNanos = nowNanos;
+      aliveNanos = nowNanos;
+    }
+  }
+
+  private final int self;
+  private final Map<Integer, Avoided> avoided = new HashMap<>();
+  private final int[] turnBySlice = new int[Ownership.MOST_SLICES];
+  private final int[] standInBySlice = new int[Ownership.MOST_SLICES];
+  private Ownership ownership;
+  private long roundTripNanos;
+
+  OwnerChoice(int self, Ownership ownership) {
+    this.self = self;
+    this.ownership = ownership;
+    Arrays.fill(turnBySlice, self);
+    Arrays.fill(standInBySlice, NOBODY);
+  }
+
+  Ownership ownership() {
+    return ownership;
+  }
+
+  void adopt(Ownership changed) {
+    if (changed.sliceCount() != ownership.sliceCount()) {
+      Arrays.fill(standInBySlice, NOBODY);
+    }
+    ownership = changed;
+  }
+
+  /** How long findings have lately taken to come. */
+  long roundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** How long a question waits for one owner before it goes to the next. */
+  long patienceNanos() {
+    return Math.clamp(
+        ROUND_TRIPS_OF_PATIENCE * roundTripNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+  }
+
+  /**
+   * The slice's next owner that is not avoided, or {@code NOBODY}. A node that owns every ID asks
+   * only itself. Otherwise the leader is asked last, since its processor limits the site.
+   *
+   * @param probe is given each avoided owner that is due for an empty question
+   */
+  int next(int slice, int leader, long nowNanos, IntConsumer probe) {
+    List<Integer> owners =
+        ownership.sliceCount() == 1 ? List.of(self) : ownership.ownersBySlice().get(slice);
+    probeAvoided(owners, nowNanos, probe);
+    int chosen = NOBODY;
+    for (int tried = 0; tried < owners.size(); tried++) {
+      turnBySlice[slice] = (turnBySlice[slice] + 1) % owners.size();
+      int owner = owners.get(turnBySlice[slice]);
+      if (!avoided.containsKey(owner)) {
+        chosen = owner;
+        standInBySlice[slice] = NOBODY;
+        if (owner != leader) {
+          break;
+        }
+      }
+    }
+    return chosen;
+  }
+
+  private void probeAvoided(List<Integer> owners, long nowNanos, IntConsumer probe) {
+    for (int owner : owners) {
+      Avoided node = avoided.get(owner);
+      if (node != null && nowNanos - node.probedNanos >= PROBE_EVERY_NANOS) {
+        node.probedNanos = nowNanos;
+        probe.accept(owner);
+      }
+    }
+  }
+
+  /**
+   * The node that a leader insists on when it avoids all of a slice's owners. That is the slice's
+   * stand-in if it has one, then an owner that is only busy, and otherwise a new stand-in.
+   *
+   * @param inTouch the followers that have lately answered the leader's log
+   */
+  int lastResort(int slice, List<Integer> inTouch, long nowNanos) {
+    int standIn = standInBySlice[slice];
+    if (standIn != NOBODY && !isGone(standIn, inTouch, nowNanos)) {
+      return standIn;
+    }
+    standInBySlice[slice] = NOBODY;
+    List<List<Integer>> freeBySlice =
+        ownership.ownersBySlice().stream().map(owners -> free(owners, inTouch, nowNanos)).toList();
+    if (!freeBySlice.get(slice).isEmpty()) {
+      return firstButSelf(freeBySlice.get(slice));
+    }
+    // A majority has more nodes than there are slices, so some slice can spare one.
+    standInBySlice[slice] =
+        firstButSelf(freeBySlice.stream().max(comparingInt(List::size)).orElseThrow());
+    return standInBySlice[slice];
+  }
+
+  /** Those that are not gone, and do not stand in for another slice. */
+  private List<Integer> free(List<Integer> owners, List<Integer> inTouch, long nowNanos) {
+    return owners.stream()
+        .filter(owner -> !isGone(owner, inTouch, nowNanos))
+        .filter(owner -> Arrays.stream(standInBySlice).noneMatch(standIn -> standIn == owner))
+        .toList();
+  }
+
+  private int firstButSelf(List<Integer> nodes) {
+    return nodes.stream().filter(node -> node != self).findFirst().orElse(self);
+  }
+
+  private boolean isGone(int node, List<Integer> inTouch, long nowNanos) {
+    Avoided silent = avoided.get(node);
+    return node != self
+        && (!inTouch.contains(node)
+            || (silent != null && nowNanos - silent.aliveNanos >= GONE_AFTER_NANOS));
+  }
+
+  void noteFindings(int node, long tookNanos) {
+    avoided.remove(node);
+    long sampleNanos = Math.clamp(tookNanos, 0, MOST_PATIENCE_NANOS);
+    roundTripNanos += (sampleNanos - roundTripNanos) / SMOOTHED_REPLIES;
+  }
+
+  void noteBusy(int node, long nowNanos) {
+    avoid(node, nowNanos).aliveNanos = nowNanos;
+  }
+
+  /** The node has not replied in time, or its reply was of no use. */
+  void noteFailure(int node, long nowNanos) {
+    avoid(node, nowNanos);
+  }
+
+  private Avoided avoid(int node, long nowNanos) {
+    return avoided.computeIfAbsent(node, _ -> new Avoided(nowNanos));
+  }
+}

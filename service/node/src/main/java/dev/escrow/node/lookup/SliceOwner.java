@@ -1,0 +1,110 @@
+package dev.escrow.node.lookup;
+
+import dev.escrow.host.Loop;
+import dev.escrow.node.config.Millis;
+import dev.escrow.node.lookup.LookupMessage.Busy;
+import dev.escrow.node.lookup.LookupMessage.Found;
+import dev.escrow.node.lookup.LookupMessage.Lagging;
+import dev.escrow.node.lookup.LookupMessage.Question;
+import dev.escrow.node.lookup.LookupMessage.Reply;
+import dev.escrow.store.IdFindings;
+import dev.escrow.store.Store;
+import dev.escrow.store.lsm.Slice;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps one slice's filters in this node's store, and answers questions about that slice.
+ *
+ * <p>The slice is the one that {@link Ownership} gives the node, unless the leader keeps insisting
+ * on another, all of whose owners are gone. The node then <i>stands in</i> for them, and gives up
+ * its own slice meanwhile, so that it needs no more memory.
+ */
+final class SliceOwner {
+  /** It is half of what a leader {@linkplain Store#recognizes recognizes}. */
+  private static final int MOST_ENTRIES_BEHIND = 128;
+
+  /** With a lookup this old still open, more would only queue. */
+  private static final long BUSY_NANOS = Millis.toNanos(50);
+
+  /** A stall of the leader's own can make it insist for a moment, and loading takes seconds. */
+  private static final long STAND_IN_AFTER_NANOS = Millis.toNanos(500);
+
+  private static final long STAND_DOWN_AFTER_NANOS = Millis.toNanos(10_000);
+
+  private final Loop loop;
+  private final Store store;
+  private final LongSupplier entries;
+
+  /** When each open lookup began, by its question's number, with the oldest first. */
+  private final SequencedMap<Long, Long> open = new LinkedHashMap<>();
+
+  private Slice insistedOn = Slice.WHOLE;
+  private long firstInsistedNanos;
+  private long lastInsistedNanos;
+
+  /**
+   * @param entries how many this node has applied
+   */
+  SliceOwner(Loop loop, Store store, LongSupplier entries) {
+    this.loop = loop;
+    this.store = store;
+    this.entries = entries;
+    firstInsistedNanos = loop.nanos();
+    lastInsistedNanos = firstInsistedNanos;
+  }
+
+  /** Has the store keep the filters of this slice, or of the one that the node stands in for. */
+  void own(Slice assigned) {
+    boolean standsIn =
+        lastInsistedNanos - firstInsistedNanos >= STAND_IN_AFTER_NANOS
+            && loop.nanos() - lastInsistedNanos < STAND_DOWN_AFTER_NANOS;
+    store.keepFiltersOf(standsIn ? insistedOn : assigned);
+  }
+
+  /** It may reply at once. */
+  void answer(Question question, Consumer<Reply> reply) {
+    long now = loop.nanos();
+    long number = question.number();
+    if (question.entries() - entries.getAsLong() > MOST_ENTRIES_BEHIND) {
+      reply.accept(new Lagging(number, question.askedNanos()));
+      return;
+    }
+    if (question.insistent()) {
+      noteInsistence(question.slice(), now);
+    }
+    if (open.containsKey(number) || !(question.insistent() || isQuickFor(question.slice(), now))) {
+      reply.accept(new Busy(number, question.askedNanos()));
+      return;
+    }
+    open.put(number, now);
+    IdFindings.lookUp(
+        store,
+        question.ids(),
+        findings -> {
+          open.remove(number);
+          reply.accept(new Found(number, question.askedNanos(), findings));
+        });
+  }
+
+  private void noteInsistence(Slice slice, long nowNanos) {
+    if (!slice.equals(insistedOn) || nowNanos - lastInsistedNanos >= STAND_DOWN_AFTER_NANOS) {
+      insistedOn = slice;
+      firstInsistedNanos = nowNanos;
+    }
+    lastInsistedNanos = nowNanos;
+  }
+
+  private boolean isQuickFor(Slice slice, long nowNanos) {
+    return slice.equals(store.slice())
+        && !store.isCold()
+        && (open.isEmpty() || nowNanos - open.firstEntry().getValue() < BUSY_NANOS);
+  }
+
+  /** A store that is restored never ends the lookups that it had begun. */
+  void forgetOpenLookups() {
+    open.clear();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.escrow.store;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.ledger.EntryIds;
+import dev.escrow.ledger.model.IdKind;
+import dev.escrow.store.ids.Findings;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The {@link Findings} for some request IDs of every kind, and for the keys that {@linkplain
+ * EntryIds#following follow} from those. They do not list the IDs that had no charge, so whoever
+ * holds them must know which IDs were looked up.
+ *
+ * @param byKind one for each {@link IdKind}
+ */
+public record IdFindings(List<Findings> byKind) {
+  /** Calls {@code done} at once if the store needs no file for this. See {@link Store#find}. */
+  public static void lookUp(Store store, EntryIds ids, Consumer<IdFindings> done) {
+    new IdFindings(new ArrayList<>()).lookUpNextKind(store, ids, done);
+  }
+
+  private void lookUpNextKind(Store store, EntryIds ids, Consumer<IdFindings> done) {
+    if (byKind.size() == IdKind.ALL.size()) {
+      done.accept(this);
+      return;
+    }
+    IdKind kind = IdKind.ALL.get(byKind.size());
+    store.find(
+        kind,
+        ids.of(kind),
+        first ->
+            store.find(
+                kind,
+                ids.following(kind, first.charges()),
+                further -> {
+                  byKind.add(first.and(List.of(further)));
+                  lookUpNextKind(store, ids, done);
+                }));
+  }
+
+  private Findings of(IdKind kind) {
+    return byKind.get(kind.ordinal());
+  }
+
+  /** See {@link Store#recognizes}. */
+  public boolean areRecognizedBy(Store store) {
+    return IdKind.ALL.stream().allMatch(kind -> store.recognizes(kind, of(kind)));
+  }
+
+  /** See {@link Findings#and}. */
+  public IdFindings and(Collection<IdFindings> others) {
+    if (others.isEmpty()) {
+      return this;
+    }
+    return new IdFindings(
+        IdKind.ALL.stream()
+            .map(kind -> of(kind).and(others.stream().map(other -> other.of(kind)).toList()))
+            .toList());
+  }
+
+  /** The IDs must be those that were looked up, or some of them. See {@link Store#prime}. */
+  public void prime(Store store, EntryIds ids) {
+    for (IdKind kind : IdKind.ALL) {
+      Findings found = of(kind);
+      store.prime(kind, ids.following(kind, found.charges()), found);
+      store.prime(kind, ids.of(kind), found);
+    }
+  }
+
+  public Encoder encode(Encoder out) {
+    byKind.forEach(found -> found.encode(out));
+    return out;
+  }
+
+  public static IdFindings decode(Decoder in) {
+    return new IdFindings(IdKind.ALL.stream().map(_ -> Findings.decode(in)).toList());
+  }
+}
