@@ -138,10 +138,11 @@ final class Causes {
       return !past.ever(attempt.sentNanos, attempt.endedNanos, e -> e.isPartitioned(attempt.site()))
           && attempt.endedNanos - attempt.sentNanos < LONGEST_GATHERING_NANOS + forwardingNanos;
     }
+    if (!attempt.got(Code.UNAVAILABLE)) {
+      return false;
+    }
     Attempt first = attempt.request.earliest(a -> a.fetching && a.site() == attempt.site());
-    return attempt.got(Code.UNAVAILABLE)
-        && first != null
-        && attempt.sentNanos - first.sentNanos < LONGEST_GATHERING_NANOS;
+    return first != null && attempt.sentNanos - first.sentNanos < LONGEST_GATHERING_NANOS;
   }
 
   private long roundTripNanos(Era era, int a, int b) {

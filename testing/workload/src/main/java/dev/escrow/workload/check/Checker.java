@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code journal/reading-the-checks.md} says how each open point of the contract is read.
  */
 public final class Checker {
+  private final RepeatedRetries retries = new RepeatedRetries();
   private final Books books;
   private final Races races;
   private final Past past;
@@ -67,10 +68,11 @@ public final class Checker {
     if (attempt.endedNanos != Attempt.PENDING) {
       throw new IllegalStateException("an attempt ended twice: " + attempt.call());
     }
-    attempt.reply = reply;
+    attempt.reply = reply instanceof Reply.Problem problem ? retries.shared(problem) : reply;
     attempt.endedNanos = nowNanos;
     if (attempt.isWrite()) {
       written(attempt);
+      RepeatedRetries.shorten(attempt);
     } else if (attempt.call().kind() == Call.Kind.LOOKUP) {
       lookedUp(attempt);
     } else if (reply instanceof Reply.LocalBalance balance) {

@@ -11,7 +11,7 @@ import java.util.Map;
  */
 final class Races {
   /** A rival waits for 500 ms, or for longer if an election holds it up. */
-  private static final long RACE_NANOS = Limits.CONNECTED_NANOS + Limits.ADJUST_NANOS;
+  static final long RACE_NANOS = Limits.CONNECTED_NANOS + Limits.ADJUST_NANOS;
 
   private static final int LATEST_SITE = 0;
   private static final int LATEST_NANOS = 1;
