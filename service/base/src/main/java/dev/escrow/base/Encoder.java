@@ -85,9 +85,13 @@ public final class Encoder {
 
   /** Bytes preceded by their length. */
   public Encoder blob(byte[] value) {
-    count(value.length).reserve(value.length);
-    System.arraycopy(value, 0, bytes, size, value.length);
-    size += value.length;
+    return blob(value, 0, value.length);
+  }
+
+  public Encoder blob(byte[] source, int start, int length) {
+    count(length).reserve(length);
+    System.arraycopy(source, start, bytes, size, length);
+    size += length;
     return this;
   }
 

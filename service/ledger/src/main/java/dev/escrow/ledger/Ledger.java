@@ -63,6 +63,7 @@ import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Lookahead;
 import dev.escrow.ledger.state.RunningDigest;
 import dev.escrow.ledger.state.Snapshot;
+import dev.escrow.ledger.state.Snapshots;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.steward.BarrierWaits;
@@ -97,6 +98,7 @@ public final class Ledger {
   final Claims claims;
   final Components components = new Components();
 
+  private final Snapshots snapshots = new Snapshots(components);
   private final RequestIds redemptionIds;
   private final PurchaseIds purchaseIds;
   private final Deferrals deferrals;
@@ -795,19 +797,22 @@ public final class Ledger {
 
   /** An estimate, from the rows alone. */
   public long imageBytes() {
-    return components.tables().stream().mapToLong(Table::rowBytes).sum();
+    return snapshots.fullBytes();
   }
 
-  /** Everything that is not in storage. */
+  /** Everything that is not in storage. It starts a new chain of {@link Snapshots}. */
   public Snapshot image() {
-    return components.image();
+    return snapshots.takeFull();
   }
 
-  /** Fills an empty ledger from the blocks of an {@link #image}, if there are any. */
+  /** The same, but it may hold only what has changed since the last one taken or loaded. */
+  public Snapshot nextImage() {
+    return snapshots.takeNext();
+  }
+
+  /** Fills an empty ledger from the blocks of a chain of images, if there are any. */
   public void load(Iterator<byte[]> blocks) {
-    if (blocks.hasNext()) {
-      components.load(blocks);
-    }
+    snapshots.load(blocks);
   }
 
   /** The fields of the ledger itself and of its {@link LedgerContext}. */

@@ -88,6 +88,7 @@ public final class Sites {
 
   private final Placement placement;
   private final List<List<IndexNode>> indexes = new ArrayList<>();
+  private final Map<Integer, List<byte[]>> chains = new HashMap<>();
   private final List<Ledger> ledgers = new ArrayList<>();
   private final List<LedgerStorage> shelves = new ArrayList<>();
   private final List<Map<Long, Pending>> pending = new ArrayList<>();
@@ -516,13 +517,14 @@ public final class Sites {
   /** Puts another history's ledger in place of a site's own. */
   void replace(int site, Sites other) {
     ledgers.set(site, other.ledger(site));
+    chains.put(site, other.chains.getOrDefault(site, new ArrayList<>()));
     indexes.set(site, other.indexes.get(site));
     pending.set(site, other.pending.get(site));
   }
 
-  /** Replaces a ledger with one loaded from its image. */
+  /** Replaces a ledger with one loaded from its chain of images. */
   public void reload(int site) {
-    load(site, ledger(site).image());
+    load(site, ledger(site).nextImage());
   }
 
   LedgerStorage storage(int site) {
@@ -531,7 +533,10 @@ public final class Sites {
 
   /** Replaces a ledger with the image of one that has the same storage. */
   void load(int site, Snapshot image) {
-    List<byte[]> blocks = new ArrayList<>();
+    List<byte[]> blocks = chains.computeIfAbsent(site, _ -> new ArrayList<>());
+    if (!image.isIncremental()) {
+      blocks.clear();
+    }
     for (byte[] block; (block = image.next()) != null; ) {
       blocks.add(block);
     }

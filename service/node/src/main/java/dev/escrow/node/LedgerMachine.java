@@ -104,8 +104,8 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
-  public void checkpoint(String folder, Runnable done) {
-    store.checkpoint(folder, ledger.image(), done);
+  public void checkpoint(String folder, boolean inFull, Runnable done) {
+    store.checkpoint(folder, inFull ? ledger.image() : ledger.nextImage(), done);
   }
 
   @Override

@@ -10,7 +10,7 @@ import dev.escrow.raft.model.Lineage;
 import dev.escrow.raft.model.Manifest;
 import dev.escrow.raft.model.Membership;
 import dev.escrow.raft.model.Position;
-import dev.escrow.raft.snapshot.Checkpoints;
+import dev.escrow.raft.snapshot.CheckpointFiles;
 import dev.escrow.raft.wal.Seal;
 import dev.escrow.raft.wal.Segments;
 import java.util.List;
@@ -33,7 +33,7 @@ public record LogHead(
 
   /** Where the state machine's checkpoint must be before {@link #startLog} is called. */
   public static String checkpointFolder() {
-    return Checkpoints.folder(CHECKPOINT);
+    return CheckpointFiles.folder(CHECKPOINT);
   }
 
   public boolean hasEntries() {
@@ -60,12 +60,13 @@ public record LogHead(
    * @param own the node's own head, whose vote and runs must not be forgotten
    */
   public void startLog(Disk disk, LogHead own, Runnable done) {
-    var manifest = new Manifest(last, membership, lineage, Checkpoints.partsOf(disk, CHECKPOINT));
+    var manifest =
+        new Manifest(last, membership, lineage, CheckpointFiles.partsOf(disk, CHECKPOINT));
     HardState cast =
         own.hardState.term() >= last.term() ? own.hardState : HardState.blank(last.term());
     var frame = new Frame(cast, runs.and(own.runs), last, EntryBatch.emptyAfter(last));
     var segments = new Segments(disk, RaftLog.Settings.DEFAULT.segmentBytes());
-    Disk.File file = disk.open(checkpointFolder() + Checkpoints.MANIFEST);
+    Disk.File file = disk.open(checkpointFolder() + CheckpointFiles.MANIFEST);
     file.write(0, Seal.around(manifest::write, new Encoder(), 0));
     Runnable close =
         () -> {

@@ -156,7 +156,7 @@ final class Tally implements StateMachine {
   }
 
   @Override
-  public void checkpoint(String folder, Runnable done) {
+  public void checkpoint(String folder, boolean inFull, Runnable done) {
     expect(!saving, "one checkpoint is saved at a time");
     saving = true;
     save(folder, count, done);

@@ -20,23 +20,26 @@ final class Checkpoint {
   private final Workspace workspace;
   private final String folder;
   private final Runnable done;
-  private final FrameFile imageFile;
   private final FrameFile tailsFile;
   private final List<SpillingSpool.Snapshot> spools = new ArrayList<>();
   private final List<FrameFile> held = new ArrayList<>();
   private final Charges.Snapshot[] charges = new Charges.Snapshot[IdKind.ALL.size()];
+  private List<FrameFile> imageFiles = List.of();
   private int partsLeft = charges.length + 2;
 
   Checkpoint(Workspace workspace, String folder, Runnable done) {
     this.workspace = workspace;
     this.folder = folder;
     this.done = done;
-    imageFile = workspace.create("image");
     tailsFile = workspace.create("spool");
-    held.addAll(List.of(imageFile, tailsFile));
+    held.add(tailsFile);
   }
 
-  void save(List<Charges> liveCharges, Collection<SpillingSpool> liveSpools, Snapshot image) {
+  void save(
+      List<Charges> liveCharges,
+      Collection<SpillingSpool> liveSpools,
+      SnapshotChain chain,
+      Snapshot image) {
     for (SpillingSpool spool : liveSpools) {
       SpillingSpool.Snapshot snapshot = spool.snapshot();
       snapshot.spans().forEach(span -> hold(span.file()));
@@ -53,27 +56,17 @@ final class Checkpoint {
                 partSaved();
               });
     }
-    workspace.loop().execute(() -> saveImage(image));
+    chain.write(
+        image,
+        files -> {
+          imageFiles = files;
+          partSaved();
+        });
   }
 
   private void hold(FrameFile file) {
     file.retain();
     held.add(file);
-  }
-
-  /** Takes one block in a task, so that redemptions go on between them. */
-  private void saveImage(Snapshot image) {
-    byte[] block = image.next();
-    if (block == null) {
-      imageFile.finish(this::partSaved);
-      return;
-    }
-    imageFile.add(block);
-    if (imageFile.wantsFlush()) {
-      imageFile.flush(() -> saveImage(image));
-    } else {
-      workspace.loop().execute(() -> saveImage(image));
-    }
   }
 
   /** What the spools hold in memory goes into one file, from this spool on. */
@@ -110,7 +103,7 @@ final class Checkpoint {
     var manifest = new Manifest.Writer();
     Arrays.stream(charges).forEach(snapshot -> snapshot.save(manifest));
     manifest.out().all(spools, spool -> spool.save(manifest));
-    manifest.file(imageFile);
+    manifest.out().all(imageFiles, manifest::file);
     return manifest;
   }
 

@@ -120,6 +120,7 @@ public final class Store {
   private final SortedMap<Integer, DiskIndexStorage> indexes = new TreeMap<>();
   private Slice slice = Slice.WHOLE;
   private Workspace workspace;
+  private SnapshotChain snapshots;
 
   public Store(Host host) {
     this(host, Settings.DEFAULTS, () -> 0, Runnable::run);
@@ -140,6 +141,7 @@ public final class Store {
     workspace =
         new Workspace(
             host.loop(), host.disk(), () -> keptFreeBytes.getAsLong() + indexMergeBytes());
+    snapshots = new SnapshotChain(workspace);
     filters = new Filters(settings.filterBytes());
     chargesByKind =
         IdKind.ALL.stream()
@@ -324,7 +326,7 @@ public final class Store {
    * waits out a full disk, and calls {@code done} once all is durable. One runs at a time.
    */
   public void checkpoint(String folder, Snapshot image, Runnable done) {
-    new Checkpoint(workspace, folder, done).save(chargesByKind, spools.values(), image);
+    new Checkpoint(workspace, folder, done).save(chargesByKind, spools.values(), snapshots, image);
   }
 
   /**
@@ -343,13 +345,14 @@ public final class Store {
 
   /**
    * Replaces the storage with a checkpoint's, or with an empty one, and returns the blocks of the
-   * checkpoint's image. It needs no room on the disk. The folder must stay until a later checkpoint
-   * is saved or restored.
+   * checkpoint's chain of snapshots. It needs no room on the disk. The folder must stay until a
+   * later checkpoint is saved or restored.
    *
    * @throws MalformedException if the checkpoint is damaged; the storage is then empty
    */
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
+    snapshots = new SnapshotChain(workspace);
     new Scrubber(workspace, askLeave).scheduleRound();
     filters.removeAbandoned();
     chargesByKind.forEach(charges -> charges.reset(workspace, filters));
@@ -366,15 +369,13 @@ public final class Store {
     var manifest = Manifest.Reader.adopting(workspace, folder);
     chargesByKind.forEach(charges -> charges.load(manifest));
     manifest.in().all(() -> loadSpool(manifest));
-    FrameFile image = manifest.file();
+    List<FrameFile> chain = snapshots.load(manifest);
     List<FrameFile> files = manifest.files();
     boolean small = files.stream().mapToLong(FrameFile::size).sum() <= settings.scrubBytes();
-    (small || workspace.damageSuspected() ? files : List.of(image)).forEach(FrameFile::scrub);
+    (small || workspace.damageSuspected() ? files : chain).forEach(FrameFile::scrub);
     workspace.clearSuspicion();
-
-    Iterator<byte[]> blocks = image.drain();
     manifest.release();
-    return blocks;
+    return snapshots.blocks();
   }
 
   private SpillingSpool loadSpool(Manifest.Reader manifest) {

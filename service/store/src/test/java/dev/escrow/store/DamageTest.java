@@ -193,7 +193,11 @@ class DamageTest {
     FrameFile original = workspace.createNamed(name);
     original.linkFrom("saved/");
     List<byte[]> payloads = new ArrayList<>();
-    original.drain().forEachRemaining(payloads::add);
+    for (long at = 0;
+        at < original.size();
+        at += FrameFile.HEADER_BYTES + payloads.getLast().length) {
+      payloads.add(original.read(at));
+    }
 
     byte[] victim = payloads.get(random.nextInt(payloads.size()));
     for (int left = random.nextInt(1, 4); left > 0 && victim.length > 0; left--) {

@@ -103,8 +103,14 @@ class RandomHistoryTest {
               .limit(random.nextInt(5))
               .toList();
       String folder = "checkpoint-" + folders++;
-      var next = new Saved(folder, model.copy(), image);
-      rig.store().checkpoint(folder, Rig.imageOf(image), () -> checkpointed(next));
+      if (saved.folder() != null && folders % 4 != 0) {
+        List<byte[]> chain = Stream.concat(saved.image().stream(), image.stream()).toList();
+        var next = new Saved(folder, model.copy(), chain);
+        rig.store().checkpoint(folder, Rig.changesOf(image), () -> checkpointed(next));
+      } else {
+        var next = new Saved(folder, model.copy(), image);
+        rig.store().checkpoint(folder, Rig.imageOf(image), () -> checkpointed(next));
+      }
     }
 
     private void checkpointed(Saved next) {
@@ -154,7 +160,7 @@ class RandomHistoryTest {
     private void verifyNothingLeaks() {
       model.forgetAll(rig.storage());
       rig.settle();
-      assertThat(rig.disk.list("store/")).isEmpty();
+      rig.assertNoFileLeaks();
     }
   }
 }

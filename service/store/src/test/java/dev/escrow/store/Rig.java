@@ -82,6 +82,21 @@ public final class Rig {
     return new ArrayDeque<>(blocks)::poll;
   }
 
+  static Snapshot changesOf(List<byte[]> blocks) {
+    Snapshot all = imageOf(blocks);
+    return new Snapshot() {
+      @Override
+      public byte @Nullable [] next() {
+        return all.next();
+      }
+
+      @Override
+      public boolean isIncremental() {
+        return true;
+      }
+    };
+  }
+
   void checkpoint(String folder, List<byte[]> image) {
     var done = new AtomicBoolean();
     store().checkpoint(folder, imageOf(image), () -> done.set(true));
@@ -118,6 +133,13 @@ public final class Rig {
 
   void deleteFolder(String folder) {
     disk.list(folder + "/").forEach(disk::delete);
+  }
+
+  /** A store whose storage is empty keeps one working file after a checkpoint in full. */
+  void assertNoFileLeaks() {
+    checkpoint("last", List.of());
+    settle();
+    assertThat(disk.list("store/")).singleElement().asString().contains("image");
   }
 
   List<String> workingFiles(String kind) {

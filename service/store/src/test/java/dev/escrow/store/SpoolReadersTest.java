@@ -113,7 +113,7 @@ class SpoolReadersTest {
       }
       spool().trim(spool().end());
       rig.settle();
-      assertThat(rig.disk.list("store/")).isEmpty();
+      rig.assertNoFileLeaks();
     }
 
     private void appendAndRead() {

@@ -192,6 +192,39 @@ public final class Chunk {
     return wide;
   }
 
+  /** One with the model's layout, and room for just so many rows. */
+  static byte[] blankLike(byte[] model, int rows) {
+    byte[] blank = new byte[start(model, rows)];
+    System.arraycopy(model, 0, blank, 0, start(model, 0));
+    return blank;
+  }
+
+  /** The chunks have the same layout. */
+  static void copyRows(byte[] from, int fromRow, byte[] to, int toRow, int rows) {
+    System.arraycopy(from, start(from, fromRow), to, start(to, toRow), rows * rowBytes(from));
+  }
+
+  /**
+   * The chunk or a copy, with the model's layout and with room for so many rows. The model must be
+   * a later state of the same chunk, since a column never narrows.
+   */
+  static byte[] convertedLike(byte[] model, byte[] chunk, int rows) {
+    byte[] wide = chunk;
+    if (!haveOneLayout(model, chunk)) {
+      int[] widths = new int[columns(model)];
+      Arrays.setAll(widths, column -> width(model, column));
+      wide = widened(chunk, 0, widths);
+      if (!haveOneLayout(model, wide)) {
+        throw new MalformedException("a snapshot narrows a column");
+      }
+    }
+    return rows <= rows(wide) ? wide : Arrays.copyOf(wide, start(wide, rows));
+  }
+
+  private static boolean haveOneLayout(byte[] one, byte[] other) {
+    return Arrays.equals(one, 0, start(one, 0), other, 0, start(other, 0));
+  }
+
   /** How many rows it has room for. */
   static int rows(byte[] chunk) {
     return (chunk.length - start(chunk, 0)) / rowBytes(chunk);

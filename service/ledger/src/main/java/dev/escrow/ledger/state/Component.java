@@ -18,7 +18,7 @@ public interface Component {
   /** Fills an empty part from what {@link #save} gave. */
   void load(ByteString saved) throws InvalidProtocolBufferException;
 
-  /** Its rows, which a snapshot saves in packed blocks. */
+  /** Its rows, which a snapshot saves in packed blocks, and loads before the message. */
   default List<Table> tables() {
     return List.of();
   }

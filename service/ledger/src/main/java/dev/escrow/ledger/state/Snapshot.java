@@ -9,4 +9,12 @@ import org.jspecify.annotations.Nullable;
 public interface Snapshot {
   /** The next block, or null after the last. */
   byte @Nullable [] next();
+
+  /**
+   * Whether it holds only what has changed since the previous snapshot. Its blocks must then be
+   * loaded after those of every earlier snapshot, back to the last full one.
+   */
+  default boolean isIncremental() {
+    return false;
+  }
 }

@@ -1,13 +1,10 @@
 package dev.escrow.ledger.state;
 
-import static dev.escrow.base.Invariants.check;
-import static java.util.Objects.requireNonNull;
-
 import dev.escrow.base.Decoder;
-import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.model.Key;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Rows of a few numbers each, by key, for millions of accounts. Rows start as zeros and never go.
  *
  * <p>They lie packed in {@link Chunk}s in the order of their coming, and an {@link Index} finds
- * them. So there are no free rows, and the garbage collector has nothing to trace. The table can be
- * saved as of one moment while it goes on changing: until a chunk has been written out, the first
- * change to each of its rows sets the old values aside.
+ * them. So there are no free rows, and the garbage collector has nothing to trace. The table notes
+ * which rows change, so that a {@link TableSnapshot} need hold no others.
  */
 public final class Table {
-  private static final int BLOCK_BYTES = 128 << 10;
   private static final int MAX_EXPECTED = 64;
 
   /** The numbers under one key, by column. There are as many columns as are used. */
@@ -71,13 +66,17 @@ public final class Table {
     }
   }
 
-  private final Index index = new Index();
   private final IntFunction<Key> keyOfRow = this::key;
+  private Index index = new Index();
   private byte[][] chunks = new byte[1][];
   private int size;
 
-  private @Nullable Moment[] unsaved = {};
-  private int nextChunkToSave;
+  /**
+   * The rows that have been added or changed since the last snapshot, or since they were loaded.
+   */
+  private BitSet changedRows = new BitSet();
+
+  private @Nullable TableSnapshot unwritten;
 
   /** One message often needs its row several times, and a job array asks for one account. */
   private @Nullable Key lastKey;
@@ -135,6 +134,7 @@ public final class Table {
     }
     chunks[size / Chunk.ROWS] = Chunk.append(chunks[size / Chunk.ROWS], size % Chunk.ROWS, key);
     index.add(key, size);
+    changedRows.set(size);
     return row(size++);
   }
 
@@ -181,9 +181,14 @@ public final class Table {
 
   /** The array in which the row may now be changed. */
   private byte[] toChange(int chunk, int row) {
-    Moment moment = chunk < unsaved.length ? unsaved[chunk] : null;
-    if (moment != null) {
-      moment.beforeChange(chunks[chunk], row);
+    int number = chunk * Chunk.ROWS + row;
+    changedRows.set(number);
+    if (unwritten != null) {
+      if (unwritten.hasMore()) {
+        unwritten.beforeChange(chunks[chunk], number);
+      } else {
+        unwritten = null;
+      }
     }
     return chunks[chunk];
   }
@@ -221,42 +226,51 @@ public final class Table {
     return Arrays.stream(chunks, 0, Math.ceilDiv(size, Chunk.ROWS)).mapToLong(c -> c.length).sum();
   }
 
-  /** Fixes the moment that {@link #saveMore} describes. */
-  void beginSaving() {
-    check(!isSaving(), "one image is taken at a time");
-    nextChunkToSave = 0;
-    unsaved = new Moment[Math.ceilDiv(size, Chunk.ROWS)];
-    Arrays.setAll(
-        unsaved,
-        chunk -> new Moment(chunks[chunk], Math.min(Chunk.ROWS, size - chunk * Chunk.ROWS)));
+  /** All rows as they are now, or those that have changed since the last snapshot. */
+  TableSnapshot snapshot(boolean inFull) {
+    BitSet rows = changedRows;
+    changedRows = new BitSet(size);
+    if (inFull) {
+      rows.set(0, size);
+    }
+    unwritten = new TableSnapshot(chunks.clone(), rows);
+    return unwritten;
   }
 
-  boolean isSaving() {
-    return nextChunkToSave < unsaved.length;
-  }
-
-  /** Writes about a block's worth of chunks. */
-  void saveMore(Encoder out) {
-    for (; isSaving() && out.size() < BLOCK_BYTES; unsaved[nextChunkToSave++] = null) {
-      out.blob(requireNonNull(unsaved[nextChunkToSave]).chunkAsItWas());
+  /** Drops the rows that have been loaded so far. */
+  void clear() {
+    if (size > 0) {
+      index = new Index();
+      chunks = new byte[1][];
+      size = 0;
+      lastKey = null;
     }
   }
 
+  /** Takes in one block of a {@link TableSnapshot}, whose rows replace any that it has. */
   void load(Decoder in) {
     while (in.hasMore()) {
-      byte[] chunk = in.blob();
-      Chunk.validate(chunk);
-      if (size % Chunk.ROWS != 0) {
-        throw new MalformedException("rows follow the last");
-      }
-      addChunk(chunk);
-      int rows = Chunk.rows(chunk);
-      for (int row = 0; row < rows; row++) {
-        touched += index.touch(Index.prefixOf(Chunk.key(chunk, row)));
-      }
-      for (int row = 0; row < rows; row++) {
-        index.add(Chunk.key(chunk, row), size++);
-      }
+      load(ChunkPatch.read(in));
+    }
+  }
+
+  private void load(ChunkPatch patch) {
+    int number = patch.chunkNumber();
+    int oldRows = Math.min(Chunk.ROWS, size - number * Chunk.ROWS);
+    if (oldRows < 0) {
+      throw new MalformedException("a snapshot leaves a gap in a table");
+    }
+    if (oldRows == 0) {
+      addChunk(Chunk.empty());
+    }
+    byte[] chunk = patch.applyTo(chunks[number], oldRows);
+    chunks[number] = chunk;
+    int rows = patch.rows().length();
+    for (int row = oldRows; row < rows; row++) {
+      touched += index.touch(Index.prefixOf(Chunk.key(chunk, row)));
+    }
+    for (int row = oldRows; row < rows; row++) {
+      index.add(Chunk.key(chunk, row), size++);
     }
   }
 }

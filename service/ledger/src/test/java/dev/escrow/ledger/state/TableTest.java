@@ -89,9 +89,9 @@ class TableTest {
     }
 
     Table copy = new Table();
-    table.beginSaving();
-    for (Encoder block = new Encoder(); table.isSaving(); ) {
-      table.saveMore(block);
+    TableSnapshot snapshot = table.snapshot(/* inFull= */ true);
+    for (Encoder block = new Encoder(); snapshot.hasMore(); ) {
+      snapshot.writeMore(block);
       copy.load(new Decoder(block.take()));
       random.ints(9_000, 0, keys.size()).forEach(i -> table.findOrAdd(keys.get(i)).add(1, 7));
       table.findOrAdd(keys.get(random.nextInt(keys.size()))).set(0, random.nextLong());

@@ -14,8 +14,11 @@ public interface StateMachine {
    * Saves the state as it is now into files under {@code folder}, which never change afterwards. It
    * works in the background while entries go on being applied, and calls {@code done} once the
    * files and their names are durable. One runs at a time.
+   *
+   * @param inFull whether all that the machine has in memory must be written afresh. Otherwise it
+   *     may write only what has changed, and share the rest with earlier checkpoints
    */
-  void checkpoint(String folder, Runnable done);
+  void checkpoint(String folder, boolean inFull, Runnable done);
 
   /**
    * Reads every byte of a checkpoint's chosen files in the background, which a restore need not,
@@ -41,7 +44,7 @@ public interface StateMachine {
     return false;
   }
 
-  /** About how much a checkpoint would have to write afresh, however little had changed. */
+  /** About how much a checkpoint in full would have to write, however little had changed. */
   long imageBytes();
 
   /** The size of the machine's working files, other than those that have one of these names. */

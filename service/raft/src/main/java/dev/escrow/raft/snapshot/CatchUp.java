@@ -300,12 +300,12 @@ public final class CatchUp {
         return;
       }
       try {
-        download.linkInto(Checkpoints.folder(number));
+        download.linkInto(CheckpointFiles.folder(number));
       } catch (UncheckedIOException e) {
         fail(e);
         return;
       }
-      machine.verify(Checkpoints.folder(number), download::isFetched, this::verified);
+      machine.verify(CheckpointFiles.folder(number), download::isFetched, this::verified);
     }
 
     /** Verifying can take minutes, and the source must keep its log. The answer is ignored. */
@@ -332,7 +332,7 @@ public final class CatchUp {
 
     void write(byte[] bytes) {
       download.write(
-          Checkpoints.folder(number), bytes, () -> proceedAfter(bytes.length), this::fail);
+          CheckpointFiles.folder(number), bytes, () -> proceedAfter(bytes.length), this::fail);
     }
 
     private void proceedAfter(int chunkBytes) {

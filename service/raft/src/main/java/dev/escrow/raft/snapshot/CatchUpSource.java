@@ -62,7 +62,7 @@ public final class CatchUpSource {
       case WantEntries want -> serveEntries(peer, want);
       case WantChunk want -> serveChunk(peer, want);
       case Complaint complaint -> {
-        String folder = Checkpoints.folder(complaint.checkpoint() - run.getAsLong());
+        String folder = CheckpointFiles.folder(complaint.checkpoint() - run.getAsLong());
         LOG.warn("{} hears that node {}'s copy of {} is damaged", host.self(), peer, folder);
         checkpoints.doubt();
       }
@@ -125,7 +125,7 @@ public final class CatchUpSource {
       return;
     }
     Manifest.Part part = lent.manifest().parts().get(want.part());
-    String path = Checkpoints.folder(lent.number()) + "/" + part.name();
+    String path = CheckpointFiles.folder(lent.number()) + "/" + part.name();
     long start = Math.min(want.offset(), part.bytes());
     Range range = new Range(path, start, Math.min(start + CHUNK_BYTES, part.bytes()));
     read(peer, range, bytes -> new Chunk(want.ticket(), bytes), refuse);

@@ -1,8 +1,9 @@
 package dev.escrow.raft.snapshot;
 
-import dev.escrow.base.Encoder;
+import static dev.escrow.raft.snapshot.CheckpointFiles.folder;
+import static dev.escrow.raft.snapshot.CheckpointFiles.partsOf;
+
 import dev.escrow.base.MalformedException;
-import dev.escrow.host.Disk;
 import dev.escrow.host.Host;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.model.DiskSpace;
@@ -15,17 +16,10 @@ import dev.escrow.raft.model.Position;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.wal.Files;
-import dev.escrow.raft.wal.Seal;
 import dev.escrow.raft.wal.Segment;
 import dev.escrow.raft.wal.Segments;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,60 +28,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state machine's checkpoints, which bound the log on disk. Each is a numbered folder, and
- * counts once the manifest beside it is durable.
+ * Saves and restores the state machine's checkpoints, which bound the log on disk.
  *
- * <p>We keep the latest, some log from before it (for peers that are a little behind), and whatever
- * a peer is still copying.
+ * <p>A node keeps the latest, some log from before it (for peers that are a little behind), and
+ * whatever a peer is still copying.
  */
 public final class Checkpoints {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
-  private static final String FOLDER = "checkpoints/";
-  public static final String MANIFEST = ".manifest";
-
-  /** This file is there while the node has no checkpoint because it deleted its own. */
-  private static final String DISCARDED = "checkpoints-discarded";
-
-  private static final int LOAN_TICKS = 200;
-
-  /** A loan keeps at most as much log as its checkpoint weighs, and this many intervals more. */
-  private static final int LOAN_INTERVALS = 8;
-
-  /**
-   * A busy node with a large ledger would otherwise be saving all the time. It rests this many
-   * times as long as it took, within a limit that keeps the log short enough to replay.
-   */
-  private static final int REST_PER_SAVING = 4;
-
-  private static final int MAX_REST_TICKS = 1200;
-
-  /** Each checkpoint also cuts a file of request IDs short, so they come no closer than this. */
-  private static final long MIN_INTERVAL_BYTES = 8 << 20;
-
-  /** A node that has just started replays this much log in about three seconds on two cores. */
-  private static final long REPLAY_BYTES = 32 << 20;
-
-  /**
-   * The latest checkpoint keeps the files that the machine has since forgotten or merged. So a node
-   * that is within a margin of being low on space takes a new one this often, however little it has
-   * applied.
-   */
-  private static final int RECLAIM_EVERY_TICKS = 400;
-
-  /** It does so at once if the machine's files have shrunk by this share of a margin. */
-  private static final int MARGIN_PER_RECLAIM = 4;
-
-  /**
-   * Only a restart reads the latest image and the log after it. So even an idle node supersedes
-   * them twice a day, before they can have rotted on many disks.
-   */
-  private static final int REFRESH_EVERY_TICKS = 12 * 3600 * 40;
 
   /** The log on disk grows to about this many intervals before a checkpoint trims it. */
   public static final int INTERVALS_PER_MARGIN = 3;
-
-  /** A log that is kept short has intervals so many times smaller. */
-  private static final int SHORTENING = 8;
 
   /** The archived log is at most these shares of the checkpoint, and of the surplus space. */
   private static final int CHECKPOINT_PER_ARCHIVE = 8;
@@ -100,9 +50,6 @@ public final class Checkpoints {
     }
   }
 
-  /** What is kept for a peer: a checkpoint, and the log after what it has copied so far. */
-  private record Loan(Checkpoint checkpoint, long afterIndex, long untilTick) {}
-
   private final Host host;
   private final StateMachine machine;
   private final Replica replica;
@@ -111,20 +58,14 @@ public final class Checkpoints {
   private final long maxArchiveBytes;
   private final long reserveBytes;
   private final Runnable onDamagedState;
-  private final Map<Integer, Loan> loansByPeer = new TreeMap<>();
+  private final CheckpointFiles files;
+  private final CheckpointSchedule schedule;
+  private final Loans loans;
   private @Nullable Checkpoint latest;
   private long keepLogAfterIndex;
   private long lastNumber;
-  private long bytesUntilDue;
-  private long ticks;
-  private long restUntilTick;
-  private long savedWorkingBytes;
-  private long nextReclaimTick;
-  private long nextRefreshTick = REFRESH_EVERY_TICKS;
-  private long imageBytes;
   private boolean filling;
   private boolean inDoubt;
-  private boolean keepsLogShort;
 
   public Checkpoints(
       Host host,
@@ -141,10 +82,9 @@ public final class Checkpoints {
     maxArchiveBytes = settings.archiveBytes();
     reserveBytes = settings.reserveBytes();
     this.onDamagedState = onDamagedState;
-  }
-
-  public static String folder(long number) {
-    return Files.numbered(FOLDER, number);
+    files = new CheckpointFiles(host);
+    schedule = new CheckpointSchedule(machine, host.loop().random(), maxIntervalBytes);
+    loans = new Loans(segments, maxIntervalBytes);
   }
 
   @Nullable Checkpoint latest() {
@@ -162,37 +102,25 @@ public final class Checkpoints {
    * @return whether a later one was damaged
    */
   public boolean restore(Members founders) {
-    discardUnsealed();
+    lastNumber = Math.max(lastNumber, files.deleteUnsealed());
     List<String> archive = host.disk().list(Segment.ARCHIVE);
     deleteInBackground(() -> archive);
     boolean damaged = restoreLatest(founders);
-    loansByPeer.clear();
+    loans.endAll();
     inDoubt = false;
-    postpone();
+    schedule.startInterval();
     return damaged;
-  }
-
-  /** What a crash left half made may be why there is no room to make it again. */
-  private void discardUnsealed() {
-    Set<String> paths = new LinkedHashSet<>(host.disk().list(FOLDER));
-    paths.forEach(path -> lastNumber = Math.max(lastNumber, Files.numberOf(FOLDER, path)));
-    paths.stream()
-        .filter(path -> !paths.contains(folder(Files.numberOf(FOLDER, path)) + MANIFEST))
-        .forEach(host.disk()::delete);
   }
 
   private boolean restoreLatest(Members founders) {
     boolean damaged = false;
-    for (String path : host.disk().list(FOLDER).reversed()) {
-      long number = Files.numberOf(FOLDER, path);
-      if (path.equals(folder(number) + MANIFEST)) {
-        try {
-          restore(number);
-          return damaged;
-        } catch (MalformedException e) {
-          LOG.warn("{} cannot use {}: {}", host.self(), folder(number), e.getMessage());
-          damaged = true;
-        }
+    for (long number : files.sealed()) {
+      try {
+        restore(number);
+        return damaged;
+      } catch (MalformedException e) {
+        LOG.warn("{} cannot use {}: {}", host.self(), folder(number), e.getMessage());
+        damaged = true;
       }
     }
     latest = null;
@@ -202,15 +130,7 @@ public final class Checkpoints {
   }
 
   private void restore(long number) {
-    Manifest manifest;
-    try (Disk.File file = host.disk().open(folder(number) + MANIFEST)) {
-      manifest = Manifest.read(Seal.open(Files.read(file, 0, file.size()), 0, 0));
-    } catch (UncheckedIOException unreadable) {
-      throw new MalformedException(unreadable.toString());
-    }
-    if (!new HashSet<>(partsOf(host.disk(), number)).containsAll(manifest.parts())) {
-      throw new MalformedException("a file is missing or has the wrong size");
-    }
+    Manifest manifest = files.readManifest(number);
     machine.restore(folder(number));
     replica.reset(manifest.position(), manifest.membership(), manifest.lineage());
     latest = new Checkpoint(number, manifest);
@@ -218,7 +138,7 @@ public final class Checkpoints {
   }
 
   public void applied(Entry entry) {
-    bytesUntilDue -= entry.bytes();
+    schedule.applied(entry.bytes());
   }
 
   /**
@@ -227,7 +147,7 @@ public final class Checkpoints {
    */
   void doubt() {
     inDoubt = true;
-    bytesUntilDue = 0; // One that is under way may be too early.
+    schedule.hasten(); // One that is under way may be too early.
   }
 
   boolean inDoubt() {
@@ -236,7 +156,7 @@ public final class Checkpoints {
 
   /** The distance between two levels of {@link DiskSpace}. */
   public long marginBytes() {
-    return marginBytes(imageBytes, maxIntervalBytes);
+    return schedule.marginBytes();
   }
 
   public static long marginBytes(long imageBytes, long maxIntervalBytes) {
@@ -249,27 +169,18 @@ public final class Checkpoints {
         segments.fileBytes() - maxIntervalBytes, 0, INTERVALS_PER_MARGIN * maxIntervalBytes);
   }
 
-  /** Once begun, that lasts as long as the need, or the room that it makes would end it. */
+  /** See {@link CheckpointSchedule#keepLogShort}. */
   public void keepLogShort(boolean isNeeded, boolean isNearlyFull) {
-    if (isNeeded && isNearlyFull && !keepsLogShort) {
-      bytesUntilDue = 0;
-    }
-    keepsLogShort = isNeeded && (keepsLogShort || isNearlyFull);
+    schedule.keepLogShort(isNeeded, isNearlyFull);
   }
 
   public boolean isTrimmed() {
-    return keepsLogShort && bytesUntilDue > 0 && !filling;
-  }
-
-  /** The most log between two checkpoints, but for chance, and the least that is kept. */
-  private long intervalBytes() {
-    return keepsLogShort ? maxIntervalBytes / SHORTENING : maxIntervalBytes;
+    return schedule.isLogShort() && !filling;
   }
 
   public void tick(long freeMargins, boolean roomToSave) {
-    long now = ++ticks;
-    boolean loanEnded =
-        loansByPeer.values().removeIf(loan -> loan.untilTick() < now || isOutgrown(loan));
+    schedule.tick(freeMargins);
+    boolean loanEnded = loans.tick();
     // A node without room keeps no log for its peers, since it may save no checkpoint to trim that.
     boolean keepsOlderLog = latest != null && keepLogAfterIndex < latest.index();
     if (!roomToSave && latest != null) {
@@ -280,11 +191,7 @@ public final class Checkpoints {
     }
     boolean outdated =
         replica.committed().index() > (latest == null ? Position.ORIGIN.index() : latest.index());
-    boolean reclaims =
-        DiskSpace.of(freeMargins - 1) != DiskSpace.AMPLE
-            && (now >= nextReclaimTick || machineHasShrunk());
-    boolean wanted = bytesUntilDue <= 0 || (outdated && (reclaims || now >= nextRefreshTick));
-    boolean due = inDoubt || (wanted && now >= restUntilTick);
+    boolean due = inDoubt || schedule.isDue(outdated);
     if (due && !filling && (roomToSave || (outdated && mayUseTheReserve()))) {
       save();
     }
@@ -295,19 +202,8 @@ public final class Checkpoints {
    * saved no checkpoint either, it would stay there.
    */
   private boolean mayUseTheReserve() {
-    return segments.fileBytes() > intervalBytes()
-        && host.disk().freeBytes() - imageBytes >= reserveBytes / 2;
-  }
-
-  private boolean machineHasShrunk() {
-    return savedWorkingBytes - machine.workingBytesExcept(Set.of())
-        > marginBytes() / MARGIN_PER_RECLAIM;
-  }
-
-  /** A peer that copies slower than the log grows would otherwise fill this node's disk. */
-  private boolean isOutgrown(Loan loan) {
-    long allowedBytes = loan.checkpoint().manifest().bytes() + LOAN_INTERVALS * maxIntervalBytes;
-    return segments.bytesAfter(loan.afterIndex()) > allowedBytes;
+    return segments.fileBytes() > schedule.intervalBytes()
+        && host.disk().freeBytes() - schedule.imageBytes() >= reserveBytes / 2;
   }
 
   private void save() {
@@ -315,16 +211,14 @@ public final class Checkpoints {
     Position position = replica.committed();
     Membership membership = replica.committedMembership();
     Lineage lineage = replica.lineage();
-    long startTick = ticks;
     boolean verifies = inDoubt;
-    savedWorkingBytes = machine.workingBytesExcept(Set.of());
-    nextReclaimTick = ticks + RECLAIM_EVERY_TICKS;
-    nextRefreshTick = ticks + REFRESH_EVERY_TICKS;
-    postpone();
+    boolean inFull = inDoubt || schedule.wantsFull();
+    schedule.begun(inFull);
     machine.checkpoint(
         folder(number),
+        inFull,
         () -> {
-          restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - startTick));
+          schedule.written();
           Files.inBackground(
               host,
               () ->
@@ -368,18 +262,6 @@ public final class Checkpoints {
     endFolder();
   }
 
-  /**
-   * The interval is half of the image's size, because a restart must replay it, and a byte of log
-   * takes several times as long to load as a byte of image. It varies, so that a site's nodes do
-   * not all save at once.
-   */
-  private void postpone() {
-    imageBytes = machine.imageBytes();
-    long bytes =
-        Math.min(intervalBytes(), Math.clamp(imageBytes / 2, MIN_INTERVAL_BYTES, REPLAY_BYTES));
-    bytesUntilDue = bytes + host.loop().random().nextLong(bytes / 2 + 1);
-  }
-
   /** Whether a folder is being filled, by the machine or from a peer. Only one is at a time. */
   boolean filling() {
     return filling;
@@ -399,103 +281,53 @@ public final class Checkpoints {
 
   /** Deletes every checkpoint. The caller must then {@link #restore}. */
   void discardAll() {
-    host.disk().list(FOLDER).forEach(host.disk()::delete);
+    files.discardAll();
     latest = null;
-    loansByPeer.clear();
-    var _ = hadRoomTo(() -> host.disk().open(DISCARDED).close());
+    loans.endAll();
   }
 
   /** Whether the log on this disk lacks its beginning on purpose, and not through damage. */
   public boolean wereDiscarded() {
-    return !host.disk().list(DISCARDED).isEmpty();
+    return files.wereDiscarded();
   }
 
   /** Makes a folder whose files are durable into a checkpoint. */
   void seal(long number, Manifest manifest, Runnable done, Runnable diskFull) {
-    Disk disk = host.disk();
-    String draft = folder(number) + ".draft";
-    Runnable write =
-        () -> {
-          try (Disk.File file = disk.open(draft)) {
-            file.write(0, Seal.around(manifest::write, new Encoder(), 0));
-          }
-        };
-    if (!hadRoomTo(write)) {
-      diskFull.run();
-      return;
-    }
-    Disk.File file = disk.open(draft);
-    Runnable publish =
-        () -> {
-          file.close();
-          if (hadRoomTo(() -> disk.rename(draft, folder(number) + MANIFEST))) {
-            disk.list(DISCARDED).forEach(disk::delete);
-            disk.syncNames(done);
-          } else {
-            diskFull.run();
-          }
-        };
-    file.sync(() -> disk.syncNames(publish));
-  }
-
-  private boolean hadRoomTo(Runnable change) {
-    try {
-      change.run();
-      return true;
-    } catch (UncheckedIOException e) {
-      LOG.error("{} cannot save a checkpoint: {}", host.self(), e.getMessage());
-      return false;
-    }
+    files.seal(number, manifest, done, diskFull);
   }
 
   /** Keeps a checkpoint, and the log after it, for as long as the peer asks and keeps up. */
   void lend(int peer, Checkpoint checkpoint) {
-    loansByPeer.put(peer, new Loan(checkpoint, checkpoint.index(), ticks + LOAN_TICKS));
+    loans.lend(peer, checkpoint);
   }
 
   /** Extends the peer's loan, if it has one. */
   @Nullable Checkpoint renew(int peer) {
-    Loan loan =
-        loansByPeer.computeIfPresent(
-            peer, (same, old) -> new Loan(old.checkpoint(), old.afterIndex(), ticks + LOAN_TICKS));
-    return loan == null ? null : loan.checkpoint();
+    return loans.renew(peer, 0);
   }
 
   /** Notes how far a peer has copied the log. Beyond the latest checkpoint it needs no loan. */
   void passed(int peer, long index) {
-    loansByPeer.computeIfPresent(
-        peer,
-        (same, old) ->
-            new Loan(old.checkpoint(), Math.max(old.afterIndex(), index), ticks + LOAN_TICKS));
-    if (latest != null && index > latest.index() && loansByPeer.remove(peer) != null) {
+    var _ = loans.renew(peer, index);
+    if (latest != null && index > latest.index() && loans.end(peer)) {
       discardUnused();
     }
   }
 
   private void discardUnused() {
-    List<Long> kept = new ArrayList<>();
+    List<Long> kept = new ArrayList<>(loans.checkpointNumbers());
     long trimIndex = 0;
     if (latest != null) {
       kept.add(latest.number());
-      trimIndex = keepLogAfterIndex;
+      trimIndex = Math.min(keepLogAfterIndex, loans.copiedIndex());
     }
     if (filling) {
       kept.add(lastNumber);
     }
-    for (Loan loan : loansByPeer.values()) {
-      kept.add(loan.checkpoint().number());
-      trimIndex = Math.min(trimIndex, loan.afterIndex());
-    }
-    List<String> log = segments.releaseThrough(trimIndex, intervalBytes(), archiveBytes());
+    List<String> log = segments.releaseThrough(trimIndex, schedule.intervalBytes(), archiveBytes());
     long lastBegun = lastNumber;
     LongPredicate unused = number -> number <= lastBegun && !kept.contains(number);
-    deleteInBackground(() -> Stream.concat(log.stream(), filesOf(unused)).toList());
-  }
-
-  /** A checkpoint has a file for every few megabytes of a cut's backlog, so this can be slow. */
-  private Stream<String> filesOf(LongPredicate checkpoints) {
-    return host.disk().list(FOLDER).stream()
-        .filter(path -> checkpoints.test(Files.numberOf(FOLDER, path)));
+    deleteInBackground(() -> Stream.concat(log.stream(), files.pathsOf(unused)).toList());
   }
 
   private void deleteInBackground(Supplier<List<String>> paths) {
@@ -515,16 +347,5 @@ public final class Checkpoints {
     long wantedBytes = latest == null ? 0 : latest.manifest().bytes() / CHECKPOINT_PER_ARCHIVE;
     return Math.clamp(
         surplusBytes / SURPLUS_PER_ARCHIVE, 0, Math.min(wantedBytes, maxArchiveBytes));
-  }
-
-  public static List<Manifest.Part> partsOf(Disk disk, long number) {
-    String prefix = folder(number) + "/";
-    List<Manifest.Part> parts = new ArrayList<>();
-    for (String path : disk.list(prefix)) {
-      try (Disk.File file = disk.open(path)) {
-        parts.add(new Manifest.Part(path.substring(prefix.length()), file.size()));
-      }
-    }
-    return parts;
   }
 }

@@ -185,6 +185,6 @@ final class Download {
   }
 
   private String ownPath(Part mine) {
-    return Checkpoints.folder(requireNonNull(own).number()) + "/" + mine.name();
+    return CheckpointFiles.folder(requireNonNull(own).number()) + "/" + mine.name();
   }
 }

@@ -9,8 +9,6 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.host.Disk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Iterator;
-import java.util.NoSuchElementException;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -316,34 +314,6 @@ public final class FrameFile {
     if (size != expected) {
       throw damaged(size, "the file should not end here");
     }
-  }
-
-  /** Every payload in turn. The iterator is a user of the file until it has given the last. */
-  public Iterator<byte[]> drain() {
-    if (size > 0) {
-      retain();
-    }
-    return new Iterator<>() {
-      private long position;
-
-      @Override
-      public boolean hasNext() {
-        return position < size;
-      }
-
-      @Override
-      public byte[] next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
-        }
-        byte[] payload = read(position);
-        position += HEADER_BYTES + payload.length;
-        if (!hasNext()) {
-          release();
-        }
-        return payload;
-      }
-    };
   }
 
   public void retain() {

@@ -36,7 +36,7 @@ public final class Scrubber {
         .loop()
         .schedule(
             REST_NANOS,
-            () -> workspace.after(0, () -> nextFile(workspace.finishedFiles().iterator())));
+            () -> workspace.after(0, () -> nextFile(workspace.filesToScrub().iterator())));
   }
 
   private void nextFile(Iterator<FrameFile> files) {

@@ -7,6 +7,7 @@ import dev.escrow.host.Disk;
 import dev.escrow.host.Loop;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ public sealed class Workspace permits IndexFolder {
   private final LongSupplier keptFreeBytes;
   private final int generation;
   private final Set<FrameFile> files = new LinkedHashSet<>();
+  private final Set<FrameFile> unscrubbed = new HashSet<>();
   private final Map<FrameFile, Long> expectedBytesByMerge = new HashMap<>();
   private long filesMade;
   private int worksInFlight;
@@ -88,9 +90,13 @@ public sealed class Workspace permits IndexFolder {
     expectedBytesByMerge.remove(output);
   }
 
-  /** The files that are complete, and so can be read through. */
-  List<FrameFile> finishedFiles() {
-    return files.stream().filter(FrameFile::isFinished).toList();
+  public void exemptFromScrubbing(FrameFile file) {
+    unscrubbed.add(file);
+  }
+
+  /** The files that are complete, and so can be read through, unless they are exempt. */
+  List<FrameFile> filesToScrub() {
+    return files.stream().filter(file -> file.isFinished() && !unscrubbed.contains(file)).toList();
   }
 
   boolean uses(FrameFile file) {
@@ -132,6 +138,7 @@ public sealed class Workspace permits IndexFolder {
   /** Freeing a large file's blocks is slow, so it is done off the loop. */
   void discard(FrameFile file) {
     files.remove(file);
+    unscrubbed.remove(file);
     loop.offload(file::closeAndDelete, () -> {});
   }
 

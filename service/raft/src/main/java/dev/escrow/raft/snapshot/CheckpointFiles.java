@@ -1,0 +1,143 @@
+package dev.escrow.raft.snapshot;
+
+import dev.escrow.base.Encoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import dev.escrow.raft.model.Manifest;
+import dev.escrow.raft.wal.Files;
+import dev.escrow.raft.wal.Seal;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How checkpoints lie on the disk. Each is a numbered folder, and counts once the manifest beside
+ * it is durable.
+ */
+public final class CheckpointFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointFiles.class);
+  private static final String FOLDER = "checkpoints/";
+  public static final String MANIFEST = ".manifest";
+
+  /** This file is there while the node has no checkpoint because it deleted its own. */
+  private static final String DISCARDED = "checkpoints-discarded";
+
+  private final Host host;
+  private final Disk disk;
+
+  CheckpointFiles(Host host) {
+    this.host = host;
+    disk = host.disk();
+  }
+
+  public static String folder(long number) {
+    return Files.numbered(FOLDER, number);
+  }
+
+  public static List<Manifest.Part> partsOf(Disk disk, long number) {
+    String prefix = folder(number) + "/";
+    List<Manifest.Part> parts = new ArrayList<>();
+    for (String path : disk.list(prefix)) {
+      try (Disk.File file = disk.open(path)) {
+        parts.add(new Manifest.Part(path.substring(prefix.length()), file.size()));
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * Deletes what a crash left half made, which may be why there is no room to make it again.
+   * Returns the highest number of any checkpoint that was there, or 0.
+   */
+  long deleteUnsealed() {
+    Set<String> paths = new LinkedHashSet<>(disk.list(FOLDER));
+    paths.stream()
+        .filter(path -> !paths.contains(folder(Files.numberOf(FOLDER, path)) + MANIFEST))
+        .forEach(disk::delete);
+    return paths.stream().mapToLong(path -> Files.numberOf(FOLDER, path)).max().orElse(0);
+  }
+
+  /** The numbers of the checkpoints that have a manifest, newest first. */
+  List<Long> sealed() {
+    return disk.list(FOLDER).reversed().stream()
+        .filter(path -> path.equals(folder(Files.numberOf(FOLDER, path)) + MANIFEST))
+        .map(path -> Files.numberOf(FOLDER, path))
+        .toList();
+  }
+
+  /**
+   * @throws MalformedException if the manifest is damaged, or the folder lacks one of its files
+   */
+  Manifest readManifest(long number) {
+    Manifest manifest;
+    try (Disk.File file = disk.open(folder(number) + MANIFEST)) {
+      manifest = Manifest.read(Seal.open(Files.read(file, 0, file.size()), 0, 0));
+    } catch (UncheckedIOException unreadable) {
+      throw new MalformedException(unreadable.toString());
+    }
+    if (!new HashSet<>(partsOf(disk, number)).containsAll(manifest.parts())) {
+      throw new MalformedException("a file is missing or has the wrong size");
+    }
+    return manifest;
+  }
+
+  /** Makes a folder whose files are durable into a checkpoint. */
+  void seal(long number, Manifest manifest, Runnable done, Runnable diskFull) {
+    String draft = folder(number) + ".draft";
+    Runnable write =
+        () -> {
+          try (Disk.File file = disk.open(draft)) {
+            file.write(0, Seal.around(manifest::write, new Encoder(), 0));
+          }
+        };
+    if (!hadRoomTo(write)) {
+      diskFull.run();
+      return;
+    }
+    Disk.File file = disk.open(draft);
+    Runnable publish =
+        () -> {
+          file.close();
+          if (hadRoomTo(() -> disk.rename(draft, folder(number) + MANIFEST))) {
+            disk.list(DISCARDED).forEach(disk::delete);
+            disk.syncNames(done);
+          } else {
+            diskFull.run();
+          }
+        };
+    file.sync(() -> disk.syncNames(publish));
+  }
+
+  private boolean hadRoomTo(Runnable change) {
+    try {
+      change.run();
+      return true;
+    } catch (UncheckedIOException e) {
+      LOG.error("{} cannot save a checkpoint: {}", host.self(), e.getMessage());
+      return false;
+    }
+  }
+
+  /** A checkpoint has a file for every few megabytes of a cut's backlog, so this can be slow. */
+  Stream<String> pathsOf(LongPredicate checkpoints) {
+    return disk.list(FOLDER).stream()
+        .filter(path -> checkpoints.test(Files.numberOf(FOLDER, path)));
+  }
+
+  void discardAll() {
+    disk.list(FOLDER).forEach(disk::delete);
+    var _ = hadRoomTo(() -> disk.open(DISCARDED).close());
+  }
+
+  boolean wereDiscarded() {
+    return !disk.list(DISCARDED).isEmpty();
+  }
+}
