@@ -67,7 +67,7 @@ public record LogHead(
     var frame = new Frame(cast, runs.and(own.runs), last, EntryBatch.emptyAfter(last));
     var segments = new Segments(disk, RaftLog.Settings.DEFAULT.segmentBytes());
     Disk.File file = disk.open(checkpointFolder() + CheckpointFiles.MANIFEST);
-    file.write(0, Seal.around(manifest::write, new Encoder(), 0));
+    file.write(0, Seal.around(manifest::write, new Encoder(), 0, Seal.UNSALTED));
     Runnable close =
         () -> {
           file.close();

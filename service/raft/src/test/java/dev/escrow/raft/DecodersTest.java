@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever the bytes, a decoder gives a value or a {@link MalformedException}. */
 class DecodersTest {
+  private static final int SALT = 7;
   private static final Position HERE = new Position(7, 300);
   private static final Members THREE = new Members(List.of(0, 1, 19));
   private static final CrashVector RUNS = CrashVector.NONE.with(1, 5).with(19, 1L << 60);
@@ -154,11 +155,11 @@ class DecodersTest {
     fuzz(out.take(), bytes -> Frame.read(new Decoder(bytes)));
     MANIFEST.write(out);
     fuzz(out.take(), bytes -> Manifest.read(new Decoder(bytes)));
-    fuzz(sealedFrameAt(0), bytes -> Frame.read(Seal.open(bytes, 0, 0)));
+    fuzz(sealedFrameAt(0), bytes -> Frame.read(Seal.open(bytes, 0, 0, SALT)));
   }
 
   private static byte[] sealedFrameAt(int offset) {
-    ByteBuffer record = Seal.around(FRAME::write, new Encoder(), offset);
+    ByteBuffer record = Seal.around(FRAME::write, new Encoder(), offset, SALT);
     byte[] bytes = new byte[record.remaining()];
     record.get(bytes);
     return bytes;
@@ -167,14 +168,15 @@ class DecodersTest {
   @Test
   void aSealExposesEveryFlippedBitAndAMisplacedRecord() {
     byte[] record = sealedFrameAt(4096);
-    assertThat(Frame.read(Seal.open(record, 4096, 4096)))
+    assertThat(Frame.read(Seal.open(record, 4096, 4096, SALT)))
         .usingRecursiveComparison()
         .isEqualTo(FRAME);
-    assertThat(Seal.intactLength(record, 0, 0)).isZero();
+    assertThat(Seal.intactLength(record, 0, 0, SALT)).isZero();
+    assertThat(Seal.intactLength(record, 4096, 4096, SALT + 1)).isZero();
     for (int bit = 0; bit < record.length * Byte.SIZE; bit++) {
       byte[] flipped = record.clone();
       flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-      assertThat(Seal.intactLength(flipped, 4096, 4096)).isZero();
+      assertThat(Seal.intactLength(flipped, 4096, 4096, SALT)).isZero();
     }
   }
 

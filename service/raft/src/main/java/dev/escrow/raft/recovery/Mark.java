@@ -7,7 +7,6 @@ import dev.escrow.raft.model.CrashVector;
 import dev.escrow.raft.model.Membership;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.model.Replica;
-import dev.escrow.raft.wal.Seal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * marked machines one always tells it, whatever has happened to their disks.
  */
 public final class Mark {
+  /** A mark outlasts a migration of the data folder, so its format has its own version. */
+  private static final int VERSION = 4;
+
   private final BootMemory memory;
   private final Replica replica;
   private final int self;
@@ -42,7 +44,7 @@ public final class Mark {
     this.memory = memory;
     this.replica = replica;
     Decoder in = new Decoder(memory.read());
-    if (in.hasMore() && in.tag() == Seal.VERSION) {
+    if (in.hasMore() && in.tag() == VERSION) {
       position = Position.read(in);
       runs = CrashVector.read(in);
       begun.addAll(in.all(in::word));
@@ -105,7 +107,7 @@ public final class Mark {
     begun.removeIf(run -> run <= runs.of(self));
     Encoder out = new Encoder();
     if (position != null) {
-      position.write(out.tag(Seal.VERSION));
+      position.write(out.tag(VERSION));
       runs.write(out);
       out.all(begun, run -> out.word(run));
     }

@@ -20,6 +20,7 @@ import dev.escrow.raft.wire.Message.WantChunk;
 import dev.escrow.raft.wire.Message.WantEntries;
 import dev.escrow.raft.wire.Peers;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -84,8 +85,12 @@ public final class CatchUpSource {
             EntryBatch batch = reading.decode(bytes).firstSlice();
             return new Entries(ticket, batch, batch.last().index() < through);
           },
-          () -> {
-            unreadableIndex = through;
+          failure -> {
+            // The file may have been recycled while it was being read, which is no damage.
+            if (segments.reading(after + 1, through) != null) {
+              reportDamage(reading.path(), failure);
+              unreadableIndex = through;
+            }
             peers.send(peer, new Nothing(ticket));
           });
       return;
@@ -128,12 +133,23 @@ public final class CatchUpSource {
     String path = CheckpointFiles.folder(lent.number()) + "/" + part.name();
     long start = Math.min(want.offset(), part.bytes());
     Range range = new Range(path, start, Math.min(start + CHUNK_BYTES, part.bytes()));
-    read(peer, range, bytes -> new Chunk(want.ticket(), bytes), refuse);
+    read(
+        peer,
+        range,
+        bytes -> new Chunk(want.ticket(), bytes),
+        failure -> {
+          reportDamage(path, failure);
+          refuse.run();
+        });
   }
 
   private record Range(String path, long start, long end) {}
 
-  private void read(int peer, Range range, Function<byte[], Answer> answer, Runnable unreadable) {
+  private void read(
+      int peer,
+      Range range,
+      Function<byte[], Answer> answer,
+      Consumer<RuntimeException> unreadable) {
     Disk.File file = host.disk().open(range.path()); // Here, before anything can delete it.
     Files.inBackground(
         host,
@@ -143,10 +159,11 @@ public final class CatchUpSource {
           }
         },
         made -> peers.send(peer, made),
-        failure -> {
-          LOG.warn("{} found {} damaged: {}", host.self(), range.path(), failure.getMessage());
-          checkpoints.doubt();
-          unreadable.run();
-        });
+        unreadable);
+  }
+
+  private void reportDamage(String path, RuntimeException failure) {
+    LOG.warn("{} found {} damaged: {}", host.self(), path, failure.getMessage());
+    checkpoints.doubt();
   }
 }

@@ -79,7 +79,7 @@ public final class CheckpointFiles {
   Manifest readManifest(long number) {
     Manifest manifest;
     try (Disk.File file = disk.open(folder(number) + MANIFEST)) {
-      manifest = Manifest.read(Seal.open(Files.read(file, 0, file.size()), 0, 0));
+      manifest = Manifest.read(Seal.open(Files.read(file, 0, file.size()), 0, 0, Seal.UNSALTED));
     } catch (UncheckedIOException unreadable) {
       throw new MalformedException(unreadable.toString());
     }
@@ -95,7 +95,7 @@ public final class CheckpointFiles {
     Runnable write =
         () -> {
           try (Disk.File file = disk.open(draft)) {
-            file.write(0, Seal.around(manifest::write, new Encoder(), 0));
+            file.write(0, Seal.around(manifest::write, new Encoder(), 0, Seal.UNSALTED));
           }
         };
     if (!hadRoomTo(write)) {

@@ -141,8 +141,11 @@ final class CheckpointSchedule {
    */
   void startInterval() {
     imageBytes = machine.imageBytes();
-    long bytes =
-        Math.min(intervalBytes(), Math.clamp(imageBytes / 2, MIN_INTERVAL_BYTES, REPLAY_BYTES));
+    long bytes = leastIntervalBytes();
     bytesUntilDue = bytes + random.nextLong(bytes / 2 + 1);
+  }
+
+  long leastIntervalBytes() {
+    return Math.min(intervalBytes(), Math.clamp(imageBytes / 2, MIN_INTERVAL_BYTES, REPLAY_BYTES));
   }
 }

@@ -324,7 +324,7 @@ public final class Checkpoints {
     if (filling) {
       kept.add(lastNumber);
     }
-    List<String> log = segments.releaseThrough(trimIndex, schedule.intervalBytes(), archiveBytes());
+    List<String> log = releaseLogThrough(trimIndex);
     long lastBegun = lastNumber;
     LongPredicate unused = number -> number <= lastBegun && !kept.contains(number);
     deleteInBackground(() -> Stream.concat(log.stream(), files.pathsOf(unused)).toList());
@@ -335,17 +335,20 @@ public final class Checkpoints {
   }
 
   /**
-   * How much older log is kept for peers that were away. Without it, a few minutes' absence could
-   * cost a copy of the machine's largest file, which is about an eighth of its checkpoint.
+   * Keeps some older log for peers that were away. Without it, a few minutes' absence could cost a
+   * copy of the machine's largest file, which is about an eighth of its checkpoint. Two intervals
+   * more are kept for the log to recycle until the next checkpoint.
    *
-   * <p>It is gone a margin before the disk is low. Otherwise it would take room from request IDs,
-   * and its changing size would make a full site take and refuse them by turns.
+   * <p>Both are gone a margin before the disk is low. Otherwise they would take room from request
+   * IDs, and their changing size would make a full site take and refuse those by turns.
    */
-  private long archiveBytes() {
+  private List<String> releaseLogThrough(long index) {
     long neededBytes = reserveBytes + DiskSpace.MARGINS * marginBytes();
     long surplusBytes = segments.archivedBytes() + host.disk().freeBytes() - neededBytes;
+    long roomBytes = Math.max(0, surplusBytes / SURPLUS_PER_ARCHIVE);
     long wantedBytes = latest == null ? 0 : latest.manifest().bytes() / CHECKPOINT_PER_ARCHIVE;
-    return Math.clamp(
-        surplusBytes / SURPLUS_PER_ARCHIVE, 0, Math.min(wantedBytes, maxArchiveBytes));
+    long archiveBytes = Math.min(roomBytes, Math.min(wantedBytes, maxArchiveBytes));
+    long recycledBytes = Math.min(roomBytes - archiveBytes, 2 * schedule.leastIntervalBytes());
+    return segments.releaseThrough(index, schedule.intervalBytes(), archiveBytes, recycledBytes);
   }
 }

@@ -7,7 +7,6 @@ import dev.escrow.raft.model.Frame;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.recovery.Recovery;
 import java.util.Iterator;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,17 +73,16 @@ public final class Replay {
     segment.fileBytes = bytes.length;
     for (int start = segment.endOffset; segment.endOffset - start < EntryBatch.SLICE_BYTES; ) {
       int offset = segment.endOffset;
-      int length = Seal.intactLength(bytes, 0, offset);
+      int length = Seal.intactLength(bytes, 0, offset, segment.salt);
       if (length == 0) {
         // A frame is written only after the one before is synced, so a torn one has no successor.
-        if (IntStream.range(offset, bytes.length)
-            .anyMatch(at -> Seal.intactLength(bytes, 0, at) > 0)) {
+        if (Seal.anyIntactFrom(bytes, offset, segment.salt)) {
           reportDamage(segment, "a synced frame fails its checksum");
         }
         nextFile();
         return;
       }
-      replay(Frame.read(Seal.open(bytes, 0, offset)), offset);
+      replay(Frame.read(Seal.open(bytes, 0, offset, segment.salt)), offset);
       segment.endOffset += length;
     }
     host.loop().execute(() -> nextSlice(segment, bytes));

@@ -13,15 +13,22 @@ import java.util.function.Function;
 public final class Segment {
   static final String FOLDER = "log/";
 
-  /** For files that only peers may need. A restart deletes them, and so need not read them. */
+  /**
+   * For files that only peers may need, until they are recycled. A restart deletes them, and so
+   * need not read them.
+   */
   public static final String ARCHIVE = "archive/";
 
+  final int salt;
   String path;
+
+  /** Whether no loss of power could bring the file back from the archive into the log. */
+  boolean isDurablyArchived;
 
   /** Where the next frame would go. */
   int endOffset;
 
-  /** The size of the file, which may have zeros beyond that. */
+  /** The size of the file, which may have zeros or the frames of an earlier life beyond that. */
   long fileBytes;
 
   private long firstIndex;
@@ -30,6 +37,7 @@ public final class Segment {
 
   Segment(String path) {
     this.path = path;
+    salt = (int) Files.numberOf(FOLDER, path);
   }
 
   boolean holds(long index) {
@@ -72,11 +80,11 @@ public final class Segment {
       next++;
     }
     int end = next < count ? frameOffsets[next] : endOffset;
-    return new Reading(path, fromIndex, Arrays.copyOfRange(frameOffsets, from, to), end);
+    return new Reading(path, salt, fromIndex, Arrays.copyOfRange(frameOffsets, from, to), end);
   }
 
   /** Shares nothing with its segment, so it can be carried out off the loop. */
-  public record Reading(String path, long fromIndex, int[] frameOffsets, int endOffset) {
+  public record Reading(String path, int salt, long fromIndex, int[] frameOffsets, int endOffset) {
     public int startOffset() {
       return frameOffsets[0];
     }
@@ -84,7 +92,7 @@ public final class Segment {
     /** Picks the entries out of the file's bytes between the two offsets. */
     public EntryBatch decode(byte[] bytes) {
       Function<Integer, EntryBatch> frameAt =
-          offset -> Frame.read(Seal.open(bytes, startOffset(), offset)).batch();
+          offset -> Frame.read(Seal.open(bytes, startOffset(), offset, salt)).batch();
       EntryBatch frame = frameAt.apply(startOffset());
       Position previous = frame.after(fromIndex - 1).previous();
       List<Entry> entries = new ArrayList<>();

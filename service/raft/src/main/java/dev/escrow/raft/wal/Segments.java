@@ -18,17 +18,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The log's files. A frame is written only when all before it are synced, so a crash can tear only
  * the last one; and each run starts a file of its own, so a torn frame is never written over.
+ *
+ * <p>A sync is cheaper if the file need not grow. So a new segment is the oldest archived file
+ * under a new name, if peers can spare it. Otherwise small frames land on zeros that were written
+ * ahead of them.
  */
 public final class Segments {
-  /** A sync is cheaper if the file need not grow, so small frames land on zeros written earlier. */
-  private static final byte[] ZEROS = new byte[256 << 10];
+  private static final int MAX_ZEROS = 256 << 10;
+  private static final byte[] ZEROS = new byte[MAX_ZEROS];
+  private static final int PAGE_BYTES = 4096;
 
   private final Disk disk;
   private final int segmentBytes;
   private final List<Segment> segments = new ArrayList<>();
   private final ArrayDeque<Segment> archive = new ArrayDeque<>();
   private final Encoder scratch = new Encoder();
+  private ByteBuffer padded = ByteBuffer.allocate(0);
   private Disk.@Nullable File file;
+  private long archiveBytes;
   private boolean nameSynced;
   private CrashVector runsInFile = CrashVector.NONE;
 
@@ -71,15 +78,11 @@ public final class Segments {
     Segment segment = segments.getLast();
     int offset = segment.endOffset;
     Frame news = frame.runs().equals(runsInFile) ? frame.withoutRuns() : frame;
-    ByteBuffer record = Seal.around(news::write, scratch, offset);
+    ByteBuffer record = Seal.around(news::write, scratch, offset, segment.salt);
     int end = offset + record.remaining();
-    target.write(offset, record);
-    if (end > segment.fileBytes && end - offset < ZEROS.length / 4) {
-      int ahead = Math.min(end, ZEROS.length);
-      target.write(end, ByteBuffer.wrap(ZEROS, 0, ahead));
-      segment.fileBytes = (long) end + ahead;
-    }
-    segment.fileBytes = Math.max(segment.fileBytes, end);
+    int zeros = zerosAfter(offset, end, segment.fileBytes);
+    target.write(offset, withZeros(record, zeros));
+    segment.fileBytes = Math.max(segment.fileBytes, (long) end + zeros);
     segment.endOffset = end;
     runsInFile = frame.runs();
     EntryBatch batch = frame.batch();
@@ -87,6 +90,32 @@ public final class Segments {
       note(batch.previous().index() + 1, batch.last().index(), offset);
     }
     sync(target, synced);
+  }
+
+  /**
+   * How many zeros to write after a frame. A small frame that lengthens its file makes room for
+   * more. One that reaches a new page of a recycled file fills that page, since the kernel would
+   * otherwise have the loop wait while it read the rest of the page from the disk.
+   */
+  private int zerosAfter(int offset, int end, long fileBytes) {
+    if (end > fileBytes) {
+      return end - offset < MAX_ZEROS / 4
+          ? Math.clamp(segmentBytes - end, 0, Math.min(end, MAX_ZEROS))
+          : 0;
+    }
+    int pageEnd = Math.ceilDiv(end, PAGE_BYTES) * PAGE_BYTES;
+    return pageEnd - PAGE_BYTES < offset ? 0 : (int) Math.min(pageEnd, fileBytes) - end;
+  }
+
+  private ByteBuffer withZeros(ByteBuffer record, int zeros) {
+    if (zeros == 0) {
+      return record;
+    }
+    int bytes = record.remaining() + zeros;
+    if (padded.capacity() < bytes) {
+      padded = ByteBuffer.allocate(2 * bytes);
+    }
+    return padded.clear().put(record).put(ZEROS, 0, zeros).flip();
   }
 
   /** A new file's name is synced beside its data. One after the other, they would stall the log. */
@@ -103,7 +132,12 @@ public final class Segments {
           }
         };
     target.sync(afterBoth);
-    disk.syncNames(afterBoth);
+    List<Segment> archived = archive.stream().filter(Segments::liesInArchive).toList();
+    disk.syncNames(
+        () -> {
+          archived.forEach(segment -> segment.isDurablyArchived = true);
+          afterBoth.run();
+        });
     nameSynced = true;
   }
 
@@ -122,7 +156,7 @@ public final class Segments {
   }
 
   public long archivedBytes() {
-    return archive.stream().mapToLong(segment -> segment.endOffset).sum();
+    return archive.stream().mapToLong(segment -> segment.fileBytes).sum();
   }
 
   /** The size of the files that hold anything after the index. */
@@ -134,10 +168,15 @@ public final class Segments {
   }
 
   /**
-   * Archives the files that hold nothing after the index, down to so much log, and gives up the
-   * oldest of the archive beyond its size. Returns the paths to delete.
+   * Archives the files that hold nothing after the index, down to so much log. Returns the paths to
+   * delete.
+   *
+   * @param archiveBytes how much of the archive is kept for peers
+   * @param recycledBytes how much more of it may wait to be recycled
    */
-  public List<String> releaseThrough(long index, long keptBytes, long archiveBytes) {
+  public List<String> releaseThrough(
+      long index, long keptBytes, long archiveBytes, long recycledBytes) {
+    this.archiveBytes = archiveBytes;
     long spareBytes = segments.stream().mapToLong(segment -> segment.endOffset).sum() - keptBytes;
     List<String> paths = new ArrayList<>();
     // One of the last two has the latest synced hard state and runs.
@@ -147,16 +186,20 @@ public final class Segments {
       spareBytes -= segments.getFirst().endOffset;
       archive.add(segments.removeFirst());
     }
-    for (long excess = archivedBytes() - archiveBytes; excess > 0; ) {
-      excess -= archive.getFirst().endOffset;
+    for (long excess = archivedBytes() - archiveBytes - recycledBytes; excess > 0; ) {
+      excess -= archive.getFirst().fileBytes;
       paths.add(archive.removeFirst().path);
     }
     archive.forEach(this::moveToArchive);
     return paths;
   }
 
+  private static boolean liesInArchive(Segment segment) {
+    return segment.path.startsWith(Segment.ARCHIVE);
+  }
+
   private void moveToArchive(Segment segment) {
-    if (segment.path.startsWith(Segment.FOLDER)) {
+    if (!liesInArchive(segment)) {
       String path = Segment.ARCHIVE + segment.path.substring(Segment.FOLDER.length());
       try {
         disk.rename(segment.path, path);
@@ -171,10 +214,15 @@ public final class Segments {
     long last = segments.isEmpty() ? 0 : Files.numberOf(Segment.FOLDER, segments.getLast().path);
     String path = Files.numbered(Segment.FOLDER, last + 1);
     closeFile();
+    long fileBytes = 0;
+    if (archivedBytes() > archiveBytes && archive.getFirst().isDurablyArchived) {
+      disk.rename(archive.getFirst().path, path);
+      fileBytes = archive.removeFirst().fileBytes;
+    }
     file = disk.open(path);
     nameSynced = false;
     runsInFile = CrashVector.NONE;
-    add(path);
+    add(path).fileBytes = fileBytes;
   }
 
   private void closeFile() {
