@@ -116,6 +116,7 @@ public final class Node {
             host,
             settings.store(),
             () -> logSettings.roomToSaveBytes(ledger().imageBytes()),
+            this::logSyncNanos,
             this::askLeave);
     recent = new RecentCharges(loop.nanos());
     barriers = new Barriers(loop);
@@ -185,6 +186,10 @@ public final class Node {
   private long bytesKeptFromIndex(int slot) {
     boolean compares = ledger().topology().stewardOfSlot(slot) == host.self().site();
     return (compares ? 1 : 5) * log.marginBytes() / 2;
+  }
+
+  private long logSyncNanos() {
+    return log.syncNanos();
   }
 
   public void start() {

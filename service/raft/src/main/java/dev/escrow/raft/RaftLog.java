@@ -252,6 +252,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long syncNanos() {
+    return syncer.slownessNanos();
+  }
+
+  @Override
   public List<byte[]> summaries() {
     return requireNonNull(leadership).summaries(machine.summary());
   }

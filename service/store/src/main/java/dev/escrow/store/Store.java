@@ -13,6 +13,7 @@ import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.Manifest;
 import dev.escrow.store.file.Scrubber;
 import dev.escrow.store.file.Workspace;
+import dev.escrow.store.file.WriteBudget;
 import dev.escrow.store.ids.Charges;
 import dev.escrow.store.ids.ChargesObserver;
 import dev.escrow.store.ids.Findings;
@@ -111,6 +112,7 @@ public final class Store {
   private final Host host;
   private final Settings settings;
   private final LongSupplier keptFreeBytes;
+  private final WriteBudget budget;
   private final Filters filters;
   private final Consumer<Runnable> askLeave;
   private final ReadCounts reads = new ReadCounts();
@@ -123,24 +125,30 @@ public final class Store {
   private SnapshotChain snapshots;
 
   public Store(Host host) {
-    this(host, Settings.DEFAULTS, () -> 0, Runnable::run);
+    this(host, Settings.DEFAULTS, () -> 0, () -> 0, Runnable::run);
   }
 
   /**
    * @param keptFreeBytes the room on the disk that merges must leave. A merge's inputs stay until
    *     the next checkpoint, so this must be enough to save one
+   * @param logSyncNanos how long a sync of the log takes now, by which background writes are paced
    * @param askLeave runs its argument if the node can be spared now. That stops the node, so that
    *     it can mend damage which nothing has needed to read yet
    */
   public Store(
-      Host host, Settings settings, LongSupplier keptFreeBytes, Consumer<Runnable> askLeave) {
+      Host host,
+      Settings settings,
+      LongSupplier keptFreeBytes,
+      LongSupplier logSyncNanos,
+      Consumer<Runnable> askLeave) {
     this.settings = settings;
     this.askLeave = askLeave;
     this.host = host;
     this.keptFreeBytes = keptFreeBytes;
+    budget = new WriteBudget(host, logSyncNanos);
     workspace =
         new Workspace(
-            host.loop(), host.disk(), () -> keptFreeBytes.getAsLong() + indexMergeBytes());
+            host.loop(), host.disk(), budget, () -> keptFreeBytes.getAsLong() + indexMergeBytes());
     snapshots = new SnapshotChain(workspace);
     filters = new Filters(settings.filterBytes());
     chargesByKind =
@@ -172,7 +180,7 @@ public final class Store {
   public IndexStorage index(int slot, LongSupplier marginBytes) {
     LongSupplier keptBytes = () -> marginBytes.getAsLong() + bytesKeptFrom(slot);
     return indexes.computeIfAbsent(
-        slot, _ -> new DiskIndexStorage(host, slot, filters, reads, keptBytes));
+        slot, _ -> new DiskIndexStorage(host, slot, filters, reads, budget, keptBytes));
   }
 
   /** The free space that the log, the storage and the other indexes may need. */

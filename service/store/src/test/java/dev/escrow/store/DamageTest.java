@@ -11,6 +11,7 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.Workspace;
+import dev.escrow.store.file.WriteBudget;
 import dev.escrow.world.NodeFailedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,7 +189,9 @@ class DamageTest {
   private void forge(Rig rig, String path) {
     List<Host> hosts = new ArrayList<>();
     rig.world.addMachine(new NodeId(0, 1), hosts::add).start();
-    var workspace = new Workspace(hosts.getFirst().loop(), rig.disk, () -> 0);
+    var workspace =
+        new Workspace(
+            hosts.getFirst().loop(), rig.disk, new WriteBudget(hosts.getFirst(), () -> 0), () -> 0);
     String name = path.substring("saved/".length());
     FrameFile original = workspace.createNamed(name);
     original.linkFrom("saved/");

@@ -27,14 +27,22 @@ public final class Rig {
   public final Machine machine;
   public final MemoryDisk disk;
   public long keptFreeBytes;
+  long logSyncNanos = 500_000;
   private @Nullable Store store;
 
   public Rig(long seed, Store.Settings settings) {
+    this(seed, settings, new NodeId(0, 0));
+  }
+
+  Rig(long seed, Store.Settings settings, NodeId self) {
     world = new World(seed);
     machine =
         world.addMachine(
-            new NodeId(0, 0),
-            host -> store = new Store(host, settings, () -> keptFreeBytes, Runnable::run));
+            self,
+            host ->
+                store =
+                    new Store(
+                        host, settings, () -> keptFreeBytes, () -> logSyncNanos, Runnable::run));
     disk = machine.disk();
     machine.start();
     restore(null);

@@ -33,6 +33,9 @@ public interface ReplicatedLog {
   /** The distance between two levels of {@link DiskSpace} on this node's disk. */
   long marginBytes();
 
+  /** How long a sync of this node's log takes now. */
+  long syncNanos();
+
   /**
    * Whether this node keeps its log {@linkplain StateMachine#cannotWaitForSpace short}, and no
    * checkpoint is due or under way. Entries that are made only then never pile up on the disk.

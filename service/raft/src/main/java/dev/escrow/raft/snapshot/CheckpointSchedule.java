@@ -8,11 +8,9 @@ import java.util.random.RandomGenerator;
 /** Decides when a node saves its next checkpoint, and whether that must be written in full. */
 final class CheckpointSchedule {
   /**
-   * A node with a slow disk would otherwise be saving all the time. It rests this many times as
-   * long as it took, within a limit that keeps the log short enough to replay.
+   * A node with a slow disk would otherwise be saving all the time. It rests for as long as it
+   * took, within this limit, which keeps the log short enough to replay.
    */
-  private static final int REST_PER_SAVING = 4;
-
   private static final int MAX_REST_TICKS = 1200;
 
   /** Each checkpoint also cuts a file of request IDs short, so they come no closer than this. */
@@ -131,7 +129,7 @@ final class CheckpointSchedule {
   }
 
   void written() {
-    restUntilTick = ticks + Math.min(MAX_REST_TICKS, REST_PER_SAVING * (ticks - begunTick));
+    restUntilTick = ticks + Math.min(MAX_REST_TICKS, ticks - begunTick);
   }
 
   /**

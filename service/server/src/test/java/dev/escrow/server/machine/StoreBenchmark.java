@@ -80,6 +80,7 @@ final class StoreBenchmark {
                   new NoNetwork()),
               settings,
               () -> 0,
+              () -> 0,
               Runnable::run);
       store.storage().charges(IdKind.MINTED).keepFor(Long.parseLong(args[2]));
       long goal = Long.parseLong(args[1]) * 1_000_000;

@@ -16,6 +16,7 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.IndexManifestProto;
 import dev.escrow.store.file.IndexFolder;
 import dev.escrow.store.file.Scrubber;
+import dev.escrow.store.file.WriteBudget;
 import dev.escrow.store.ids.Growth;
 import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.ReadCounts;
@@ -43,7 +44,7 @@ public final class DiskIndexStorage implements IndexStorage {
   public static final int DISK_BYTES_PER_RECORD = 40;
 
   /** This bounds the records that exist only in memory here if their payer is destroyed. */
-  private static final long COMMIT_NANOS = SECONDS.toNanos(1);
+  static final long COMMIT_NANOS = SECONDS.toNanos(1);
 
   /** In a backlog, a commit starts as soon as it has so many records. */
   private static final int COMMIT_ROWS = 4 * RecordTable.MAX_ROWS;
@@ -83,10 +84,15 @@ public final class DiskIndexStorage implements IndexStorage {
   private Runnable lossListener = () -> {};
 
   public DiskIndexStorage(
-      Host host, int slot, Filters filters, ReadCounts reads, LongSupplier keptFreeBytes) {
+      Host host,
+      int slot,
+      Filters filters,
+      ReadCounts reads,
+      WriteBudget budget,
+      LongSupplier keptFreeBytes) {
     this.filters = filters;
     this.reads = reads;
-    folder = new IndexFolder(host, "index/" + slot + "/", keptFreeBytes, _ -> lose());
+    folder = new IndexFolder(host, "index/" + slot + "/", budget, keptFreeBytes, _ -> lose());
     start(folder.open());
   }
 

@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -43,8 +44,11 @@ public final class RecordRuns {
   /** Merges have fallen behind once a generation has so many runs, and lookups are slow. */
   private static final int MAX_RUNS_PER_GENERATION = 96;
 
-  /** A merge at full speed would slow the log's syncs. This is twenty times the busiest slot. */
-  private static final long MERGE_NANOS_PER_ROW = 500;
+  /** A merge runs this many times as fast as records are arriving, unless the budget slows it. */
+  private static final int MERGE_SPEED = 8;
+
+  /** It is no faster even in a backlog. This is twenty times the busiest slot. */
+  private static final long MIN_MERGE_NANOS_PER_ROW = 500;
 
   /** An old generation that got records this recently is probably still being fetched. */
   private static final long QUIET_NANOS = SECONDS.toNanos(60);
@@ -66,6 +70,7 @@ public final class RecordRuns {
   private final RecentRate rate = new RecentRate();
   private List<RecordRun> all = List.of();
   private long forgotten = -1;
+  private long mergeNanosPerRow = MIN_MERGE_NANOS_PER_ROW;
   private boolean filtered;
   private boolean congested;
 
@@ -123,14 +128,17 @@ public final class RecordRuns {
         tables.stream().map(RecordTable::bounds).reduce(RecordBounds::and).orElseThrow();
     List<Supplier<RecordCursor>> sources = tables.stream().map(RecordTable::snapshot).toList();
     rate.add(bounds.rows(), folder.loop().nanos());
-    write(bounds, sources, Shape.of(bounds.rows()).planes(), 0, done);
+    mergeNanosPerRow =
+        Math.max(
+            MIN_MERGE_NANOS_PER_ROW, DiskIndexStorage.COMMIT_NANOS / bounds.rows() / MERGE_SPEED);
+    write(bounds, sources, Shape.of(bounds.rows()).planes(), () -> 0, done);
   }
 
   private FrameFile write(
       RecordBounds bounds,
       List<Supplier<RecordCursor>> sources,
       int planes,
-      long durationNanos,
+      LongSupplier durationNanos,
       Consumer<RecordRun> done) {
     return SortedFileWriter.write(
         folder,
@@ -265,7 +273,7 @@ public final class RecordRuns {
             inputs.stream().<Supplier<RecordCursor>>map(run -> run::cursor).toList(),
             filters.planesAfterMerge(
                 inputs, Filters.Demand.of(Shape.of(bounds.rows()), Slice.WHOLE)),
-            bounds.rows() * MERGE_NANOS_PER_ROW,
+            () -> congested ? 0 : bounds.rows() * mergeNanosPerRow,
             merged -> {
               mergingTiers.remove(tier);
               inputs.forEach(beingMerged::remove);

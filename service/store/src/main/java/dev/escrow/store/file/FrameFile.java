@@ -9,6 +9,7 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.host.Disk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class FrameFile {
 
   /** They write in smaller steps, so that none keeps a core for long or needs a huge buffer. */
   public static final int STEP_BYTES = 256 << 10;
+
+  /** Any writer may take a step this often, or 32 MB a second, whatever the budget says. */
+  public static final long MAX_PAUSE_NANOS = 8_000_000;
 
   public static final byte VERSION = 5;
   private static final int VERSION_AT = 4;
@@ -97,25 +101,37 @@ public final class FrameFile {
     return unflushed.position() + HEADER_BYTES >= STEP_BYTES;
   }
 
-  /** Writes the frames added so far, in the background. Only {@link #finish} is sure to sync. */
+  /**
+   * Writes the frames added so far, in the background, and then pauses for the {@link WriteBudget}.
+   * Only {@link #finish} is sure to sync.
+   */
   public void flush(Runnable done) {
+    flush(0, MAX_PAUSE_NANOS, done);
+  }
+
+  /** The same, with a pause between these limits. */
+  public void flush(long leastPauseNanos, long mostPauseNanos, Runnable done) {
     write(
-        () -> {
+        askedNanos -> {
+          long pauseNanos = Math.clamp(askedNanos, leastPauseNanos, mostPauseNanos);
+          Runnable pause = () -> workspace.after(pauseNanos, done);
           if (size - syncedBytes >= FLUSH_BYTES) {
-            sync(done);
+            sync(pause);
           } else {
-            done.run();
+            pause.run();
           }
         });
   }
 
-  private void write(Runnable done) {
+  /** Tells how long a pause the budget asks for. */
+  private void write(LongConsumer done) {
     workspace.write(
         this::writeUnflushed,
         () -> {
+          long askedNanos = workspace.budget().spend(unflushed.position());
           size = endOfUnflushed();
           unflushed.clear();
-          done.run();
+          done.accept(askedNanos);
         });
   }
 
@@ -189,7 +205,7 @@ public final class FrameFile {
   /** The last flush. */
   public void finish(Runnable done) {
     write(
-        () -> {
+        _ -> {
           unflushed = buffer(0);
           finished = true;
           sync(done);

@@ -39,8 +39,12 @@ public final class IndexFolder extends Workspace {
   private long lastManifest;
 
   public IndexFolder(
-      Host host, String prefix, LongSupplier keptFreeBytes, Consumer<MalformedException> onDamage) {
-    super(host.loop(), host.disk(), keptFreeBytes);
+      Host host,
+      String prefix,
+      WriteBudget budget,
+      LongSupplier keptFreeBytes,
+      Consumer<MalformedException> onDamage) {
+    super(host.loop(), host.disk(), budget, keptFreeBytes);
     this.host = host;
     this.prefix = prefix;
     this.keptFreeBytes = keptFreeBytes;
@@ -67,7 +71,7 @@ public final class IndexFolder extends Workspace {
     // Runs can be large, and go in the background. They mean nothing without a manifest.
     disk().list(prefix + MANIFEST).forEach(disk()::delete);
     abandon();
-    var next = new IndexFolder(host, prefix, keptFreeBytes, onDamage);
+    var next = new IndexFolder(host, prefix, budget(), keptFreeBytes, onDamage);
     next.lastManifest = lastManifest;
     return next;
   }

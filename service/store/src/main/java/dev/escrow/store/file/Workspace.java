@@ -36,6 +36,7 @@ public sealed class Workspace permits IndexFolder {
 
   private final Loop loop;
   private final Disk disk;
+  private final WriteBudget budget;
   private final LongSupplier keptFreeBytes;
   private final int generation;
   private final Set<FrameFile> files = new LinkedHashSet<>();
@@ -46,13 +47,15 @@ public sealed class Workspace permits IndexFolder {
   private boolean abandoned;
   private boolean diskRefuses;
 
-  public Workspace(Loop loop, Disk disk, LongSupplier keptFreeBytes) {
-    this(loop, disk, keptFreeBytes, 0);
+  public Workspace(Loop loop, Disk disk, WriteBudget budget, LongSupplier keptFreeBytes) {
+    this(loop, disk, budget, keptFreeBytes, 0);
   }
 
-  private Workspace(Loop loop, Disk disk, LongSupplier keptFreeBytes, int generation) {
+  private Workspace(
+      Loop loop, Disk disk, WriteBudget budget, LongSupplier keptFreeBytes, int generation) {
     this.loop = loop;
     this.disk = disk;
+    this.budget = budget;
     this.keptFreeBytes = keptFreeBytes;
     this.generation = generation;
   }
@@ -63,6 +66,10 @@ public sealed class Workspace permits IndexFolder {
 
   Disk disk() {
     return disk;
+  }
+
+  public WriteBudget budget() {
+    return budget;
   }
 
   /** The free space that neither the log nor a merge that is under way may need. */
@@ -107,7 +114,7 @@ public sealed class Workspace permits IndexFolder {
   public Workspace startAfresh() {
     disk.list(ROOT).stream().filter(path -> !path.equals(DAMAGE_MARK)).forEach(disk::delete);
     abandon();
-    return new Workspace(loop, disk, keptFreeBytes, generation + 1);
+    return new Workspace(loop, disk, budget, keptFreeBytes, generation + 1);
   }
 
   /** Nobody hears of its work again, and its files go once that work has ended. */

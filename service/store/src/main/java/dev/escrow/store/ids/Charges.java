@@ -461,7 +461,7 @@ public final class Charges implements LedgerStorage.Charges {
             table::cursor,
             slice,
             Shape.of(extent.puts()).planes(),
-            0,
+            () -> 0,
             _ -> {}),
         run -> {
           runs.add(run);

@@ -22,10 +22,7 @@ import java.util.stream.Stream;
 
 /** The charges of one kind that are on disk: their runs, the merging of those, and their expiry. */
 final class SSTables {
-  /**
-   * A merge runs this many times as fast as its charges were put. Every replica merges the same
-   * window at the same time, so a merge at full speed would slow the whole site's syncs.
-   */
+  /** A merge runs this many times as fast as its charges were put, unless the budget slows it. */
   private static final int MERGE_SPEED = 8;
 
   private final Workspace workspace;
@@ -196,7 +193,7 @@ final class SSTables {
             () -> new MergeCursor(inputs),
             slice,
             planes,
-            durationNanos,
+            () -> durationNanos,
             usePart);
     FrameFile output =
         SortedFileWriter.write(

@@ -1,6 +1,7 @@
 package dev.escrow.store.lsm;
 
 import static dev.escrow.base.Invariants.check;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.Workspace;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -18,6 +20,15 @@ import java.util.stream.IntStream;
 public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   /** Pacing never slows a run below a step in this time, so that small merges end promptly. */
   private static final long MAX_PAUSE_NANOS = 50_000_000;
+
+  /** The write budget may make a merge take this many times as long as was planned. */
+  private static final int MAX_SLOWING = 4;
+
+  /** About what a row takes at the longest pauses. A merge's turn need last no longer. */
+  private static final long MAX_TURN_NANOS_PER_ROW = 3_000;
+
+  /** Runs gather, and lookups slow down, while a merge waits for its turn. */
+  private static final long MAX_TURN_NANOS = MINUTES.toNanos(2);
 
   /**
    * What kind of run to write.
@@ -35,7 +46,8 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
    *
    * @param slice the keys for which the run keeps planes in memory
    * @param residentPlanes how many planes of its filter the run starts with in memory
-   * @param durationNanos the time over which to spread the work
+   * @param durationNanos the time over which to spread a merge, which may change meanwhile. It is 0
+   *     for rows that are waiting in memory
    * @param onProgress is given the readable part of the run, each time that it grows by a partition
    */
   public record Order<C extends KeyCursor, R extends SortedFile>(
@@ -43,7 +55,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
       Supplier<C> source,
       Slice slice,
       int residentPlanes,
-      long durationNanos,
+      LongSupplier durationNanos,
       Consumer<R> onProgress) {}
 
   private final Workspace workspace;
@@ -85,9 +97,30 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   public static <C extends KeyCursor, R extends SortedFile> FrameFile write(
       Workspace workspace, Order<C, R> order, Consumer<R> done) {
     FrameFile file = workspace.createNamed(order.format.fileName);
-    workspace.compute(
-        () -> new SortedFileWriter<>(workspace, file, order), writer -> writer.step(done));
+    long dueNanos = workspace.loop().nanos();
+    awaitTurn(
+        workspace,
+        order,
+        dueNanos,
+        () ->
+            workspace.compute(
+                () -> new SortedFileWriter<>(workspace, file, order), writer -> writer.step(done)));
     return file;
+  }
+
+  /** It looks again and again, since the merge may become urgent. */
+  private static void awaitTurn(
+      Workspace workspace, Order<?, ?> order, long dueNanos, Runnable start) {
+    long longestNanos = Math.min(MAX_TURN_NANOS, order.format.rows * MAX_TURN_NANOS_PER_ROW);
+    long turnNanos = Math.min(order.durationNanos.getAsLong(), longestNanos);
+    long leftNanos =
+        dueNanos + workspace.budget().delayOfMerge(turnNanos) - workspace.loop().nanos();
+    if (leftNanos <= 0) {
+      start.run();
+    } else {
+      workspace.after(
+          Math.min(leftNanos, MAX_PAUSE_NANOS), () -> awaitTurn(workspace, order, dueNanos, start));
+    }
   }
 
   private void step(Consumer<R> done) {
@@ -98,7 +131,10 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
             check(!chargesLeft, "a run's charges are in the order of their keys");
             file.finish(() -> done.accept(toRun()));
           } else {
-            file.flush(() -> flushed(done));
+            file.flush(
+                pauseNanos(1),
+                Math.max(FrameFile.MAX_PAUSE_NANOS, pauseNanos(MAX_SLOWING)),
+                () -> flushed(done));
           }
         });
   }
@@ -108,13 +144,15 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
       readablePartitions = partition;
       order.onProgress.accept(toRun());
     }
-    workspace.after(pauseNanos(), () -> step(done));
+    step(done);
   }
 
-  private long pauseNanos() {
+  /** The pause with which the work would take so many times as long as was planned. */
+  private long pauseNanos(int slowing) {
     double progress = (double) chargesWritten / order.format.rows;
     long elapsedNanos = workspace.loop().nanos() - startNanos;
-    return Math.clamp((long) (progress * order.durationNanos) - elapsedNanos, 0, MAX_PAUSE_NANOS);
+    long plannedNanos = (long) (progress * slowing * order.durationNanos.getAsLong());
+    return Math.clamp(plannedNanos - elapsedNanos, 0, MAX_PAUSE_NANOS);
   }
 
   /** Returns whether the run is complete. */
