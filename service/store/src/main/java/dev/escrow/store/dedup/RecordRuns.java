@@ -32,17 +32,20 @@ import java.util.function.Supplier;
  * A duplicate index's runs, their merging and their expiry.
  *
  * <p>Streams arrive at any pace, so merges go by size and not by time. Runs of one generation are
- * merged once eight are of like size. A generation that has ended is merged into one run, which
- * expires without being rewritten.
+ * merged once eight are of like size, or 32 if the index is never searched. A generation that has
+ * ended is merged into one run, which expires without being rewritten.
  */
 public final class RecordRuns {
   public static final int FAN_IN_BITS = 3;
 
+  /** An index that only stores has no lookups to slow, so it rewrites its records less often. */
+  private static final int STORING_FAN_IN_BITS = 5;
+
   /** Runs with fewer rows than two to this power count as being of like size. */
   private static final int SMALL_RUN_BITS = 10;
 
-  /** Merges have fallen behind once a generation has so many runs, and lookups are slow. */
-  private static final int MAX_RUNS_PER_GENERATION = 96;
+  /** Merges have fallen behind once a generation has runs enough for so many of them. */
+  private static final int MAX_MERGES_BEHIND = 12;
 
   /** A merge runs this many times as fast as records are arriving, unless the budget slows it. */
   private static final int MERGE_SPEED = 8;
@@ -119,6 +122,7 @@ public final class RecordRuns {
     if (!filtered) {
       filtered = true;
       filters.add(all);
+      tidy();
     }
   }
 
@@ -214,7 +218,8 @@ public final class RecordRuns {
     generations.forEach(this::mergeIfDue);
     all = generations.values().stream().flatMap(each -> each.runs.stream()).toList();
     congested =
-        generations.values().stream().anyMatch(each -> each.runs.size() > MAX_RUNS_PER_GENERATION);
+        generations.values().stream()
+            .anyMatch(each -> each.runs.size() > MAX_MERGES_BEHIND << fanInBits());
   }
 
   private List<RecordRun> idle(Generation generation) {
@@ -244,21 +249,25 @@ public final class RecordRuns {
       return;
     }
     Map<Integer, List<RecordRun>> byTier =
-        idle.stream().collect(groupingBy(RecordRuns::tierOf, TreeMap::new, toList()));
+        idle.stream().collect(groupingBy(this::tierOf, TreeMap::new, toList()));
     for (List<RecordRun> alike : byTier.values()) {
-      if (alike.size() >= 1 << FAN_IN_BITS) {
+      if (alike.size() >= 1 << fanInBits()) {
         mergeIfPossible(generation, alike);
       }
     }
   }
 
-  private static int tierOf(RecordRun run) {
-    return Math.ceilDiv(Page.widthOf(run.bounds().rows() >> SMALL_RUN_BITS), FAN_IN_BITS);
+  private int fanInBits() {
+    return filtered ? FAN_IN_BITS : STORING_FAN_IN_BITS;
+  }
+
+  private int tierOf(RecordRun run) {
+    return Math.ceilDiv(Page.widthOf(run.bounds().rows() >> SMALL_RUN_BITS), fanInBits());
   }
 
   /** A merge can wait, so it leaves at least as much spare room as it takes. */
   private void mergeIfPossible(Generation generation, List<RecordRun> inputs) {
-    int tier = inputs.stream().mapToInt(RecordRuns::tierOf).max().orElseThrow();
+    int tier = inputs.stream().mapToInt(this::tierOf).max().orElseThrow();
     long bytes = inputs.stream().mapToLong(run -> run.file().size()).sum();
     if (mergingTiers.contains(tier) || folder.spareBytes() / 2 <= bytes) {
       return;

@@ -241,6 +241,7 @@ class DiskIndexStorageTest {
 
   @Test
   void aScanOfALargeIndexFindsTheFewRepeatsAcrossPartitionsAndGenerations() {
+    assertThat(find(index(), List.of(key(0)))).isEmpty(); // A searched index merges sooner.
     for (int second = 0; second < 9; second++) {
       chargeNew(0, 140_000);
       rig.settle();
@@ -295,6 +296,21 @@ class DiskIndexStorageTest {
     rig.settle();
     find(index(), LongStream.range(50_000, 60_000).mapToObj(Rig::key).toList());
     assertThat(rig.usage().reads()).isLessThan(20);
+  }
+
+  @Test
+  void anIndexThatOnlyStoresPutsOffItsMergesUntilItIsSearched() {
+    for (int second = 0; second < 20; second++) {
+      chargeNew(0, 2_000);
+      rig.world.runFor(Duration.ofSeconds(2));
+    }
+    assertThat(index().runs()).hasSize(20);
+
+    assertThat(find(index(), List.of(key(7)))).containsExactly(charged.get(7));
+    rig.settle();
+
+    assertThat(index().runs()).hasSize(1);
+    assertHoldsEverything();
   }
 
   @Test
