@@ -453,7 +453,8 @@ class Recorder:
         amounts = [(self.ample, 10 ** 7), (self.scarce, 200), (self.private, 10 ** 5), (self.idle, 900)]
         await asyncio.gather(*(self.request("buy", a, units) for group, units in amounts for a in group))
 
-    async def load(self, stories_per_s):
+    def stories(self):
+        """The stories to draw from now, with their weights."""
         stories = {self.spend: 76, self.top_up: 3, self.read: 8, self.race: 1.5,
                    self.scatter_then_take_all: 1, self.one_id_at_two_sites: 1.5,
                    self.refused_then_topped_up: 1, self.spend_local_rights: 7, self.misbehave: 0.5,
@@ -465,10 +466,13 @@ class Recorder:
             stories |= {self.ids_at_every_site: 20, self.take_back_a_fresh_duplicate: 15, self.redeem_around_a_lookup: 15}
         around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22,
                          self.sold_and_spent_by_the_lost_site: 10, self.read_an_idle_account: 30}
+        return around_a_loss if self.omens.doomed.is_set() and not self.omens.fenced.is_set() else stories
+
+    async def load(self, stories_per_s):
         self.wire.phase, self.give_up_at = "load", float("inf")
         running, due = set(), now()
         while not self.omens.over.is_set():
-            mix = around_a_loss if self.omens.doomed.is_set() and not self.omens.fenced.is_set() else stories
+            mix = self.stories()
             due += self.random.expovariate(stories_per_s)
             await asyncio.sleep(max(0, due - now()))
             story = asyncio.create_task(self.random.choices(list(mix), mix.values())[0]())
@@ -577,7 +581,7 @@ class Recorder:
         self.wire.write(dict(op="end"))
 
 
-def record(cluster, path, name, seed, stories_per_s, omens):
+def record(kind, cluster, path, name, seed, stories_per_s, omens):
     gc.disable()  # Its pauses would pass for the cluster's.
     with open(path, "w", buffering=1) as out:  # undertaker.py reads the purchases while it grows.
-        asyncio.run(Recorder(cluster, out, name, seed, omens).run(stories_per_s))
+        asyncio.run(kind(cluster, out, name, seed, omens).run(stories_per_s))

@@ -9,6 +9,8 @@ import lateness
 import readiness
 import strict
 from answers import Account, rules_out
+from hold_answers import HoldAccount
+from hold_recorder import ACCOUNT_KIND
 from loss import Bereft
 from timeline import Timeline
 
@@ -29,6 +31,12 @@ def examine(calls, timeline, strictly=False):
         accounts[call["account"]].append(call)
     for promise, probe, why in readiness.findings(accounts.pop(None, []), timeline):
         found[promise][id(probe)] = probe, why
+    for name in [name for name in accounts if f".{ACCOUNT_KIND}" in name]:
+        for outcome, call, why in HoldAccount(accounts.pop(name), timeline).findings():
+            if outcome.startswith("excused"):
+                excused[outcome] += 1
+            else:
+                found[outcome][id(call)] = call, why
     for own_calls in accounts.values():
         account = (Bereft if timeline.loss else Account)(own_calls, timeline)
         lateness.note_local_rights(account.calls)

@@ -10,9 +10,11 @@ from urllib.parse import quote, urlsplit
 
 TIMEOUT_S = 3
 REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid")
-ANSWERS = ("yes", "not_found", *REFUSALS)
+ANSWERS = ("yes", "not_found", "closed", "exceeds", *REFUSALS)
+HOLD_HAS = {"site", "units", "state", "captured"}
 SUCCESS_HAS = dict(buy={"units", "replayed"}, redeem={"units", "site", "replayed"}, lookup={"units", "site"},
-                   read={"complete"}, local={"site", "held"})
+                   read={"complete"}, local={"site", "held"}, extend=HOLD_HAS, get_hold=HOLD_HAS,
+                   **dict.fromkeys(["hold", "capture", "release"], HOLD_HAS | {"replayed"}))
 PHASE = contextvars.ContextVar("phase", default=None)  # For a task that is ahead of the others.
 _MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
 _EPOCH_S = time.time() - time.monotonic()
@@ -41,8 +43,9 @@ def minted_at(request_id):
     return sum(digit << 5 * (9 - place) for place, digit in enumerate(digits)) / 1000
 
 
-def decider(redemption):
-    return minted_site(redemption["id"]) or redemption["site"]
+def decider(call):
+    """A call about a hold names the hold's site as `at`."""
+    return call.get("at") or minted_site(call["id"]) or call["site"]
 
 
 class Wire:
@@ -83,7 +86,7 @@ class Wire:
             reply = json.loads(body)
             if status == 200 and SUCCESS_HAS[op] <= reply.keys():
                 return dict(code="yes", reply=reply)
-            return dict(code=reply["code"], detail=reply["detail"])
+            return dict(code=reply["code"], detail=reply["detail"], **{key: reply[key] for key in ["state"] if key in reply})
         except (ValueError, KeyError):
             return dict(code="garbled", detail=repr(body))
 
@@ -93,12 +96,14 @@ class Wire:
         if call["op"] == "ready":
             return f"GET /readyz {headers}\r\n"
         path = "/v1/accounts/" + call["account"]
-        if call["op"] in ("buy", "redeem"):
+        body = json.dumps({key: call[key] for key in ("units", "timeout_s") if call.get(key) is not None})
+        with_body = f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+        if kind := dict(buy="purchases", redeem="redemptions", hold="holds").get(call["op"]):
             key = f'"{call["id"]}"' if call.get("quoted") else call.get("sent_as", call["id"])
-            body = json.dumps({"units": call["units"]})
-            kind = "purchases" if call["op"] == "buy" else "redemptions"
-            return (f"POST {path}/{kind} {headers}Idempotency-Key: {key}\r\n"
-                    f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}")
+            return f"POST {path}/{kind} {headers}Idempotency-Key: {key}\r\n{with_body}"
+        if "at" in call:
+            path += f"/holds/{call['at']}/{quote(call['id'], safe='')}"
+            return f"GET {path} {headers}\r\n" if call["op"] == "get_hold" else f"POST {path}/{call['op']} {headers}{with_body}"
         tail = {"read": "", "local": "?view=local",
                 "lookup": "/redemptions/" + quote(call.get("sent_as", call["id"]) or "", safe="")}[call["op"]]
         return f"GET {path}{tail} {headers}\r\n"
