@@ -54,6 +54,10 @@ class Hold:
     def may_be_open(self, start: float, end: float) -> bool:
         return self.asked_from <= end and start < self.known_closed
 
+    def is_being_decided(self, call: Call) -> bool:
+        return call["sent"] < self.known_from and any(
+            0 < call["sent"] - c["sent"] < lateness.CONNECTED_S and c["code"] not in ANSWERS for c in self.attempts("hold"))
+
     def closes_once(self) -> Findings:
         for call in self.calls:
             if call["code"] == "not_found" and call["sent"] > self.known_from:
@@ -186,14 +190,19 @@ class HoldAccount:
             if not self.may_seem_partitioned(call):
                 yield "cut_off_while_connected", call, "no partition, and no heal too recent to count"
             return
-        holds = [h for h in self.holds if h.may_be_open(call["sent"], call["got"]) and call not in h.calls]
+        # Only a request that is sent can lower what is available, so those instants are the ones to try.
+        instants = (c["sent"] for c in self.calls if call["sent"] <= c["sent"] <= call["got"])
+        available = min(self.least_available(instant, call) for instant in instants)
+        if available >= call["units"]:
+            yield "wrong_refusal", call, f"at least {available} units were available throughout"
+
+    def least_available(self, time: float, call: Call) -> int:
+        holds = [h for h in self.holds if h.may_be_open(time, time) and (h.site, h.id, "hold") != (decider(call), call["id"], call["op"])]
         counted_whole = {(h.site, h.id) for h in holds}
         charged = Total((c["sent"], c["id"], c["units"]) for c in self.charges
                         if c["op"] == "redeem" or (decider(c), c["id"]) not in counted_whole)
         own = call["id"] if call["op"] == "redeem" else None
-        available = self.bought.at(call["sent"]) - charged.at(call["got"], own) - sum(h.units for h in holds)
-        if available >= call["units"]:
-            yield "wrong_refusal", call, f"at least {available} units were available"
+        return self.bought.at(time) - charged.at(time, own) - sum(h.units for h in holds)
 
     def reserved(self, call: Call, site: str | None = None) -> tuple[int, int]:
         holds = [h for h in self.holds if site in (None, h.site)]
@@ -238,4 +247,6 @@ class HoldAccount:
                 for call in timed:
                     call["had_rights"] = call["site"] == hold.site and call["sent"] > hold.known_from and hold.id not in redeemed
                 for call, outcome in lateness.judge(timed, self.timeline):
+                    if op != "hold" and outcome in lateness.UNDECIDED and hold.is_being_decided(call):
+                        outcome = "excused: the hold that it names was still being decided"
                     yield outcome, call, f"{call['code']} after {1000 * (call['got'] - call['sent']):.0f} ms"

@@ -86,6 +86,8 @@ class Demo:
 
 
 class Nemesis:
+    MEET_A_CUT: list[str]
+
     def __init__(self, demo, timeline, seed, omens):
         self.omens = omens
         self.demo = demo
@@ -365,6 +367,31 @@ class Nemesis:
         nodes.sort(key=lambda node: self.demo.data(site, node) / "state" / "index" not in self.indexes(site))
         with self.down(site, nodes[:(len(nodes) - 1) // 2], self.random.choice(["kill", "pause"]), "index_nodes_away"):
             self.hold(12, 15)
+
+    def slice_owners_away(self, site: str) -> None:
+        """In a site of 9 to 17 nodes, every third node owns the same slice of the IDs. All of them go, and some lose their disks."""
+        nodes = self.demo.members(site)[self.random.randrange(3)::3][:(self.count(site) - 1) // 2]
+        how = self.random.choice(["pause", "kill", "kill"])
+        with self.down(site, nodes, how, "slice_owners_away"):
+            self.hold(3, 6)
+            for node in nodes[:self.random.randrange(len(nodes) + 1)] * (how == "kill"):
+                shutil.rmtree(self.demo.data(site, node))
+
+    def is_checkpointing(self, site: str, node: int) -> bool:
+        names = os.listdir(folder) if (folder := self.demo.data(site, node) / "checkpoints").exists() else []
+        return any("." not in name and name + ".manifest" not in names for name in names)
+
+    def kill_in_a_checkpoint(self, site: str) -> None:
+        """Kills the first node that is seen with a checkpoint half made, and perhaps its whole site. It needs `--ballast`."""
+        limit = now() + READY_LIMIT_S
+        while now() < limit:
+            if saving := [node for node in self.demo.members(site) if self.is_checkpointing(site, node)][:1]:
+                start, pid = now(), self.demo.pid(site, saving[0])
+                os.kill(pid, signal.SIGSTOP)
+                self.write(do="down", site=site, node=saving[0], why="kill_in_a_checkpoint", start=start, end=start + 2)
+                others = [node for node in self.demo.members(site) if node not in saving]
+                return self.fell(site, saving + others * (self.random.random() < 0.4), "kill", "kill_in_a_checkpoint")
+            time.sleep(0.001)
 
     def rolling_restart(self, site):
         for node in self.pick(site, min(self.count(site), 3), True):

@@ -24,7 +24,7 @@ LONGEST_WAIT_FOR_A_FAULT_S = 15
 READS_UNTIL_A_HEAL = 30
 DRAINED_AT_ONCE = 40  # Accounts whose whole audit runs as soon as the ten seconds are up.
 LAST_RETRY = 0.8  # With a short retention period, an own ID is sent for this share of it.
-STEP_ENDS = contextvars.ContextVar("step_ends", default=None)  # Each half of the audit has its own patience.
+STEP_ENDS: contextvars.ContextVar[float | None] = contextvars.ContextVar("step_ends", default=None)  # Each half of the audit has its own patience.
 TRIES_AT_AN_HEIR = 4  # It decides no unknown own-ID purchase until it is reopened, and some lookups not for a day.
 
 
@@ -208,7 +208,7 @@ class Recorder:
             await self.insist("redeem", site, account, request_id, self.random.choice(amounts))
 
         jobs = {f"job/{next(self.serial)}": self.random.sample([1, units // 12, units // 6, units // 4, units // 2, units],
-                                                              self.random.choice([1, 3])) for _ in range(self.random.randint(1, 3))}
+                                                               self.random.choice([1, 3])) for _ in range(self.random.randint(1, 3))}
         await asyncio.gather(*(send(job, amounts, site) for job, amounts in jobs.items() for site in self.sites))
         await self.once("read", self.site(), account)
         await self.linger()
@@ -234,6 +234,12 @@ class Recorder:
         await asyncio.wait([lookup], timeout=self.random.choice([None, self.random.uniform(0, 0.3)]))
         await self.insist("redeem", site, account, request_id, 1, roam=0)
         await lookup
+
+    async def retry_an_old_id(self) -> None:
+        """By now its record may lie only on disk, where another node than the leader may look it up."""
+        account = self.random.choice(self.ample)
+        op, request_id = self.random.choice(list(self.attempts[account]))
+        await self.replay(account, op, request_id)
 
     async def refused_then_topped_up(self):
         account, units = await self.open_small()
@@ -463,7 +469,8 @@ class Recorder:
                    self.race_into_a_fault: 1, self.ask_for_what_neighbours_hold: 1, self.wait_for_the_decision: 1,
                    self.read_while_it_is_lent: 1, self.hang_up_then_stop: 1.5, self.outlive_an_id: 3 * bool(self.retention_s)}
         if self.reuses_ids:
-            stories |= {self.ids_at_every_site: 20, self.take_back_a_fresh_duplicate: 15, self.redeem_around_a_lookup: 15}
+            stories |= {self.ids_at_every_site: 20, self.take_back_a_fresh_duplicate: 15, self.redeem_around_a_lookup: 15,
+                        self.retry_an_old_id: 40}
         around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22,
                          self.sold_and_spent_by_the_lost_site: 10, self.read_an_idle_account: 30}
         return around_a_loss if self.omens.doomed.is_set() and not self.omens.fenced.is_set() else stories

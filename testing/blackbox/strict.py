@@ -4,7 +4,7 @@ import bisect
 
 from answers import Total, is_yes, may_charge
 from lateness import CONNECTED_S, GRACE_S
-from wire import ANSWERS, decider, minted_site
+from wire import ANSWERS, decider
 
 ANY_ANSWER_S = 2.2  # docs/openapi.yaml says 2 s.
 READ_S = 1
@@ -164,4 +164,5 @@ def after_a_fence(account):
         credited = max((c["totals"].get(read["account"], 0) for c in account.timeline.credits), default=0)
         if view["purchased"] < acknowledged.at(read["sent"]) + credited:
             is_unheard = view["purchased"] >= in_reach.at(read["sent"]) + credited
-            yield "fence_forgets_a_cut_off_purchase" if is_unheard else "fence_forgets_a_purchase", read, f"purchased is {view['purchased']}; {acknowledged.at(read['sent'])} were acknowledged and {credited} credited"
+            yield "fence_forgets_a_cut_off_purchase" if is_unheard else "fence_forgets_a_purchase", read, (
+                f"purchased is {view['purchased']}; {acknowledged.at(read['sent'])} were acknowledged and {credited} credited")

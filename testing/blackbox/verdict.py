@@ -79,7 +79,8 @@ def judge(folders, timeline_path, skew_s):
     print(f"{len(calls)} calls on {len({c['account'] for c in calls} - {None})} accounts, {len(timeline.faults)} faults")
     if timeline.loss:
         loss = timeline.loss
-        print(f"{loss['site']} was lost, the steward of {len(loss['inherited'])} accounts: {sum(loss['written_off'].values())} units of {len(loss['written_off'])} accounts "
+        print(f"{loss['site']} was lost, the steward of {len(loss['inherited'])} accounts: "
+              f"{sum(loss['written_off'].values())} units of {len(loss['written_off'])} accounts "
               f"were written off, {loss['counted'] - loss['fenced_from']:.1f} s after the order; {len(timeline.blocked)} payments were blocked")
     print("answers:", dict(Counter(c["code"] for c in calls).most_common()))
     print(f"the recorders stalled {len(stalls)} times, for at most {1000 * max(stalls, default=0):.0f} ms")

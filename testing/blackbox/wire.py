@@ -15,7 +15,7 @@ HOLD_HAS = {"site", "units", "state", "captured"}
 SUCCESS_HAS = dict(buy={"units", "replayed"}, redeem={"units", "site", "replayed"}, lookup={"units", "site"},
                    read={"complete"}, local={"site", "held"}, extend=HOLD_HAS, get_hold=HOLD_HAS,
                    **dict.fromkeys(["hold", "capture", "release"], HOLD_HAS | {"replayed"}))
-PHASE = contextvars.ContextVar("phase", default=None)  # For a task that is ahead of the others.
+PHASE: contextvars.ContextVar[str | None] = contextvars.ContextVar("phase", default=None)  # For a task that is ahead of the others.
 _MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
 _EPOCH_S = time.time() - time.monotonic()
 
