@@ -1,0 +1,15 @@
+# Following the trace as a newcomer
+
+Status: current.
+
+A tester who had read none of the code followed the README to the architecture and on to [the trace](../docs/tracing.md), and opened the classes that it names.
+All 31 existed where the page said, and so did every class that the architecture names. Each page linked to the next. Four things were in the way.
+
+| What tripped the reader | The change |
+|---|---|
+| The page gave one folder, the ledger's, though most names are in other modules | It now says that a name begins with its module |
+| Nothing led from `Ingress` to `Forwarding`, and *attempt* was used before it was explained. That code had just moved out of `Node` | `CallIntake` and `CallRouter` are a step |
+| The log does not call the ledger, nor the ledger `PendingReplies`, so a search for callers ended at an interface | `LedgerMachine` and `LedgerEvents` are named |
+| The last step of a duplicate said that `OwnIds` gives the rights back, but it only records the void | `Holdings` is named too |
+
+The test of the documents cannot see such gaps, since every name was still right. Whoever splits a class on one of the three paths should read the page again.
