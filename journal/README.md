@@ -142,7 +142,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | ["A majority of its site's nodes" is more than half of them, synced](true-majority.md) | Stands |
 | [Voting after a restart](voting-after-restart.md) | Stands |
 | [Starting a site without some of its nodes](absent-nodes.md) | Stands |
-| [The log on disk, and catching up outside Raft](catch-up.md) | Stands |
+| [The log on disk, and catching up outside Raft](catch-up.md) | Stands, but [the log now recycles its files](background-writes.md#recycling-the-log) |
 | [Failover, catching up, going back in time, and idling](failover.md) | Stands |
 | [Handing over](handing-over.md) | Stands |
 | [Elections that no fault explains](busy-leaders.md) | Stands |
@@ -176,7 +176,9 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Slicing the request IDs over a site's nodes](sliced-ids.md) | Stands |
 | [Storing a day of request IDs](a-day-of-ids.md) | Stands for small sites; [sliced-ids](sliced-ids.md) extends it |
 | [The duplicate index's files](duplicate-index-files.md) | Stands |
-| [Checkpoints, spools and damage in the store](store-checkpoints.md) | Stands |
+| [Checkpoints, spools and damage in the store](store-checkpoints.md) | Stands; [incremental-checkpoints](incremental-checkpoints.md) extends it |
+| [Checkpoints that hold only the changed rows](incremental-checkpoints.md) | Stands |
+| [Background writes: one budget, merges in turns, and a recycled log](background-writes.md) | Stands |
 | [A site whose disks fill gives up work in steps](full-disks.md) | Partly superseded by [bug-full-index](bug-full-index.md) |
 | [Where request IDs are kept](request-id-store.md) | Superseded by [a-day-of-ids](a-day-of-ids.md) |
 | [Routed slices](routed-slices.md) | Superseded by [sliced-ids](sliced-ids.md) |
