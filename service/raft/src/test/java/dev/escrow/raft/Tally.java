@@ -55,6 +55,7 @@ final class Tally implements StateMachine {
   final RaftLog log;
   int count;
   int restores;
+  int fullCheckpoints;
   long verifyNanos = SAVE_NANOS;
   long verifiedBytes;
   boolean congested;
@@ -159,6 +160,7 @@ final class Tally implements StateMachine {
   public void checkpoint(String folder, boolean inFull, Runnable done) {
     expect(!saving, "one checkpoint is saved at a time");
     saving = true;
+    fullCheckpoints += inFull ? 1 : 0;
     save(folder, count, done);
   }
 
