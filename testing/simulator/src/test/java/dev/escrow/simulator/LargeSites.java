@@ -11,6 +11,7 @@ import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
 import dev.escrow.workload.model.Wan;
+import dev.escrow.world.Hardware;
 import dev.escrow.world.Wires;
 import dev.escrow.world.World;
 import java.time.Duration;
@@ -48,9 +49,10 @@ final class LargeSites {
   private boolean loaded;
   private int ids;
 
-  LargeSites(long seed) {
+  LargeSites(long seed, Hardware hardware) {
     dice = new Dice(new SplittableRandom(seed));
     world = new World(seed);
+    world.setHardware(hardware);
     int count = dice.chance(0.08) ? dice.between(6, 12) : dice.between(2, 4);
     Wan wan = Story.NETWORK.only(dice.someOf(Story.NETWORK.sites(), count));
     topology = Topology.withCentralStewards(wan.sites(), Scenario.rttMillis(wan), 86_400);

@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.simulator.LargeSiteFaults.Kind;
+import dev.escrow.world.Hardware;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ class LargeSitesGameTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long SEEDS = Long.getLong("seeds", 8);
   private static final long LONGEST_STALL_MILLIS = 3000;
+  private static final Hardware UNEVEN = Hardware.PLAIN_ONE_CORE.withoutStalls();
 
   @Test
   void everySiteRecoversFromFaultsThatPass() {
@@ -38,12 +40,28 @@ class LargeSitesGameTest {
     playSeeds(LargeSitesGameTest::playLastingFaults);
   }
 
-  private static void playSeeds(Consumer<LargeSites> play) {
-    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, play));
+  @Test
+  void sitesWhoseRolesFollowTheMachinesSpeedsRecoverFromFaultsThatPass() {
+    playSeeds(UNEVEN, LargeSitesGameTest::playPassingFaults);
   }
 
-  private static void play(long seed, Consumer<LargeSites> play) {
-    var game = new LargeSites(seed);
+  @Test
+  void aMinorityDoesNotStallASiteWhoseRolesFollowTheMachinesSpeeds() {
+    playSeeds(UNEVEN, LargeSitesGameTest::playFaultsOfMinorities);
+  }
+
+  private static void playSeeds(Consumer<LargeSites> play) {
+    playSeeds(Hardware.INSTANT, play);
+  }
+
+  private static void playSeeds(Hardware hardware, Consumer<LargeSites> play) {
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+        .parallel()
+        .forEach(seed -> play(seed, hardware, play));
+  }
+
+  private static void play(long seed, Hardware hardware, Consumer<LargeSites> play) {
+    var game = new LargeSites(seed, hardware);
     try {
       game.open();
       play.accept(game);
