@@ -216,7 +216,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Entry | Status |
 |---|---|
 | [CPU per redemption](cpu-per-redemption.md) | Stands |
-| [Pacing a site](pacing-a-site.md) | Stands |
+| [Pacing a site](pacing-a-site.md) | Partly superseded by [pacing-clients](pacing-clients.md) |
+| [Fronts that set their clients' pace](pacing-clients.md) | Stands |
 | [Keeping a busy site's nodes at work](busy-site.md) | Stands |
 | [Cold starts](cold-starts.md) | Stands |
 | [Overload: the sender holds the excess](overload.md) | Stands |

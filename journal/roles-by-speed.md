@@ -25,7 +25,7 @@ The leader's move gains nothing by itself, since a front fills first. It matters
 
 **Relays choose before fronts.** On the costly network that raised the median capacity of 60 nodes from 166,000 to 178,000, though one seed fell from 161,000 to 150,000. On the plain one it leaves the fronts of 20 nodes as the limit. With sliced lookups, four, five and six fronts there carried 210,000, 220,000 and 210,000. A sixth front is too slow a machine, and clients give it nearly an even share.
 
-**Sparing the index's nodes.** In `peak`, a replica of the duplicate index takes 35 to 85% of its core. On the plain network, roles by place put such a replica on four of five stewards' leaders, and ord's relay was 100% busy. With roles by speed and those nodes spared, no leader, relay or front was over 39% busy, and the local p99.9 fell from 59 ms to 26. These two changes were measured only together.
+**Sparing the index's nodes.** In `peak`, a replica of the duplicate index takes 35 to 85% of its core. On the plain network, roles by place left such work on all five stewards' leaders, and ord's relay was 100% busy. With roles by speed and those nodes spared, no leader, relay or front was over 39% busy, and the local p99.9 fell from 59 ms to 26. These two changes were measured only together.
 
 ## Measuring speed
 

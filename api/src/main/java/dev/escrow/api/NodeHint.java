@@ -6,6 +6,7 @@ package dev.escrow.api;
  * @param number its position in its site's list
  * @param leader the number of the node believed to lead, or -1
  * @param fronts the nodes that clients should call, one bit for each number, or 0 if none is named
+ * @param batchGapNanos the gap that it asks each client to leave between its batches, or 0
  * @param ready false while it catches up or is about to stop
  * @param nanos its monotonic clock, on which the client states its deadlines
  * @param behind how long this stream's calls now wait in its queues; see {@link Window}
@@ -16,6 +17,7 @@ public record NodeHint(
     int number,
     int leader,
     long fronts,
+    long batchGapNanos,
     boolean ready,
     long nanos,
     Behind behind,

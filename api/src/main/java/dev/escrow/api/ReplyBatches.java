@@ -73,11 +73,13 @@ public final class ReplyBatches {
     public ReplyBatch take(
         int leader,
         long fronts,
+        long batchGapNanos,
         boolean ready,
         long nowNanos,
         Behind behind,
         long addedDelayNanos) {
       batch.setSite(site).setNumber(number).setLeader(leader).setFronts(fronts).setReady(ready);
+      batch.setBatchGapNanos(batchGapNanos);
       batch.setBehindNanos(behind.freshNanos()).setOverdueBehindNanos(behind.overdueNanos());
       ReplyBatch taken = batch.setNodeNanos(nowNanos).setAddedDelayNanos(addedDelayNanos).build();
       batch = ReplyBatch.newBuilder();
@@ -99,6 +101,7 @@ public final class ReplyBatches {
         batch.getNumber(),
         batch.getLeader(),
         batch.getFronts(),
+        batch.getBatchGapNanos(),
         batch.getReady(),
         batch.getNodeNanos(),
         new Behind(batch.getBehindNanos(), batch.getOverdueBehindNanos()),

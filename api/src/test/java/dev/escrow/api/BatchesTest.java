@@ -84,13 +84,14 @@ class BatchesTest {
     replies.forEach(writer::add);
 
     var batch =
-        ReplyBatch.parseFrom(writer.take(-1, 0b110, true, -5, new Behind(7, 8), 9).toByteArray());
+        ReplyBatch.parseFrom(
+            writer.take(-1, 0b110, 4, true, -5, new Behind(7, 8), 9).toByteArray());
 
     var read = new HashMap<Long, Reply>();
     ReplyBatches.read(batch, read::put);
     assertThat(read).isEqualTo(replies);
     assertThat(ReplyBatches.hint(batch))
-        .isEqualTo(new NodeHint("iad", 2, -1, 0b110, true, -5, new Behind(7, 8), 9));
+        .isEqualTo(new NodeHint("iad", 2, -1, 0b110, 4, true, -5, new Behind(7, 8), 9));
     assertThat(writer.size()).isZero();
   }
 

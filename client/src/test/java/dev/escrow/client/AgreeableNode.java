@@ -30,7 +30,7 @@ final class AgreeableNode extends EscrowGrpc.EscrowImplBase {
     @Override
     public void onNext(CallBatch batch) {
       CallBatches.read(batch, System.nanoTime(), this);
-      out.onNext(replies.take(0, 0, true, System.nanoTime(), Behind.NONE, 0));
+      out.onNext(replies.take(0, 0, 0, true, System.nanoTime(), Behind.NONE, 0));
     }
 
     @Override

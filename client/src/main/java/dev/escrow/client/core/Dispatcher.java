@@ -33,6 +33,9 @@ public final class Dispatcher {
 
   private static final long MAX_BATCH_GAP_NANOS = MILLISECONDS.toNanos(8);
 
+  /** A crowded front may ask for more, up to this. */
+  private static final long MAX_ASKED_GAP_NANOS = MILLISECONDS.toNanos(25);
+
   private static final int MAX_BATCH_CALLS = 1024;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
   private static final Reply NO_ROOM =
@@ -140,7 +143,8 @@ public final class Dispatcher {
    * of the calls in it. A call that follows a quiet spell does not wait.
    */
   public long batchGapNanos() {
-    return Math.max(paceNanos, CallBatches.MIN_GAP_NANOS);
+    long askedNanos = Math.min(router.askedGapNanos(), MAX_ASKED_GAP_NANOS);
+    return Math.max(Math.max(paceNanos, askedNanos), CallBatches.MIN_GAP_NANOS);
   }
 
   /** What the node that was last tried says that a slow link between sites adds to a round trip. */

@@ -55,6 +55,8 @@ final class Router {
   /** See {@link NodeHint#fronts}. */
   private long named;
 
+  private final int firstNode;
+  private long askedGapNanos;
   private Link best;
   private Fitness bestFitness = Fitness.SILENT;
   private long lastServedNanos;
@@ -67,6 +69,7 @@ final class Router {
     this.links = links;
     this.timers = timers;
     this.best = links.get(firstNode);
+    this.firstNode = firstNode;
     this.lastScouted = firstNode;
     this.lastServedNanos = timers.nanos();
     best.maybeOpen();
@@ -116,11 +119,23 @@ final class Router {
   /** Where the waiting attempts go now, or null if they should wait. */
   @Nullable Link choice(Queues waiting) {
     return switch (bestFitness) {
-      case PREFERRED -> leastBusy(waiting);
+      case PREFERRED -> askedGapNanos > 0 ? ownFront(waiting) : leastBusy(waiting);
       case SERVES -> best;
       case LEADERLESS, NOT_READY -> timers.nanos() - lastServedNanos > PATIENCE_NANOS ? best : null;
       case SILENT -> null;
     };
+  }
+
+  /**
+   * While the fronts are crowded, each client keeps to one of them. Its replies then share packets,
+   * and it need not probe the others. One that falls quiet gets no more calls.
+   */
+  private Link ownFront(Queues waiting) {
+    Link own = fronts.isEmpty() ? best : fronts.get(firstNode % fronts.size());
+    boolean answers = own.sent == 0 || timers.nanos() - own.heardNanos() < BUSY_QUIET_NANOS;
+    return answers && own.takesAnyOf(waiting) && !avoids(own) && fitness(own) == Fitness.PREFERRED
+        ? own
+        : leastBusy(waiting);
   }
 
   /** A front that stalls thus gets no more calls, long before it is known to have failed. */
@@ -139,6 +154,11 @@ final class Router {
 
   private boolean avoids(Link link) {
     return link == avoided && timers.nanos() - avoidedNanos < AVOIDED_NANOS;
+  }
+
+  /** The longest gap between batches that a front asks for. */
+  long askedGapNanos() {
+    return askedGapNanos;
   }
 
   int lastTried() {
@@ -186,6 +206,11 @@ final class Router {
 
   /** Runs on each tick. */
   void maintain(boolean attemptsWait) {
+    askedGapNanos = 0;
+    for (Link front : fronts) {
+      NodeHint hint = front.hint();
+      askedGapNanos = Math.max(askedGapNanos, hint == null ? 0 : hint.batchGapNanos());
+    }
     boolean searching = bestFitness != Fitness.PREFERRED;
     boolean urgent = searching && (attemptsWait || best.attempts > 0);
     int open = 0;

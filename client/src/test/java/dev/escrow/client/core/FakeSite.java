@@ -125,6 +125,7 @@ final class FakeSite implements Connector, Timers {
     String site = "iad";
     int number;
     int leader;
+    long batchGapNanos;
     boolean ready = true;
     boolean congested;
     boolean reachesLeader = true;
@@ -208,7 +209,8 @@ final class FakeSite implements Connector, Timers {
       busyUntilNanos = nowNanos + busyNanos;
       long clockNanos = nowNanos + busyNanos + clockOffsetNanos;
       Behind behind = Behind.NONE.plus(behindNanos);
-      var hint = new NodeHint(site, number, leader, fronts, ready, clockNanos, behind, 0);
+      var hint =
+          new NodeHint(site, number, leader, fronts, batchGapNanos, ready, clockNanos, behind, 0);
       schedule(busyNanos + MS, () -> stream.hint(hint));
       for (TimedCall timed : calls) {
         long deadlineNanos = sentNodeNanos + timed.timeoutNanos() - clockOffsetNanos;

@@ -8,6 +8,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,40 @@ class LargeSiteTest {
     site.runMillis(500);
     callEachMilli(100);
     assertThat(answeredBy).hasSize(100).containsOnly(2, 7, 18, 19);
+  }
+
+  @Test
+  void aClientKeepsToOneFrontAndToItsPaceWhileAFrontAsksForAGap() {
+    site.node(17).batchGapNanos = 10 * MS;
+    callEachMilli(100);
+    answeredBy.clear();
+    site.batchSizes.clear();
+
+    callEachMilli(200);
+
+    assertThat(answeredBy).hasSize(200);
+    assertThat(Set.copyOf(answeredBy)).hasSize(1);
+    assertThat(site.batchSizes.stream().filter(size -> size > 0)).hasSizeBetween(19, 22);
+  }
+
+  @Test
+  void aPacedClientLeavesItsFrontSoonAfterThatFreezes() {
+    site.nodes.forEach(node -> node.batchGapNanos = 10 * MS);
+    callEachMilli(100);
+    site.node(answeredBy.get(answeredBy.size() - 1)).pause();
+    answeredBy.clear();
+
+    callEachMilli(1000);
+
+    assertThat(answeredBy).hasSizeGreaterThan(950);
+  }
+
+  @Test
+  void aFrontCannotMakeAClientWaitLongerThan25Millis() {
+    site.node(17).batchGapNanos = Long.MAX_VALUE;
+    callEachMilli(100);
+
+    assertThat(dispatcher.batchGapNanos()).isEqualTo(25 * MS);
   }
 
   @ParameterizedTest

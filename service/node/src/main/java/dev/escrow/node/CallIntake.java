@@ -9,6 +9,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
+import dev.escrow.node.front.ClientPace;
 import dev.escrow.node.front.UnavailableDetail;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
@@ -28,6 +29,7 @@ final class CallIntake {
   private final Translator translator;
   private final Attempts attempts;
   private final CallRouter router;
+  private final ClientPace pace;
 
   CallIntake(Node node, Host host, Translator translator, Attempts attempts, CallRouter router) {
     this.node = node;
@@ -35,7 +37,13 @@ final class CallIntake {
     this.attempts = attempts;
     this.router = router;
     loop = host.loop();
+    pace = new ClientPace(loop);
     site = host.self().site();
+  }
+
+  /** Only a front asks for a gap. Clients call the leader of a small site, at their own pace. */
+  long batchGapNanos() {
+    return node.leads() ? 0 : pace.gapNanos();
   }
 
   /** For any thread. */
@@ -127,6 +135,7 @@ final class CallIntake {
     public void submit() {
       long now = loop.nanos();
       long wallMillis = loop.wallMillis();
+      pace.noteBatch(now);
       for (Offer offer : offers) {
         CallIntake.this.submit(offer, origin, now, wallMillis);
       }

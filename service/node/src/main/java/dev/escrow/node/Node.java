@@ -316,6 +316,11 @@ public final class Node {
     return log.leader();
   }
 
+  /** The gap that clients should leave between their batches, or 0 for their own. */
+  public long batchGapNanos() {
+    return intake.batchGapNanos();
+  }
+
   /** See {@link ReplicatedLog#fronts}. */
   public long fronts() {
     return log.fronts();

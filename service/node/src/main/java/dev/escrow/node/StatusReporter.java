@@ -102,6 +102,7 @@ final class StatusReporter {
             && node.hadLeaderWithin(UNREADY_AFTER_NANOS),
         log.leader(),
         log.fronts(),
+        node.batchGapNanos(),
         log.term(),
         progress,
         reach,

@@ -223,6 +223,7 @@ public final class ScriptedNode implements Backend, AdminApi {
         ready,
         leader,
         0,
+        0,
         3,
         progress,
         Map.of("fra", Reach.UP),

@@ -135,6 +135,7 @@ final class ClientStream implements Connector.Connection {
               target.machine().id().number(),
               running.node().leaderNumber(),
               running.node().fronts(),
+              running.node().batchGapNanos(),
               running.node().serving(),
               running.loop().nanos(),
               running.node().behind(),

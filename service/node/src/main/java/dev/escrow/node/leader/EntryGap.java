@@ -20,7 +20,10 @@ public final class EntryGap {
   /** A request that needs other sites waits for several entries, so the gap has a limit. */
   private static final long LONGEST_NANOS = Millis.toNanos(8);
 
-  private static final long LARGE_SITE_LONGEST_NANOS = Millis.toNanos(16);
+  /** A large site's leader that is nearly full goes beyond that limit, to get this much rest. */
+  private static final long LEAST_REST_NANOS = Millis.toNanos(1);
+
+  private static final long OVERLOADED_LONGEST_NANOS = Millis.toNanos(16);
   private static final int LARGE_SITE_NODES = 8;
   private static final long BRISK_NANOS_PER_NODE = 80_000;
 
@@ -55,13 +58,21 @@ public final class EntryGap {
     return nodes >= LARGE_SITE_NODES;
   }
 
+  private long restfulNanos(double idleProcessors) {
+    long longestNanos =
+        isLarge()
+            ? Math.clamp(
+                (long) (LEAST_REST_NANOS / idleProcessors), LONGEST_NANOS, OVERLOADED_LONGEST_NANOS)
+            : LONGEST_NANOS;
+    return Math.clamp((long) (REST_NANOS / idleProcessors), SHORTEST_NANOS, longestNanos);
+  }
+
   /** An entry that is a little late does not delay the next, since followers time calls by it. */
   void entryBegan(long nowNanos) {
-    long longestNanos = isLarge() ? LARGE_SITE_LONGEST_NANOS : LONGEST_NANOS;
     nanos =
         loop.hasSpareProcessors()
             ? Math.max(SHORTEST_BRISK_NANOS, BRISK_NANOS_PER_NODE * nodes)
-            : Math.clamp((long) (REST_NANOS / loop.idleProcessors()), SHORTEST_NANOS, longestNanos);
+            : restfulNanos(loop.idleProcessors());
     long lateNanos = nowNanos - dueNanos;
     dueNanos = nanos + (lateNanos >= 0 && lateNanos < nanos / 2 ? dueNanos : nowNanos);
   }

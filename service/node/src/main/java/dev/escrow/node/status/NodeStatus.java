@@ -13,6 +13,7 @@ import java.util.Optional;
  *
  * @param leader the number of the node believed to lead, or -1
  * @param fronts see {@link ReplicatedLog#fronts}
+ * @param batchGapNanos see {@link Node#batchGapNanos}
  * @param reach how this site sees each member of the cluster, by name
  * @param addedDelayNanos see {@link Node#addedDelayNanos}
  * @param fenced the sites that are fenced
@@ -26,6 +27,7 @@ public record NodeStatus(
     boolean ready,
     int leader,
     long fronts,
+    long batchGapNanos,
     long term,
     ReplicatedLog.Progress progress,
     Map<String, Reach> reach,

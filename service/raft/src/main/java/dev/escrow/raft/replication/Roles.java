@@ -29,7 +29,7 @@ final class Roles {
   /** A majority must not hang on any one relay. */
   private static final int MIN_GROUPS = 3;
 
-  private static final int NODES_PER_FRONT = 3;
+  private static final int NODES_PER_FRONT = 4;
   private static final int MIN_FRONTS = 4;
 
   /** Each front costs the leader a few packets for every entry. */

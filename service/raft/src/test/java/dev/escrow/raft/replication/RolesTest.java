@@ -30,7 +30,7 @@ class RolesTest {
         .isGreaterThan(figure(site, site.leader()));
     assertThat(FanOutTest.observeRelays(site)).hasSameElementsAs(followers.subList(0, 3));
     for (int node : site.wanted()) {
-      assertThat(fronts(site, node)).hasSameElementsAs(followers.subList(3, 9));
+      assertThat(fronts(site, node)).hasSameElementsAs(followers.subList(3, 8));
     }
   }
 
@@ -43,7 +43,7 @@ class RolesTest {
     site.machine(followers.get(3)).kill();
     site.runMillis(600);
 
-    assertThat(fronts(site, site.leader())).hasSameElementsAs(followers.subList(4, 10));
+    assertThat(fronts(site, site.leader())).hasSameElementsAs(followers.subList(4, 9));
   }
 
   @Test

@@ -309,6 +309,7 @@ final class Exchange implements StreamObserver<CallBatch>, Ingress.Listener {
         replies.take(
             view.status().leader(),
             view.status().fronts(),
+            view.status().batchGapNanos(),
             view.ready(),
             ingress.nanos(),
             session.behind(),

@@ -1,0 +1,56 @@
+package dev.escrow.node.front;
+
+import dev.escrow.host.Loop;
+import dev.escrow.node.config.Millis;
+
+/**
+ * The gap that a front asks each client to leave between its batches. A batch and its reply cost as
+ * much as dozens of calls, so a hundred clients can fill a front whose calls alone would not.
+ *
+ * <p>The gap widens while batches are many and the machine is nearly full, and narrows otherwise. A
+ * few clients are thus never slowed, and nor are many on a network whose packets are cheap. See
+ * journal/pacing-clients.md.
+ */
+public final class ClientPace {
+  /** Clients hear of a change within about this time. */
+  private static final long REVIEW_EVERY_NANOS = Millis.toNanos(200);
+
+  /** Fewer batches than this take under a fifth of a core, even on a costly network. */
+  private static final int MANY_BATCHES_PER_SECOND = 800;
+
+  private static final double LEAST_IDLE_PROCESSORS = 0.25;
+  private static final long SHORTEST_NANOS = Millis.toNanos(4);
+  private static final long LONGEST_NANOS = Millis.toNanos(24);
+
+  private final Loop loop;
+  private long reviewedNanos;
+  private long batches;
+  private long gapNanos;
+
+  public ClientPace(Loop loop) {
+    this.loop = loop;
+    reviewedNanos = loop.nanos();
+  }
+
+  public void noteBatch(long nowNanos) {
+    batches++;
+    long spanNanos = nowNanos - reviewedNanos;
+    if (spanNanos < REVIEW_EVERY_NANOS) {
+      return;
+    }
+    boolean many = batches * Millis.toNanos(1_000) > MANY_BATCHES_PER_SECOND * spanNanos;
+    if (many && loop.idleProcessors() < LEAST_IDLE_PROCESSORS) {
+      gapNanos = Math.clamp(2 * gapNanos, SHORTEST_NANOS, LONGEST_NANOS);
+    } else {
+      double narrowed = gapNanos * Math.pow(0.9, (double) spanNanos / REVIEW_EVERY_NANOS);
+      gapNanos = narrowed < SHORTEST_NANOS ? 0 : (long) narrowed;
+    }
+    batches = 0;
+    reviewedNanos = nowNanos;
+  }
+
+  /** Zero leaves the pace to the client. */
+  public long gapNanos() {
+    return gapNanos;
+  }
+}
