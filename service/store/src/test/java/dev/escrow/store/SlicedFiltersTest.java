@@ -81,6 +81,23 @@ class SlicedFiltersTest {
     assertFindsAll(rig);
   }
 
+  @Test
+  void aWaitingRequestsKeyNeedsNoReadAfterTwoCheckpointsInQuickSuccession() {
+    var rig = new Rig(1, new Store.Settings(64, 0, 64, 0));
+    List<Key> waiting = List.of(key(-1), key(-2));
+    var paidLater = new Charge(7, 0, 0);
+    rig.charges().put(key(1), PAID);
+    rig.store().prime(IdKind.MINTED, waiting, rig.find(waiting));
+    assertThat(rig.charges().get(key(-1))).isNull();
+    rig.checkpoint("first", List.of());
+    rig.charges().put(key(-2), paidLater);
+    rig.checkpoint("second", List.of());
+
+    assertThat(rig.charges().get(key(-1))).isNull();
+    assertThat(rig.charges().get(key(-2))).isEqualTo(paidLater);
+    assertThat(rig.usage().readsOnLoop()).isZero();
+  }
+
   /** Applies so many entries of one charge each, from the one with this number on. */
   private static void apply(Rig rig, int first, int end) {
     for (int entry = first; entry < end; entry++) {

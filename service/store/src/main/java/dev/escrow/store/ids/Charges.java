@@ -48,6 +48,11 @@ public final class Charges implements LedgerStorage.Charges {
    */
   public static final long MAX_SEALED_CAPACITY = 4 << 20;
 
+  /** A request waits for other sites for a second or so, in which a busy site has so many IDs. */
+  private static final int RECORDS_OF_A_WAIT = 1 << 17;
+
+  private static final int MOST_WAITING_KEYS = 4096;
+
   /** The table's cache lines are loaded for this many keys at once, so that the misses overlap. */
   private static final int KEYS_AHEAD = 32;
 
@@ -83,6 +88,12 @@ public final class Charges implements LedgerStorage.Charges {
   /** The last table that was written. Requests that wait for rights look their keys up again. */
   private @Nullable Memtable written;
 
+  /**
+   * What the table before that had last cached, if the written one was brief. Outside the node's
+   * slice, looking a waiting request's key up again would read every large run on the loop.
+   */
+  private Map<Key, Charge> cachedBefore = Map.of();
+
   private @Nullable Memtable spare;
   private @Nullable AwaitedSnapshot awaited;
   private @Nullable Unprimed unprimed;
@@ -105,6 +116,7 @@ public final class Charges implements LedgerStorage.Charges {
     sealedCapacity = 0;
     histories = new Histories();
     written = null;
+    cachedBefore = Map.of();
     spare = null;
     awaited = null;
     unprimed = null;
@@ -140,6 +152,9 @@ public final class Charges implements LedgerStorage.Charges {
     }
     if (latest == null && written != null) {
       latest = written.get(key);
+    }
+    if (latest == null) {
+      latest = cachedBefore.get(key.shortened());
     }
     if (latest != null) {
       return latest;
@@ -474,6 +489,8 @@ public final class Charges implements LedgerStorage.Charges {
     Memtable unused = written;
     written = sealed.removeFirst();
     sealedCapacity -= written.capacity();
+    int lacking = RECORDS_OF_A_WAIT - written.size();
+    cachedBefore = unused == null ? Map.of() : unused.newestCached(lacking, MOST_WAITING_KEYS);
     if (unused != null) {
       // Tables are large and live long: reusing them spares the loop and the garbage collector.
       int capacity = active.capacity();

@@ -6,7 +6,9 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.store.file.Memory;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,6 +191,27 @@ public final class Memtable {
     words[at + STAMP] = Cursor.stamp(charge.second(), charge.site());
     words[at + POSITION] = charge.position();
     words[at + LOW] |= hashOf(words, at) & CHECKSUM_MASK;
+  }
+
+  /**
+   * The answers that were cached and not followed by a put, among so many of the newest records.
+   * Their keys are {@linkplain Key#shortened shortened}.
+   */
+  Map<Key, Charge> newestCached(int records, int mostAnswers) {
+    Map<Key, Charge> answers = new HashMap<>();
+    for (int number = size;
+        number > Math.max(0, size - records) && answers.size() < mostAnswers;
+        number--) {
+      long[] words = pageOf(number);
+      int at = wordOf(number);
+      if ((words[at + LOW] & CACHED) != 0) {
+        var key = new Key(words[at + HIGH], (int) words[at + LOW]);
+        Charge answer = get(key); // It checks the record.
+        Memory.requireIntact(answer != null);
+        answers.put(key, answer);
+      }
+    }
+    return answers;
   }
 
   /** An empty table, which is this one if the capacity is the same. */
