@@ -3,6 +3,7 @@ package dev.escrow.node.lookup;
 import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
 import static java.util.Comparator.comparingInt;
 
+import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,9 +14,10 @@ import java.util.function.IntConsumer;
 /**
  * Whom this node asks about each slice, by how the other nodes have answered it.
  *
- * <p>A slice's owners take turns. One that lets a question down is <i>avoided</i> until it gives
- * findings again, for which it is sent empty questions. An avoided node that gives no sign of being
- * able to answer is <i>gone</i>.
+ * <p>It asks the owner that has lately answered soonest, which spares slow machines and those with
+ * other duties. One that lets a question down is <i>avoided</i> until it gives findings again, for
+ * which it is sent empty questions. An avoided node that gives no sign of being able to answer is
+ * <i>gone</i>.
  */
 final class OwnerChoice {
   private static final long PROBE_EVERY_NANOS = Millis.toNanos(40);
@@ -25,6 +27,12 @@ final class OwnerChoice {
   private static final long MOST_PATIENCE_NANOS = Millis.toNanos(40);
   private static final int ROUND_TRIPS_OF_PATIENCE = 3;
   private static final int SMOOTHED_REPLIES = 32;
+
+  /** An owner's own round trip follows fewer replies, so that it soon sheds what is too much. */
+  private static final int SMOOTHED_REPLIES_OF_ONE = 4;
+
+  /** An owner that is passed over seems quicker by this part, so that each is tried in the end. */
+  private static final int FORGIVEN_PART = 32;
 
   private static final class Avoided {
     long probedNanos;
@@ -40,7 +48,7 @@ final class OwnerChoice {
 
   private final int self;
   private final Map<Integer, Avoided> avoided = new HashMap<>();
-  private final int[] turnBySlice = new int[Ownership.MOST_SLICES];
+  private final long[] roundTripNanosByNode = new long[Cluster.MAX_NODES_PER_SITE];
   private final int[] standInBySlice = new int[Ownership.MOST_SLICES];
   private Ownership ownership;
   private long roundTripNanos;
@@ -48,7 +56,7 @@ final class OwnerChoice {
   OwnerChoice(int self, Ownership ownership) {
     this.self = self;
     this.ownership = ownership;
-    Arrays.fill(turnBySlice, self);
+
     Arrays.fill(standInBySlice, NOBODY);
   }
 
@@ -75,8 +83,8 @@ final class OwnerChoice {
   }
 
   /**
-   * The slice's next owner that is not avoided, or {@code NOBODY}. A node that owns every ID asks
-   * only itself. Otherwise the leader is asked last, since its processor limits the site.
+   * The slice's quickest owner that is not avoided, or {@code NOBODY}. A node that owns every ID
+   * asks only itself. Otherwise the leader is asked last, since its processor limits the site.
    *
    * @param probe is given each avoided owner that is due for an empty question
    */
@@ -85,18 +93,19 @@ final class OwnerChoice {
         ownership.sliceCount() == 1 ? List.of(self) : ownership.ownersBySlice().get(slice);
     probeAvoided(owners, nowNanos, probe);
     int chosen = NOBODY;
-    for (int tried = 0; tried < owners.size(); tried++) {
-      turnBySlice[slice] = (turnBySlice[slice] + 1) % owners.size();
-      int owner = owners.get(turnBySlice[slice]);
-      if (!avoided.containsKey(owner)) {
+    for (int owner : owners) {
+      roundTripNanosByNode[owner] -= roundTripNanosByNode[owner] / FORGIVEN_PART;
+      if (!avoided.containsKey(owner)
+          && (chosen == NOBODY || costOf(owner, leader) < costOf(chosen, leader))) {
         chosen = owner;
         standInBySlice[slice] = NOBODY;
-        if (owner != leader) {
-          break;
-        }
       }
     }
     return chosen;
+  }
+
+  private long costOf(int owner, int leader) {
+    return owner == leader ? Long.MAX_VALUE : roundTripNanosByNode[owner];
   }
 
   private void probeAvoided(List<Integer> owners, long nowNanos, IntConsumer probe) {
@@ -154,6 +163,8 @@ final class OwnerChoice {
   void noteFindings(int node, long tookNanos) {
     avoided.remove(node);
     long sampleNanos = Math.clamp(tookNanos, 0, MOST_PATIENCE_NANOS);
+    roundTripNanosByNode[node] +=
+        (sampleNanos - roundTripNanosByNode[node]) / SMOOTHED_REPLIES_OF_ONE;
     roundTripNanos += (sampleNanos - roundTripNanos) / SMOOTHED_REPLIES;
   }
 
