@@ -23,7 +23,7 @@ public record Ownership(List<Integer> members, List<List<Integer>> ownersBySlice
   private static final int LEAST_OWNERS = 3;
 
   /** Each number divides the next. More slices would save memory, but each costs messages. */
-  private static final List<Integer> SLICE_COUNTS = List.of(1, 3, 6, 12);
+  private static final List<Integer> SLICE_COUNTS = List.of(1, 3, 6);
 
   static final int MOST_SLICES = SLICE_COUNTS.getLast();
 
