@@ -138,7 +138,11 @@ final class RecoveryExchange {
           waiting.add(source);
         }
       }
-      ask(source);
+      if (page.next() == page.request().from()) {
+        asked.remove(source); // The source is reading its disk, so the next poll asks again.
+      } else {
+        ask(source);
+      }
     }
   }
 
