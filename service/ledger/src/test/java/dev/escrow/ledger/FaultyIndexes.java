@@ -86,7 +86,6 @@ final class FaultyIndexes {
     void work(Consumer<IndexInput> work) {
       List<ChargeRecord> before =
           new ArrayList<>(node.storage.isFull() ? node.storage.records() : List.of());
-      hasDroppedRecords |= node.storage.isFull();
       IndexInput input = sites.ledger(site).indexInput();
       work.accept(input);
       before.removeAll(node.storage.records());

@@ -189,7 +189,7 @@ class IndexGameTest {
 
     private void drain() {
       source.standBy(log);
-      for (int round = 0; round < 30 || (round < 1000 && isBehind()); round++) {
+      for (int round = 0; round < 30 || (isTight && round < 1000 && isBehind()); round++) {
         for (Replica replica : replicas) {
           replica.index.advance(log);
           for (int member : log.members()) {

@@ -76,7 +76,7 @@ final class RefusalBugs {
               "old-barrier-counts",
               "A reply to one of the asker's earlier barriers counts for a later one",
               "ledger/holder/Barriers",
-              ">= barrier.number",
+              ">= barrier.number()",
               ">= 1",
               new TestClass("ledger/holder/BarriersTest")),
           new Bug(
