@@ -378,7 +378,7 @@ class Nemesis:
                 shutil.rmtree(self.demo.data(site, node))
 
     def is_checkpointing(self, site: str, node: int) -> bool:
-        names = os.listdir(folder) if (folder := self.demo.data(site, node) / "checkpoints").exists() else []
+        names = os.listdir(folder) if (folder := self.demo.data(site, node) / "state" / "checkpoints").exists() else []
         return any("." not in name and name + ".manifest" not in names for name in names)
 
     def kill_in_a_checkpoint(self, site: str) -> None:
@@ -392,6 +392,7 @@ class Nemesis:
                 others = [node for node in self.demo.members(site) if node not in saving]
                 return self.fell(site, saving + others * (self.random.random() < 0.4), "kill", "kill_in_a_checkpoint")
             time.sleep(0.001)
+        print("  no node saved a checkpoint, so none was killed", flush=True)
 
     def rolling_restart(self, site):
         for node in self.pick(site, min(self.count(site), 3), True):
