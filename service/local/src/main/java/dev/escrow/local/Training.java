@@ -51,6 +51,7 @@ public final class Training {
   private static final int ACCOUNTS = 10_000;
   private static final int CALLS_PER_ACT = 60_000;
   private static final int OPEN_CALLS = 600;
+  private static final int TRICKLING_CALLS = 30;
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final Path folder;
@@ -87,6 +88,7 @@ public final class Training {
     }
     repeat(ACCOUNTS, this::open);
     repeat(CALLS_PER_ACT, this::redeem);
+    trickle();
     NodeId leader =
         LAYOUT.nodes().stream().filter(id -> endpoint(id).leads()).findFirst().orElseThrow();
     requireNonNull(servers.get(leader)).stop();
@@ -121,6 +123,18 @@ public final class Training {
     }
     room.acquireUninterruptibly(OPEN_CALLS);
     room.release(OPEN_CALLS);
+  }
+
+  /**
+   * Makes thousands of small entries. A flood makes few, and the JVM then takes the code that runs
+   * once for each entry as cold, and leaves it unoptimised for minutes of a node's life.
+   */
+  private void trickle() {
+    room.acquireUninterruptibly(OPEN_CALLS - TRICKLING_CALLS);
+    for (int i = 0; i < CALLS_PER_ACT; i++) {
+      redeem(i);
+    }
+    room.release(OPEN_CALLS - TRICKLING_CALLS);
   }
 
   private void open(int account) {
