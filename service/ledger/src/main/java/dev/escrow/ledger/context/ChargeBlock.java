@@ -100,18 +100,17 @@ final class ChargeBlock {
     return out.take();
   }
 
-  static ChargeBlock decode(byte[] bytes) {
-    var block = new ChargeBlock();
+  /** Takes the charges that {@link #encode} wrote, in place of its own. */
+  void load(byte[] bytes) {
     var in = new Decoder(bytes);
-    block.checksumBefore = in.checksum();
-    for (; in.hasMore(); block.size++) {
-      int at = WORDS * block.size;
-      block.words[at + ID_HIGH] = in.word();
-      block.words[at + ID_LOW] = in.word();
-      block.words[at + ACCOUNT_ROW] = in.count();
-      block.words[at + UNITS] = in.count();
-      block.words[at + TICK_AND_KIND] = in.count() + (block.tickBefore(block.size) << KIND_BITS);
+    restart(in.checksum());
+    for (; in.hasMore(); size++) {
+      int at = WORDS * size;
+      words[at + ID_HIGH] = in.word();
+      words[at + ID_LOW] = in.word();
+      words[at + ACCOUNT_ROW] = in.count();
+      words[at + UNITS] = in.count();
+      words[at + TICK_AND_KIND] = in.count() + (tickBefore(size) << KIND_BITS);
     }
-    return block;
   }
 }

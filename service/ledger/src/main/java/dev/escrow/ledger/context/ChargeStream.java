@@ -49,7 +49,12 @@ final class ChargeStream {
   private final LedgerStorage.Spool spool;
   private final Supplier<Table> accounts;
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
-  private ChargeBlock open = new ChargeBlock();
+  private final ChargeBlock open = new ChargeBlock();
+
+  /** The last block that was read from the spool. The next read mostly begins in the same one. */
+  private final ChargeBlock decoded = new ChargeBlock();
+
+  private long decodedNumber = -1;
   private long awaited;
 
   /** The last charge that has been forgotten. */
@@ -167,12 +172,20 @@ final class ChargeStream {
     return OptionalInt.of(checksum);
   }
 
+  /** The result is good until the next call. */
   private @Nullable ChargeBlock blockIfInMemory(long number) {
     if (number == spool.end()) {
       return open;
     }
     byte[] bytes = spool.readWithoutWaiting(number);
-    return bytes == null ? null : ChargeBlock.decode(bytes);
+    if (bytes == null) {
+      return null;
+    }
+    if (number != decodedNumber) {
+      decoded.load(bytes);
+      decodedNumber = number;
+    }
+    return decoded;
   }
 
   private ChargeRecord recordOf(ChargeBlock block, int index, long position) {
@@ -215,7 +228,7 @@ final class ChargeStream {
   }
 
   void load(ChargeStreamState state) {
-    open = ChargeBlock.decode(state.getOpenBlock().toByteArray());
+    open.load(state.getOpenBlock().toByteArray());
     awaited = state.getAwaited();
     forgotten = new StreamMark(state.getForgottenPosition(), state.getForgottenChecksum());
     for (ChargeStreamState.Segment segment : state.getSegmentsList()) {

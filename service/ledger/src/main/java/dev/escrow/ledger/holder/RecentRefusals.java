@@ -105,7 +105,10 @@ public final class RecentRefusals implements Component {
 
   /** Whether a call that covers this redemption may have been sent since then, and refused. */
   boolean anySince(Redeem request, long millis) {
-    long evictedMillis = evictedBeforeMillis.getOrDefault(groupOf(request.account()), 0L);
+    long evictedMillis =
+        evictedBeforeMillis.isEmpty()
+            ? 0
+            : evictedBeforeMillis.getOrDefault(groupOf(request.account()), 0L);
     if (Math.max(0, millis) < Math.max(expiredBeforeMillis, evictedMillis)) {
       return true;
     }

@@ -121,13 +121,14 @@ public final class Redemptions {
    */
   private boolean isStale(long ticket, Redeem request, long awaitedMillis) {
     return recentRefusals.anySince(request, awaitedMillis)
-        || parked.twinOf(
-                request,
-                a ->
-                    a.ticket() < ticket
-                        && a.sinceMillis() >= awaitedMillis
-                        && !request.replaces(a.request().copy()))
-            != null;
+        || (parked.hasId(request.id().key())
+            && parked.twinOf(
+                    request,
+                    a ->
+                        a.ticket() < ticket
+                            && a.sinceMillis() >= awaitedMillis
+                            && !request.replaces(a.request().copy()))
+                != null);
   }
 
   public void onConfirmation(Confirmation news) {

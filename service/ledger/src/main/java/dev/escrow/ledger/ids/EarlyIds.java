@@ -52,6 +52,9 @@ final class EarlyIds {
 
   /** Keeps nothing but the times of the IDs that were minted by then. */
   void giveUpUntil(long mintedMillis) {
+    if (batches.isEmpty()) {
+      return;
+    }
     List<Batch> past = batches.stream().filter(each -> each.newestMillis <= mintedMillis).toList();
     if (!past.isEmpty()) {
       past.forEach(each -> forgottenMillis.add(each.oldestMillis, each.newestMillis));

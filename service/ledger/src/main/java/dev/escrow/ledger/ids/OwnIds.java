@@ -103,8 +103,10 @@ public final class OwnIds {
 
   /** An ID replays for each amount that got a yes. The result is null if the ID is new. */
   @Nullable Answer settled(Key id, long units) {
+    List<Charge> known = chargesOf(id);
     Charge best = null;
-    for (Charge charge : chargesOf(id)) {
+    for (int rank = 0; rank < known.size(); rank++) {
+      Charge charge = known.get(rank);
       best = best == null || charge.units() == units ? charge : best;
     }
     return best == null ? null : Answer.replay(best, units);

@@ -54,6 +54,12 @@ public final class Chunk {
     return new Key((long) LONGS.get(chunk, at), (long) LONGS.get(chunk, at + Long.BYTES));
   }
 
+  static boolean hasKey(byte[] chunk, int row, Key key) {
+    int at = start(chunk, row);
+    return (long) LONGS.get(chunk, at) == key.high()
+        && (long) LONGS.get(chunk, at + Long.BYTES) == key.low();
+  }
+
   /** Loads the row, and returns some of it. */
   static int touch(byte[] chunk, int row) {
     int first = start(chunk, row);

@@ -4,7 +4,6 @@ import static dev.escrow.base.Invariants.check;
 
 import dev.escrow.ledger.model.Key;
 import java.util.Arrays;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /**
@@ -31,6 +30,11 @@ public final class Index {
   private final long[][] shards = new long[1 << SHARD_BITS][];
   private final int[] sizes = new int[shards.length];
 
+  /** The rows that it finds. */
+  interface Rows {
+    boolean hasKey(int number, Key key);
+  }
+
   Index() {
     Arrays.fill(shards, EMPTY);
   }
@@ -46,12 +50,12 @@ public final class Index {
   }
 
   /** The row with this key. */
-  int find(Key key, IntFunction<Key> keyOfRow) {
+  int find(Key key, Rows rows) {
     long hash = hashOf(key);
     long[] slots = shardOf(hash);
     for (int at = homeOf(slots, hash << NUMBER_BITS); slots[at] != FREE; at = next(slots, at)) {
       if ((slots[at] ^ hash << NUMBER_BITS) >>> NUMBER_BITS == 0
-          && keyOfRow.apply(numberIn(slots[at])).equals(key)) {
+          && rows.hasKey(numberIn(slots[at]), key)) {
         return numberIn(slots[at]);
       }
     }

@@ -6,7 +6,6 @@ import dev.escrow.ledger.model.Key;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BiPredicate;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +65,7 @@ public final class Table {
     }
   }
 
-  private final IntFunction<Key> keyOfRow = this::key;
+  private final Index.Rows keys = this::hasKey;
   private Index index = new Index();
   private byte[][] chunks = new byte[1][];
   private int size;
@@ -109,7 +108,7 @@ public final class Table {
       return lastRow;
     }
     fetchExpected();
-    int number = index.find(key, keyOfRow);
+    int number = index.find(key, keys);
     if (number == Index.ABSENT) {
       return null;
     }
@@ -148,6 +147,10 @@ public final class Table {
   /** Rows are numbered from 0 in the order of their coming, which is the same at every replica. */
   public Key key(int number) {
     return Chunk.key(chunks[number / Chunk.ROWS], number % Chunk.ROWS);
+  }
+
+  private boolean hasKey(int number, Key key) {
+    return Chunk.hasKey(chunks[number / Chunk.ROWS], number % Chunk.ROWS, key);
   }
 
   /** The number of the key's row, which is added if there is none. */

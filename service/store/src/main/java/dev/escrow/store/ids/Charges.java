@@ -56,11 +56,6 @@ public final class Charges implements LedgerStorage.Charges {
   /** The table's cache lines are loaded for this many keys at once, so that the misses overlap. */
   private static final int KEYS_AHEAD = 32;
 
-  /**
-   * Cached for a key that has no charge. It is older than any horizon, so it is never an answer.
-   */
-  private static final Charge NONE = new Charge(0, 0, -1);
-
   public record Snapshot(long horizonSecond, long puts, long digest, List<SSTable> runs) {
     public void save(Manifest.Writer manifest) {
       manifest.out().count(horizonSecond).count(puts).word(digest);
@@ -296,7 +291,7 @@ public final class Charges implements LedgerStorage.Charges {
       if (latest == null) {
         latest = findings.charges().isEmpty() ? null : findings.charges().get(key);
       }
-      active.cache(key, requireNonNullElse(latest, NONE));
+      active.cache(key, requireNonNullElse(latest, Cursor.NONE));
       sealIfFull();
     }
   }
