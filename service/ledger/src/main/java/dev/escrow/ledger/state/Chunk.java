@@ -253,7 +253,7 @@ public final class Chunk {
   }
 
   /** Whether the column takes no bytes, since it has held only zeros. */
-  private static boolean isAbsent(byte[] chunk, int column) {
+  static boolean isAbsent(byte[] chunk, int column) {
     return column >= columns(chunk) || spareBits(chunk, column) == Long.SIZE;
   }
 

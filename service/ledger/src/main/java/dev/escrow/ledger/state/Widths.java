@@ -1,13 +1,15 @@
 package dev.escrow.ledger.state;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The bytes that a {@link Table} gives some columns before their values need them.
  *
  * <p>Widening a column copies its whole {@link Chunk}, and calls reach all chunks within moments.
- * So the columns that are listed here all get their bytes when the first of their group is used.
- * Otherwise the first redemptions would copy the table for every byte: see journal/cold-starts.md.
+ * So when one of the columns that are listed here is first used, all of them get their bytes, in
+ * every group that the chunk uses. Otherwise the first redemptions would copy the table for every
+ * byte: see journal/cold-starts.md.
  */
 public final class Widths {
   /** Enough for most accounts' units. Those that outgrow it do so at different times. */
@@ -48,8 +50,18 @@ public final class Widths {
     if (bytes[place] == 0) {
       return Chunk.widened(chunk, column, new int[] {Chunk.bytesFor(value)});
     }
-    int[] least = bytes.clone();
-    least[place] = Math.max(least[place], Chunk.bytesFor(value));
-    return Chunk.widened(chunk, column - place, least);
+    int groups = Math.ceilDiv(Math.max(column + 1, Chunk.columns(chunk)), bytes.length);
+    int[] least = new int[groups * bytes.length];
+    for (int first = 0; first < least.length; first += bytes.length) {
+      if (first == column - place || isUsed(chunk, first)) {
+        System.arraycopy(bytes, 0, least, first, bytes.length);
+      }
+    }
+    least[column] = Math.max(least[column], Chunk.bytesFor(value));
+    return Chunk.widened(chunk, 0, least);
+  }
+
+  private boolean isUsed(byte[] chunk, int first) {
+    return IntStream.range(first, first + bytes.length).anyMatch(at -> !Chunk.isAbsent(chunk, at));
   }
 }

@@ -51,16 +51,16 @@ class TableTest {
   }
 
   @Test
-  void theFirstUseOfAListedColumnWidensItsGroupAndNoOther() {
+  void theFirstUseOfAListedColumnWidensTheGroupsInUseAndNoOthers() {
     Table table = new Table(Widths.inGroupsOf(3).with(2, 1).with(6, 2));
     for (int i = 0; i < Chunk.ROWS; i++) {
       table.findOrAdd(Sites.key("a" + i)).set(3, 1);
     }
     assertThat(table.rowBytes() / Chunk.ROWS).isEqualTo(2 * Long.BYTES + 1);
 
-    table.findOrAdd(Sites.key("a0")).set(4, 1);
+    table.findOrAdd(Sites.key("a0")).set(10, 1);
 
-    assertThat(table.rowBytes() / Chunk.ROWS).isEqualTo(2 * Long.BYTES + 1 + 2 + 6);
+    assertThat(table.rowBytes() / Chunk.ROWS).isEqualTo(2 * Long.BYTES + 1 + 2 * (2 + 6));
   }
 
   @Test
