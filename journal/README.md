@@ -220,6 +220,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Fronts that set their clients' pace](pacing-clients.md) | Stands |
 | [Keeping a busy site's nodes at work](busy-site.md) | Stands |
 | [Cold starts](cold-starts.md) | Stands |
+| [The first redemptions](first-redemptions.md) | Stands |
+| [What an entry and a call still cost](cost-of-an-entry.md) | Stands |
 | [Overload: the sender holds the excess](overload.md) | Stands |
 | [Fresh calls go first](fresh-calls-first.md) | Stands |
 | [Room for bursts](room-for-bursts.md) | Partly superseded by [pacing-a-site](pacing-a-site.md) |

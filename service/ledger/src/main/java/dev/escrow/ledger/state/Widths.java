@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * <p>Widening a column copies its whole {@link Chunk}, and calls reach all chunks within moments.
  * So when one of the columns that are listed here is first used, all of them get their bytes, in
  * every group that the chunk uses. Otherwise the first redemptions would copy the table for every
- * byte: see journal/cold-starts.md.
+ * byte: see journal/first-redemptions.md.
  */
 public final class Widths {
   /** Enough for most accounts' units. Those that outgrow it do so at different times. */

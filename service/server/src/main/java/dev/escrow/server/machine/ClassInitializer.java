@@ -14,7 +14,7 @@ import java.util.zip.ZipFile;
  *
  * <p>The JVM compiles a use of an uninitialized class as a trap, so the first message of each kind
  * would send the ledger's dispatch back to the interpreter. It also holds back what training found
- * hot until the classes that it uses are initialized: see journal/cold-starts.md.
+ * hot until the classes that it uses are initialized: see journal/first-redemptions.md.
  */
 public final class ClassInitializer {
   private static final String SUFFIX = ".class";
