@@ -69,6 +69,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [A stream's position says which history it belongs to](stream-checksums.md) | Stands |
 | [A charge that a site has replayed outlives its payer](replayed-charges.md) | Stands |
 | [One own ID is asked for at two sites](twin-asks.md) | Stands |
+| [Late answers of the rebuilt ledger, by cause](lateness-by-cause.md) | Stands |
 | [Comparing IDs outside the log](duplicate-index.md) | Stands |
 | [Which nodes hold the duplicate index](choosing-index-replicas.md) | Stands |
 | [A refusal waits for the IDs of a cut](backlog-after-a-cut.md) | Partly superseded by [carrying-charge-streams](carrying-charge-streams.md) |

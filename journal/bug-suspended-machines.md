@@ -112,3 +112,13 @@ That clock loses the time for which the site was idle or had no leader.
 In the simulator that cured the test above, and the same for a far call after 5 s and after 15 s. But a call with `Prefer: wait=1` was still charged after 5 s, since such calls are timed only by their own node.
 And it broke planned handovers (P32). Of 300 far calls whose callers all waited, 4 lost their yes when their own site handed over. With a lookup just behind each call, 228 did when the deciding site handed over, and so did 3 local calls. Without the change none did.
 We did not keep it. A cure must tell a handover from an outage, for which the old leader could pass on the time that the ledger's clock lost, and it must reach the calls that ask to wait.
+
+## A clock that counts suspension
+We looked again at curing the deadline by reading Linux's `CLOCK_BOOTTIME` in place of `CLOCK_MONOTONIC`, and did not build it. This is argued, and was not run.
+
+- That clock counts only a suspension that the kernel itself performs, as a laptop's does. Servers are stopped by their hypervisors, and the guest's kernel then takes no part. If the hypervisor holds the guest's clock, both stand still. If it does not, the monotonic clock runs on, and the deadline is already kept.
+- No clock closes the gap between the last check and the write. A machine can stop just after any reading, and the attempt then enters the log late. So the row in the known issues would stay, with a narrower cause.
+- Every timer of a node would have to move to that clock, or two would have to be kept apart, for a case that a server does not meet.
+
+The cause that can be removed is the promise's dependence on time, and that has been done: an attempt that a refusal or a 404 has overtaken is [charged only on its caller's word](only-the-caller-revives.md).
+What is left is an attempt that nothing has overtaken, whose caller does not know its outcome and must retry or look it up in any case. Only a second entry after the caller's confirmation would bound that in time, at the price of a round trip for every redemption.

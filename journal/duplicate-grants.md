@@ -28,7 +28,7 @@ Offering voided units gained nothing in these seeds, and was dropped. It [came b
 Neither wait can stall a yes behind a stopped index. The comparison is waited for for 50 ms, and a confirmed grant's match for 460 ms. A grant to a site that is not up is not waited for.
 The steward's own callers never wait for the comparison, since the pool is their local rights.
 
-**What remains.** The second site's replay comes only after the first site's charge has reached the steward. For two far sites that is over 500 ms, where a shared grant was in time.
+**What remained,** until [twins were referred to their winner](twin-asks.md#the-losers-answer-was-late). The second site's replay comes only after the first site's charge has reached the steward. For two far sites that is over 500 ms, where a shared grant was in time.
 `BarrierDelaysTest.anIdThatIsSentToTwoFarSitesAtOnceIsAnsweredInTimeAtBoth` shows it. Seeds 164 and 292 still have one and two late answers with no fault near.
 
 ## A stale attempt that yields

@@ -19,3 +19,21 @@ The other had compared the second ask, but did not have the charge yet. The ID t
 | **A match answers every claim that waits for its ID** | Chosen. A charge is a fact, whichever ask found it. A twin that comes later has only ceilings that no longer count the grant |
 
 With that the model passed 30,000 games. `MATCH_LEAVES_TWINS` plants the fault again.
+
+## The loser's answer was late
+
+A loser waited for the grant to reach the winner, for the charge to come back, and for the replay to leave. That is four hops, or five with a gathering, and it took 500 to 680 ms between far sites. It was [the one cause of lateness that the rebuilt ledger had added](lateness-by-cause.md).
+
+| Option | Verdict |
+|---|---|
+| Share the grant, as the old ledger did | The loser would say yes for units that the winner may still decline (argued) |
+| Grant both, and void one | [Measured before](duplicate-grants.md): the duplicate's units hold up every other request. The last units cannot be granted twice anyway |
+| Grant the twin that is nearer the steward | Built ([the patch](twin-asks-nearest.patch)). It cured one of ten seeds, and made another's answer 150 ms later. Traces showed why: the first twin has mostly been granted before the second arrives |
+| The winner sends its charge to every site whose barrier named the account | It needs no word from the steward, but a hot account would cost eleven messages for each grant (argued) |
+| **The steward refers the twin to the winner** | Chosen. Of the same ten seeds, seven had no late answer of this kind left |
+
+The steward sends the winner a `Replay` that names the twin's site and ticket. It follows the grant in the same lane, so the charge exists when it arrives, and the winner keeps no state. The winner fills in its record and passes the message on.
+The twin's site replays it and withdraws its ask. The twin also waits on at the steward, so nothing changes if the winner has declined or the message is slow.
+
+A bound ask has promised a charge of its own amount, on which another request's refusal may rest. So a winner's charge of another amount does not end it, and that `id_reused` still takes the long way.
+The rule passed 20,000 games of the model, in which 8,768 asks were answered so.

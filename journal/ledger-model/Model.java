@@ -30,7 +30,7 @@ public class Model {
     WRITE_OFF_OMITS_DUE, GRANT_AND_ITS_COPY, RESTATE_BEFORE_COPIES,
     REFUND_ADDS, REFUND_AT_ONE_PAYER, REFUND_UNANNOUNCED, REFUND_ANY_USE, REPORT_LEAVES_TICK, RECALL_TO_REFUSE,
     REPLAYS_NOT_RECOVERED,
-    NO_READING_ON, EVICT_WITHOUT_READING_ON, EVICT_ONE_EARLY, EVICT_BEFORE_MATCHES_ARE_LOGGED, EVICT_BEFORE_RECOUNT, PASS_OUTLIVES_STORING, EVICTION_OUTLIVES_CONFIG, CURSOR_OUTLIVES_SHEDDING, MATCH_LEAVES_TWINS
+    NO_READING_ON, EVICT_WITHOUT_READING_ON, EVICT_ONE_EARLY, EVICT_BEFORE_MATCHES_ARE_LOGGED, EVICT_BEFORE_RECOUNT, PASS_OUTLIVES_STORING, EVICTION_OUTLIVES_CONFIG, CURSOR_OUTLIVES_SHEDDING, MATCH_LEAVES_TWINS, PAST_CEILING_KEEPS_A_GRANT, REFERRAL_ENDS_ANY_ASK
   }
 
   static final int SITES = 7, STEP = 10, URGENT = 0, BULK = 1, STREAM = 2, LANES = 3, MINTED = -1;
@@ -100,6 +100,8 @@ public class Model {
   record Confirm(Ask grant, Totals totals) implements Message {}
   record GrantCopy(Ask grant) implements Message {}
   record Verdict(Ask ask, Charge replay) implements Message {}
+  /** To a winner, without a charge, and from there to its twin. */
+  record Referral(Ask twin, Charge c) implements Message {}
   record Packet(Message m, Config config, int gen, int tick, long ghostPast) {}
 
   /** One range's watermarks. They are true only as a whole. */
@@ -112,7 +114,8 @@ public class Model {
   record AskMatch(Open ask, Charge c) {}
   record IndexReport(int range, int gen, int tick, Marks marks, List<Match> matches, List<AskMatch> askMatches) {}
 
-  record Low(int ceiling, int[] sold, int ghostBalance) {}
+  /** A past ceiling that was below its ask, with the grants that were open then. */
+  record Low(int ceiling, List<Open> grants, int ghostBalance) {}
   /** An ask at its steward: waiting, or granted. */
   static class Open {
     Ask ask;
@@ -421,15 +424,17 @@ public class Model {
           o.ask = a;
           o.position = lastAsk = gen * GEN + lastAsk % GEN + 1;
           asks.add(o);
+          for (Open won : asks) refer(o, won);
           if (held < a.units && (!playing || pick(2) == 0)) tellAll(URGENT, new Barrier(o.ownBarrier = ++barriers, me));
         }
-        case Withdraw w -> { for (Open o : asks) if (o.ask == w.ask && o.granted) forget(); asks.removeIf(o -> o.ask == w.ask); }
+        case Withdraw w -> { for (Open o : asks) if (o.ask == w.ask && o.granted) uncount(o); asks.removeIf(o -> o.ask == w.ask); }
         case Recall r -> { report(); if (held > 0) give(from, Math.min(held, r.units), null); }
         case Transfer t -> { if (!takenFromCopies.remove(t.grant)) take(from, t.units, t.grant); }
         case Confirm c -> {
           learn(from, c.totals);
           for (Open o : asks) o.promised |= o.ask == c.grant;
-          if (asks.removeIf(o -> o.ask == c.grant && (o.ask.id == MINTED || pick(4) == 0)) && c.grant.id != MINTED && !omit("forgotten")) forget();
+          for (Open o : List.copyOf(asks))
+            if (o.ask == c.grant && (o.ask.id == MINTED || pick(4) == 0) && asks.remove(o) && c.grant.id != MINTED && !omit("forgotten")) uncount(o);
         }
         case GrantCopy g -> {
           if (g.grant.asker != me) send(g.grant.asker, URGENT, g);
@@ -439,6 +444,16 @@ public class Model {
             count("grants taken from a copy");
           }
           ghostCarriers.merge(g.grant, 1 << me, (a, b) -> a | b);
+        }
+        case Referral r -> { // 8: a winner sends its charge straight to its twin.
+          if (r.c == null) {
+            Charge c = current(r.twin.id);
+            if (c != null && c.payer == me) send(r.twin.asker, URGENT, new Referral(r.twin, c));
+          } else if (current(r.c.id) == null && (r.c.units == r.twin.units || !r.twin.bound || bug == Bug.REFERRAL_ENDS_ANY_ASK) && parked.remove(r.twin)) {
+            send(r.twin.steward, URGENT, new Withdraw(r.twin));
+            if (r.c.units == r.twin.units) { replayNotes.add(r.c); ghostReplayed |= r.c.bit(); ghostReferred.add(r.twin); }
+            count("asks answered by their twins");
+          }
         }
         case Verdict v -> {
           parked.remove(v.ask);
@@ -474,7 +489,7 @@ public class Model {
       }
       for (AskMatch m : r.askMatches) {
         if (m.ask.granted && bug == Bug.CLAIM_OUTLIVES_MATCH || !asks.remove(m.ask)) continue;
-        if (m.ask.granted && gen - m.c.gen() > window && !omit("lapsed")) forget();
+        if (m.ask.granted && gen - m.c.gen() > window && !omit("lapsed")) uncount(m.ask);
         if (!m.ask.granted) send(m.ask.ask.asker, URGENT, new Verdict(m.ask.ask, m.c));
         else if (bug != Bug.MATCH_LEAVES_TWINS) for (Open twin : List.copyOf(asks)) // The replica may not have seen these yet.
           if (!twin.granted && twin.ask.id == m.c.id && m.c.gen() >= twin.position / GEN - window && asks.remove(twin)) send(twin.ask.asker, URGENT, new Verdict(twin.ask, m.c));
@@ -615,6 +630,10 @@ public class Model {
       return (complete() || bug == Bug.REFUSE_BEFORE_RESTATED) && (!needsIndex || recovered() || bug == Bug.REFUSE_BEFORE_RECOVERED);
     }
 
+    void refer(Open twin, Open won) {
+      if (won.granted && !twin.granted && twin.ask.id == won.ask.id && won.ask.id != MINTED && twin.ask.asker != won.ask.asker) send(won.ask.asker, URGENT, new Referral(twin.ask, null));
+    }
+
     void serve(Open o) { // 8
       Ask a = o.ask;
       if (o.granted) return;
@@ -622,6 +641,7 @@ public class Model {
         o.granted = true;
         o.promised = a.asker != me && (a.bound || bug == Bug.UNBOUND_GRANT_COUNTS);
         give(a.asker, a.units, a);
+        for (Open twin : asks) refer(twin, o);
         return;
       }
       if (!o.recalled && (a.units <= left(latest) || bug == Bug.RECALL_TO_REFUSE) && (recalls || !playing)) {
@@ -648,7 +668,7 @@ public class Model {
         for (int i : BITS[config.members()]) during += sites[i].ghostUnannounced - a.ghostUnannounced[i];
         boolean declined = false;
         for (Open g : asks) if (own(g, a.asker)) { ghostOwn.add(g.ask); declined |= !sites[a.asker].parked.contains(g.ask) && !ghostWinners.contains(g.ask); }
-        o.lows.add(new Low(0, null, declined ? -1 : balance(config, a.id) - during));
+        o.lows.add(new Low(ceiling(a.asker), asks.stream().filter(g -> g.granted).toList(), declined ? -1 : balance(config, a.id) - during));
         ghostOwn.clear();
       }
       if (sure && mayRefuse(a.id) && a.units <= ceiling(a.asker) && !o.lows.isEmpty()) {
@@ -742,6 +762,14 @@ public class Model {
     int wasCut;
     boolean omit(String what) { return what.equals(OMIT); }
     void forget() { for (Open o : asks) o.lows.clear(); }
+    /** 8: the past ceilings that may have counted the grant rise by its units, and the others stand. */
+    void uncount(Open g) {
+      for (Open o : asks) {
+        if (bug == Bug.PAST_CEILING_KEEPS_A_GRANT || !g.promised && g.ask.asker != o.ask.asker) continue;
+        o.lows.replaceAll(l -> l.grants.contains(g) ? new Low(l.ceiling + g.ask.units, l.grants, l.ghostBalance) : l);
+        o.lows.removeIf(l -> l.ceiling >= o.ask.units);
+      }
+    }
     void releaseInACut() { wasCut = ~0; ghostUnannounced += sold + refunded - released; release(sold + refunded); }
 
     void sellOwn(int id, int units) { // 12
@@ -1020,7 +1048,7 @@ public class Model {
   final int[][] ghostGiven = new int[SITES][SITES];
   final int[] ghostMinted = new int[SITES];
   final Map<Ask, Integer> ghostCarriers = new HashMap<>();
-  final Set<Ask> ghostWinners = new HashSet<>();
+  final Set<Ask> ghostWinners = new HashSet<>(), ghostReferred = new HashSet<>();
   long ghostEverStored;
   /** The records that a recovery may or may not find, though some member has known them. */
   long ghostUnsure;
@@ -1176,7 +1204,7 @@ public class Model {
       for (int i : survivors()) if ((sites[i].nodes[f.c.id % RANGES][0].stored & f.c.bit()) != 0) holders++;
       check(!isKnown || steward.gen - f.c.gen() > window || holders >= Math.min(copies, survivors().length), "too few copies");
     }
-    ghostCarriers.forEach((a, at) -> check((at & ~fenced) == 0 || (fenced >> a.asker & 1) != 0 || ghostWinners.contains(a), "wrong refusal: nobody won the race"));
+    ghostCarriers.forEach((a, at) -> check((at & ~fenced) == 0 || (fenced >> a.asker & 1) != 0 || ghostWinners.contains(a) || ghostReferred.contains(a), "wrong refusal: nobody won the race"));
     if (fenced == 0) {
       check(steward.token, "stall: purchases are suspended without a fence");
       int expected = 0;

@@ -551,7 +551,7 @@ public final class Ledger {
       case Message.Counted m -> redemptions.verdicts.onCounted(from, m);
       case Message.Refuse m -> redemptions.verdicts.onRefuse(from, m);
       case Message.Remainder m -> asks.hints.onRemainder(m);
-      case Message.Replay m -> redemptions.verdicts.onReplay(m);
+      case Message.Replay m -> redemptions.verdicts.onReplay(from, m);
       case Message.Heard m -> {
         site.streams.releaseYes(m.id());
         purchases.onHeard(from, m.id());

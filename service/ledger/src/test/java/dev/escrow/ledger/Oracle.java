@@ -68,8 +68,8 @@ final class Oracle {
 
     @Nullable Answer answer;
 
-    /** The charge with which a steward has answered it. */
-    @Nullable ChargeRecord replay;
+    /** The charges with which its steward and its twins' sites have answered it. */
+    final Set<ChargeRecord> replays = new HashSet<>();
 
     Call(int site, Request request) {
       this.site = site;
@@ -321,7 +321,7 @@ final class Oracle {
 
     /** A site's first yes for a steward's replay binds the members, even if no index has a copy. */
     private void enterReplay(Call call) {
-      ChargeRecord charge = call.replay;
+      ChargeRecord charge = call.replays.size() == 1 ? call.replays.iterator().next() : null;
       if (charge != null
           && new Yes(charge.units(), charge.payer(), true).equals(call.answer)
           && !saidYesTo.contains(call.id())) {
@@ -366,21 +366,24 @@ final class Oracle {
       for (int to = 0; to < sites.count(); to++) {
         Outbox outbox = ledger().streams().outbox(to, Lane.URGENT);
         long first = Math.max(skimmed[to], outbox.start());
-        Map<Long, Call> calls = open.get(to);
         if (first < outbox.end()) {
           for (byte[] record : outbox.frame(first, Integer.MAX_VALUE).records()) {
-            MessageCodec.skim(record, message -> noteGrant(message, calls));
+            int receiver = to;
+            MessageCodec.skim(record, message -> noteGrant(message, receiver));
           }
         }
         skimmed[to] = outbox.end();
       }
     }
 
-    private void noteGrant(Message message, Map<Long, Call> calls) {
+    private void noteGrant(Message message, int to) {
+      Map<Long, Call> calls = open.get(to);
       if (message instanceof Message.Grant grant && calls.containsKey(grant.ticket())) {
         requireNonNull(calls.get(grant.ticket())).granter = site;
-      } else if (message instanceof Message.Replay replay && calls.containsKey(replay.ticket())) {
-        requireNonNull(calls.get(replay.ticket())).replay = replay.charge();
+      } else if (message instanceof Message.Replay replay
+          && replay.asker() == to
+          && calls.containsKey(replay.ticket())) {
+        requireNonNull(calls.get(replay.ticket())).replays.add(replay.charge());
       } else if (message instanceof Message.GrantCopy) {
         count("copies of grants");
         aGrantWasCopied = true;

@@ -7,6 +7,7 @@ import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.Watermarks;
+import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
@@ -57,6 +58,53 @@ class TwinAsksTest {
     deliver(STEWARD, WEST);
 
     assertThat(second.answer).isEqualTo(new Yes(100, EAST, true));
+  }
+
+  @Test
+  void theWinnerSendsItsChargeStraightToItsTwin() {
+    Pending second = askAtWestWhileEastsGrantIsOnItsWay(JOB);
+
+    deliver(STEWARD, EAST);
+    sites.reload(WEST);
+    deliver(EAST, WEST);
+
+    assertThat(second.answer).isEqualTo(new Yes(100, EAST, true));
+    assertThat(sites.send(WEST, JOB).answer).isEqualTo(new Yes(100, EAST, true));
+    sites.runUntilSettled();
+    assertThat(sites.ledger(STEWARD).indexInput().openAskCount(0)).isZero();
+    assertThat(sites.heldEverywhere(ACME)).isZero();
+  }
+
+  @Test
+  void aTwinWithAnotherAmountIsToldSoByTheWinner() {
+    Pending second =
+        askAtWestWhileEastsGrantIsOnItsWay(new Request.Redeem(ACME, Sites.own("job"), 60));
+
+    deliver(STEWARD, EAST);
+    deliver(EAST, WEST);
+
+    assertThat(second.answer).isEqualTo(No.ID_REUSED);
+  }
+
+  @Test
+  void theTwinIsGrantedTheUnitsIfTheWinnerHasWithdrawn() {
+    Pending second = askAtWestWhileEastsGrantIsOnItsWay(JOB);
+    sites.see(EAST, 0, 1 << STEWARD);
+    sites.heal();
+
+    sites.runUntilSettled();
+
+    assertThat(second.answer).isEqualTo(new Yes(100, WEST, false));
+    assertThat(sites.heldEverywhere(ACME)).isZero();
+  }
+
+  private Pending askAtWestWhileEastsGrantIsOnItsWay(Request request) {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", Sites.own("order"), 100, STEWARD));
+    sites.send(EAST, JOB);
+    deliver(EAST, STEWARD);
+    Pending second = sites.send(WEST, request);
+    deliver(WEST, STEWARD);
+    return second;
   }
 
   private void deliver(int from, int to) {

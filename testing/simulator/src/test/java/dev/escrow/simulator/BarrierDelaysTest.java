@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.simulator.Story.Asked;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What callers see while their verdicts wait for other sites. See journal/read-barriers.md. */
 class BarrierDelaysTest {
@@ -27,9 +26,6 @@ class BarrierDelaysTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the second site must wait for the first one's charge, or be granted the units again",
-      withExceptions = AssertionError.class)
   void anIdThatIsSentToTwoFarSitesAtOnceIsAnsweredInTimeAtBoth() {
     var story = new Story(1, "sin", "gru", "jnb");
     story.buy("sin", story.mintedId("sin"), 1_000).answer();

@@ -37,7 +37,7 @@ class SimulationTest {
 
   @Test
   @ExpectedToFail(
-      value = "seed 164 has refusals wait behind far duplicates: see journal/duplicate-grants.md",
+      value = "seed 164 has one such answer left: see journal/lateness-by-cause.md",
       withExceptions = AssertionError.class)
   void seedsWithOperationsHaveNoLateAnswerWithoutAFault() {
     assertThat(failuresWithOperations()).isEmpty();

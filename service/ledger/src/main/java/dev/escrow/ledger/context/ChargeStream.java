@@ -172,6 +172,22 @@ final class ChargeStream {
     return OptionalInt.of(checksum);
   }
 
+  ChargeRecord recordAt(long position) {
+    Segment segment =
+        segments.reversed().stream()
+            .filter(each -> each.generation() == Position.generation(position))
+            .findFirst()
+            .orElseThrow();
+    long passed = Position.sequence(position) - 1;
+    long number = segment.firstBlock + passed / ChargeBlock.CAPACITY;
+    ChargeBlock block = open;
+    if (number < spool.end()) {
+      block = new ChargeBlock();
+      block.load(spool.read(number));
+    }
+    return recordOf(block, (int) (passed % ChargeBlock.CAPACITY), position);
+  }
+
   /** The result is good until the next call. */
   private @Nullable ChargeBlock blockIfInMemory(long number) {
     if (number == spool.end()) {

@@ -44,6 +44,11 @@ public final class ChargeStreams implements ChargeSource, Component {
     stream.append(ChargeRecord.Kind.IMPORTED, id, account, units, 0, site.generations.nextTick());
   }
 
+  /** One of the kept charges. It may wait for the disk, so it is only for a recent one. */
+  public ChargeRecord recordAt(int slot, long position) {
+    return bySlot[slot].recordAt(position);
+  }
+
   /** Says that a caller's answer waits until the steward has compared that position. */
   public void markAwaited(int slot, long position) {
     bySlot[slot].markAwaited(position);

@@ -9,6 +9,7 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Confirmation;
 import dev.escrow.ledger.model.Key;
@@ -20,6 +21,7 @@ import dev.escrow.ledger.model.Message.Grant;
 import dev.escrow.ledger.model.Message.GrantCopy;
 import dev.escrow.ledger.model.Message.Refuse;
 import dev.escrow.ledger.model.Message.Replay;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Stock;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.VerdictsProto;
@@ -204,13 +206,57 @@ public final class Verdicts implements Component {
     }
   }
 
-  /** The duplicate index has found that another site charged the attempt's ID. */
-  public void onReplay(Replay replay) {
+  public void onReplay(int from, Replay replay) {
+    if (replay.asker() != site.self) {
+      passOnCharge(replay);
+      return;
+    }
     Attempt attempt = parked.find(replay.ticket());
     if (attempt == null) {
       return;
     }
-    ChargeRecord charge = replay.charge();
+    if (parked.isAsking(attempt) && from == asks.stewardOf(attempt)) {
+      takeStewardsReplay(attempt, replay.charge());
+    } else {
+      takePayersReplay(attempt, replay.charge());
+    }
+  }
+
+  /**
+   * The grant came ahead of this, so the charge has been made unless the grant was declined or
+   * held.
+   */
+  private void passOnCharge(Replay referral) {
+    ChargeRecord expected = referral.charge();
+    Charge charge = ids.find(RequestId.own(expected.id()));
+    if (charge != null
+        && charge.site() == site.self
+        && site.topology.roster().has(referral.asker())) {
+      ChargeRecord made =
+          site.chargeStreams.recordAt(site.topology.slotOf(expected.account()), charge.position());
+      site.send(referral.asker(), new Replay(referral.asker(), referral.ticket(), made));
+      site.streams.rush(referral.asker(), 0);
+    }
+  }
+
+  /**
+   * The steward still has the claim, and may have granted it. A bound ask has promised a charge of
+   * its own amount, so a charge of another amount cannot end it.
+   */
+  private void takePayersReplay(Attempt attempt, ChargeRecord charge) {
+    if (ids.replay(attempt.request()) != null) {
+      return;
+    }
+    if (charge.units() == attempt.units()) {
+      ids.noteReplay(charge);
+      outcomes.abandon(attempt, new Answer.Yes(charge.units(), charge.payer(), true));
+    } else if (!asks.isBound(attempt.ticket())) {
+      outcomes.abandon(attempt, No.ID_REUSED);
+    }
+  }
+
+  /** The duplicate index has found the charge, and the steward has closed the claim. */
+  private void takeStewardsReplay(Attempt attempt, ChargeRecord charge) {
     asks.close(attempt);
     if (charge.units() == attempt.units() && ids.replay(attempt.request()) == null) {
       ids.noteReplay(charge);

@@ -511,11 +511,17 @@ public sealed interface Message {
     }
   }
 
-  /** The attempt's ID has been charged already, by that charge. */
-  record Replay(long ticket, ChargeRecord charge) implements Rare {
+  /**
+   * The attempt's ID has been charged already, by that charge. A steward also sends this to a site
+   * that it has just granted the ID to, which fills in its charge and passes it on to the asker.
+   *
+   * @param charge on its way to that payer, it has no position or tick yet
+   */
+  record Replay(int asker, long ticket, ChargeRecord charge) implements Rare {
     @Override
     public ReplayProto toProto() {
       return ReplayProto.newBuilder()
+          .setAsker(asker)
           .setTicket(ticket)
           .setCharge(Encoder.pack(charge::encode))
           .build();
@@ -523,7 +529,9 @@ public sealed interface Message {
 
     public static Replay of(ReplayProto proto) {
       return new Replay(
-          proto.getTicket(), ChargeRecord.decode(new Decoder(proto.getCharge().toByteArray())));
+          proto.getAsker(),
+          proto.getTicket(),
+          ChargeRecord.decode(new Decoder(proto.getCharge().toByteArray())));
     }
   }
 

@@ -47,6 +47,9 @@ final class Claim {
   /** When its confirmation can be expected at the earliest, if it is stale, and otherwise 0. */
   long confirmsMillis;
 
+  /** How many claims had come when it was granted. No earlier past ceiling counts its grant. */
+  long grantedAt;
+
   /** Whether its asker has been asked to give the grant back. */
   boolean yielded;
 
@@ -104,6 +107,7 @@ final class Claim {
         .setCopiedTo(copiedTo)
         .setConfirmed(confirmed)
         .setMatched(matched)
+        .setGrantedAt(grantedAt)
         .build();
   }
 
@@ -125,6 +129,7 @@ final class Claim {
     claim.copiedTo = saved.getCopiedTo();
     claim.confirmed = saved.getConfirmed();
     claim.matched = saved.getMatched();
+    claim.grantedAt = saved.getGrantedAt();
     return claim;
   }
 }

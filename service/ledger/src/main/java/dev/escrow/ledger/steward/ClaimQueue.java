@@ -115,17 +115,44 @@ public final class ClaimQueue {
   }
 
   /**
-   * Covers the smallest claims that these rights could pay for. It stops once those want all of the
-   * rights, so that a small top-up does not move a long line.
+   * Covers claims that these rights could pay for. It stops once those want all of the rights, so
+   * that a small top-up does not move a long line.
+   *
+   * <p>The oldest few go first. Otherwise smaller claims would take every top-up, and their grants
+   * would keep the ceiling too high to refuse a larger one. The rest are found by size.
    */
   void coverUpTo(long rights) {
-    for (long left = rights;
-        left > 0 && !uncovered.isEmpty() && uncovered.last().units <= rights; ) {
-      Claim oldest = oldestAsSmallAs(uncovered.last());
-      left -= oldest.units;
-      newAskers |= 1 << oldest.site();
-      setCovered(oldest, true);
+    long left = mayCover(rights) ? coverOldest(rights) : 0;
+    while (left > 0 && mayCover(rights)) {
+      left -= cover(oldestAsSmallAs(uncovered.last()));
     }
+  }
+
+  private boolean mayCover(long rights) {
+    return !uncovered.isEmpty() && uncovered.last().units <= rights;
+  }
+
+  /** Returns the rights that are left. */
+  private long coverOldest(long rights) {
+    long left = rights;
+    int seen = 0;
+    for (AskBatch batch : batches.values()) {
+      for (NavigableSet<Claim> claims : List.of(batch.minted, batch.own)) {
+        for (Claim claim : claims) {
+          if (left <= 0 || seen++ == FRONT) {
+            return left;
+          }
+          left -= !claim.covered && claim.units <= left ? cover(claim) : 0;
+        }
+      }
+    }
+    return left;
+  }
+
+  private long cover(Claim claim) {
+    newAskers |= 1 << claim.site();
+    setCovered(claim, true);
+    return claim.units;
   }
 
   private Claim oldestAsSmallAs(Claim claim) {

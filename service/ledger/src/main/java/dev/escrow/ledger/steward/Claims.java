@@ -100,11 +100,17 @@ public final class Claims implements Component {
   }
 
   /**
-   * Past ceilings may have counted this grant. They are dropped if it may go unspent, or if another
-   * ask for its ID could now be refused without meeting its charge.
+   * Takes a grant out of the past ceilings that may have counted it. That is due if it may go
+   * unspent, or if another ask for its ID could now be refused without meeting its charge. A grant
+   * that was neither bound nor confirmed has counted only for its own site.
    */
-  void dropCeilingsThatCounted(Claim grant) {
-    dropPastCeilings(grant.account);
+  void uncount(Claim grant) {
+    ClaimQueue line = lines.get(grant.account);
+    for (int asker = 0; line != null && asker < site.topology.size(); asker++) {
+      if (grant.bound || grant.confirmed || asker == grant.site()) {
+        line.pastCeilings.raiseFrom(grant.grantedAt, asker, grant.units);
+      }
+    }
   }
 
   void dropPastCeilings(Key account) {
@@ -139,6 +145,9 @@ public final class Claims implements Component {
     var claim = new Claim(account, ask.id(), asker, ask.units(), position, arrivals++, dueMillis);
     claim.covered = claim.units <= book.rights();
     enqueue(line, batch, claim);
+    if (!claim.minted()) {
+      grants.ofId(claim.id).forEach(grant -> refer(claim, grant));
+    }
     line.newAskers |= claim.covered ? 1 << from : 0;
     line.newClaims++;
   }
@@ -199,9 +208,36 @@ public final class Claims implements Component {
   void grant(Book book, Claim claim) {
     book.grant(claim.site(), claim.units);
     dequeue(claim);
+    claim.grantedAt = ++arrivals;
     grants.add(claim);
     site.countTransfer(claim.site(), claim.account, claim.units);
     tell(claim, new Grant(claim.account, claim.asker.ticket(), claim.units));
+    if (!claim.minted()) {
+      twins.of(claim.id).forEach(twin -> refer(twin, claim));
+    }
+  }
+
+  /**
+   * Asks the winner to send its charge straight to the twin's site, which saves the way through
+   * this steward. The twin waits on here, so nothing is lost if the winner declines its grant.
+   */
+  private void refer(Claim twin, Claim won) {
+    if (!won.confirmed
+        && won.site() != twin.site()
+        && won.site() != site.self
+        && twin.site() != site.self) {
+      var expected =
+          new ChargeRecord(
+              ChargeRecord.Kind.REDEMPTION,
+              won.id,
+              won.account,
+              won.units,
+              won.site(),
+              Position.START,
+              0);
+      site.send(won.site(), new Replay(twin.site(), twin.asker.ticket(), expected));
+      site.streams.rush(won.site(), 0);
+    }
   }
 
   /** Closes a waiting claim with any verdict but a grant. */
@@ -238,7 +274,7 @@ public final class Claims implements Component {
     ChargeRecord charge = match.charge();
     for (Claim claim : List.copyOf(twins.of(charge.id()))) {
       if (charge.generation() >= Position.generation(claim.position) - ChargeRecord.WINDOW) {
-        decide(claim, new Replay(claim.asker.ticket(), charge));
+        decide(claim, new Replay(claim.site(), claim.asker.ticket(), charge));
         changed.accept(claim);
       }
     }
@@ -252,7 +288,7 @@ public final class Claims implements Component {
 
   private void matchGrant(Claim claim, ChargeRecord charge) {
     if (site.generations.current() - charge.generation() > ChargeRecord.WINDOW) {
-      dropCeilingsThatCounted(claim);
+      uncount(claim);
     }
     if (claim.confirmed) {
       close(claim);
@@ -264,8 +300,9 @@ public final class Claims implements Component {
 
   /** Closes a claim whose outcome is not known. */
   void drop(Claim claim) {
-    if (!claim.waiting()) {
-      dropCeilingsThatCounted(claim);
+    // A grant stopped counting when it was asked to yield, unless its asker has kept it after all.
+    if (!claim.waiting() && (!claim.yielded || claim.bound || claim.confirmed)) {
+      uncount(claim);
     }
     close(claim);
   }

@@ -233,7 +233,7 @@ final class Gathering {
             && won.confirmsMillis - beaten.dueMillis > LOSERS_PATIENCE_MILLIS
             && won.confirmsMillis > yieldsMillis) {
           won.yielded = true;
-          claims.dropCeilingsThatCounted(won);
+          claims.uncount(won);
           site.send(won.site(), new Yield(won.asker.ticket()));
           site.rushIfFar(won.site(), site.nowMillis - beaten.dueMillis);
           break;

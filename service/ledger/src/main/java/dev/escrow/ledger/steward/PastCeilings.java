@@ -43,6 +43,11 @@ final class PastCeilings {
     return bySite.computeIfAbsent(site, _ -> new TreeMap<>());
   }
 
+  /** Adds units to the site's ceilings from that moment on. They stay in order. */
+  void raiseFrom(long arrivals, int site, long units) {
+    of(site).tailMap(arrivals, true).replaceAll((_, ceiling) -> Units.addWants(ceiling, units));
+  }
+
   void clear() {
     bySite.clear();
   }

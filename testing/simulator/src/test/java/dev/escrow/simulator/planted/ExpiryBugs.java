@@ -40,8 +40,8 @@ final class ExpiryBugs {
               "eviction-outlives-configuration",
               "An index does not fetch its evicted records again after a fence",
               "ledger/dedup/DuplicateIndex",
-              "storage.rewind();",
-              "",
+              "!missing.configuration().equals(configuration)",
+              "false",
               TestClass.ORACLE),
           new Bug(
               "window-too-short",

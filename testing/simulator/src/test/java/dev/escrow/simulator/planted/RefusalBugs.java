@@ -9,6 +9,13 @@ final class RefusalBugs {
   static final List<Bug> ALL =
       List.of(
           new Bug(
+              "past-ceiling-keeps-a-grant",
+              "A past ceiling goes on counting a grant that may never be spent",
+              "ledger/steward/Claims",
+              "line.pastCeilings.raiseFrom(grant.grantedAt, asker, grant.units);",
+              "",
+              TestClass.ORACLE),
+          new Bug(
               "match-leaves-twins",
               "A match answers only the ask that its replica had seen",
               "ledger/steward/Claims",

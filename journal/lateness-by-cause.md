@@ -1,0 +1,43 @@
+# Late answers of the rebuilt ledger, by cause
+
+Status: current.
+
+**The problem** seemed to be that 22% of random seeds had a late answer, against 10% before the ledger was rebuilt. All figures here are from the simulator.
+
+**Most of that was the sample.** The 10% came from seeds 1 to 60, and the 22% from 600 others. On the same 300 seeds, from 31000001, the old ledger has 54 with a late answer and the rebuilt one had 60.
+
+| Seeds with a late answer, by the checker's cause | `d183e898` | Rebuilt, at `65ab2ea4` |
+|---|--:|--:|
+| Any | 54 | 60 |
+| `extra_hop` | 22 | 30 |
+| `unexplained` | 29 | 29 |
+| `race_cut_short`, which is a proven limit | 22 | 24 |
+| `no_fault`, which fails the seed | 0 | 1 |
+| The others together, counted once for each cause | 14 | 16 |
+
+The large counts are the same seeds in both, and nearly all are retries in a partition. The checker's causes go by the faults nearby, so we read the examples and traced messages instead. That found three causes that were new.
+
+## Three causes
+
+1. **One own ID at two far sites,** in 12 of the 300 seeds. The winner now [sends its charge straight to the loser](twin-asks.md#the-losers-answer-was-late).
+2. **A withdrawn grant erased every past ceiling.** In seed 31000249 a grant was made and given back within one entry, and a refusal that was proved already waited 500 ms more. A grant now raises only the ceilings that can have counted it: those noted after it, and for an unbound grant only its own site's. The model passed 30,000 games with that.
+3. **Small requests starved a larger one.** A top-up covered the smallest claims first. Their grants kept the ceiling up until they were confirmed, so an older request for 4 units was neither paid nor refused for a second, through a dozen top-ups. The oldest 64 claims are now covered first.
+
+Each was added in turn, and run on 22 seeds that had been chosen for these causes. A seed's counts move with any change of timing, so only large differences mean anything.
+
+| Version | Seeds with no late answer | `no_fault` answers | `extra_hop` answers |
+|---|--:|--:|--:|
+| Before | 1 | 18 | 210 |
+| Past ceilings rise | 1 | 10 | 190 |
+| That, and the nearer twin is granted (dropped) | 2 | 9 | 188 |
+| Past ceilings, and twins are referred | 8 | 6 | 243, of which 128 are in one seed |
+| That, and the oldest are covered first (shipped) | 8 | 0 | 92 |
+
+The last two rows also have holds and other changes of the same hours beneath them.
+
+## What remains
+
+- **Rights that cross an ask.** In seeds 7 and 31000231, loans are on their way to a far site, or it sells units, just as its requests run out. Refusals and yeses there take 510 to 670 ms. The traces suggest that the steward waits for those rights to come back, but that is not proven.
+- **Seed 164 with operations** has 8 late answers where it had 52. One of them has no fault near, and is not traced.
+- **429 on a slow and lossy link,** in seed 31000111 alone, which the old ledger did not give. It is not traced.
+- **Retries in a partition,** which are most of the late answers in either ledger.
