@@ -9,22 +9,42 @@ A hold reserves the estimate instead. That raises two problems: a steward must r
 
 If the ceiling ignored holds, a request for reserved units could be neither paid nor refused. If it counted a hold that had been released, a refusal would be wrong.
 
-| Option | A close waits for | New messages | Outcome |
-|---|---|---|---|
-| Count a hold as spent, and its release as a purchase | The steward and two witnesses, always | None | Every capture crosses the wide-area network, and `redeemed` is wrong as before |
-| A site *declares* its reserved rights when an account runs short, and *announces* a close before it acts | The steward, on such accounts | Two totals, and parked closes with their own rules for cuts and fences | It is linearizable. It was designed before refusals had a barrier, and was not built |
-| **Each report states what is reserved, and the barrier brings the reports** | Nothing | None | Chosen |
+| Option | A close waits for | Outcome |
+|---|---|---|
+| Count a hold as spent, and its release as a purchase | The steward and two witnesses, always | Every capture crosses the wide-area network, and `redeemed` is wrong as before |
+| Each report states what is reserved, and the barrier brings the reports | Nothing | Built first. It refused wrongly |
+| A second barrier, to show that no counted hold has closed | Nothing | It adds two hops, which misses the 500 ms, and on a busy account some hold has always closed |
+| Declare at the barrier, and delay only the answer to a close | The steward, on accounts that have run short | The site can spend the freed rights meanwhile, which shows the close as surely as an answer does |
+| **Declare at the barrier, and send a close's freed rights to the steward** | The same | Chosen |
 
-Every member passes a barrier after the call began, and reports first. So each hold that the ceiling leaves out was open at some moment of the call, and a close that was acknowledged before the call always counts.
-The reserved figure is a level and not one of the cumulative totals, since only the steward needs it and reports are ordered. A fenced site's holds are therefore part of its write-off with no further rule.
+### The wrong guess
 
-**What this gives up.** A refusal is not always linearizable. Say that 100 units remain, and site A reports 50 in a hold. A then releases it, and its caller redeems 50 at site B, whose report reaches the steward first.
-A request for 50 that was open all that time is refused, though 50 were available at every moment. The window is one trip from A to the steward.
-Closing it needs either a second barrier, which would miss the 500 ms, or closes that wait for the steward. The contract already treats a purchase during a call as later than its refusal, and now says the same of a release.
+The first version relied on the barrier alone. Every member reports after the call began, so each counted hold was open at some moment of the call. That seemed enough, since the contract's check treats a purchase during a call in the same way, and 8,000 of the oracle's games passed.
 
-Three details followed.
+But the moments differ from site to site. Say that 100 units remain, and site A reports 50 in a hold. A then releases it, and its caller redeems 10 at site B, whose report reaches the steward first.
+A request for 50 is refused, though at least 50 were available at every moment. A purchase cannot do this, because its yes waits for the steward.
+The black-box check showed it on real processes in six tries of six. The oracle had missed it because it had been given the design's own definition of a right refusal.
 
-- **Past ceilings.** A refusal may rest on a ceiling from before its barrier ended, because sellers wait for the steward. A close does not wait, so a report now says whether any hold has closed, and that drops the account's past ceilings. It also covers a hold's grant that was counted as a claim.
+### The rule now
+
+A site that asks, passes a barrier or falls short of a recall *declares* what it has reserved, and only declared rights come off the ceiling.
+A close that leaves at least that much reserved is answered at once. Any other lowers the declared figure, sends its freed rights to the steward behind that news, and has its answers wait for `Heard`.
+So there is no pool of withheld rights and no timer: the declared figure is a running minimum, which a busy account's reserved rights soon stop touching.
+
+Reserved and declared rights are levels and not cumulative totals, since only the steward needs them and reports are ordered. A fenced site's holds are therefore part of its write-off with no further rule.
+A steward that sees undeclared holds while a claim waits sends another barrier. A close does not wait for a steward that is cut off, just as a minted purchase does not.
+
+The cure also made refusals quicker, since past ceilings stay valid and no longer have to be dropped at each close.
+In a simulation of 12 sites, 20 accounts of 40 units each got 200 holds a second for 20 s, and every hold was released after 0.5 to 4 s. Each row is one run of about 7,000 calls.
+
+| Version | p50, ms | p99.9, ms | Over 500 ms |
+|---|--:|--:|--:|
+| The barrier alone | 91 | 571 | 45 |
+| The same, and freed rights go unrecalled to a steward that is waiting | 82 | 484 | 2 |
+| Declarations as well | 197 | 401 | 0 |
+
+The median doubles there because nearly every release on such an account waits for the steward. Two more details remain from the first version.
+
 - **Recalls.** A steward recalls only what it knows a site to hold. A site keeps the net of what requests have taken and holds have freed since its last report, and reports at the end of any entry that leaves this negative. A hold that was never reported costs no report when it closes.
 - **Kept refusals.** In a partition a `cut_off` is repeated until a top-up is heard of. Announcing every close would cost a message to each site. So a site announces only the first close after a borrower has counted its rights, and states all that was reserved.
 
@@ -50,9 +70,11 @@ The longest delay is a trade: twice as long would double the disk for dead timer
 
 ## Checks
 
-`HoldOracleTest` plays the exact oracle's games with holds in place of two redemptions in three. It keeps its own record of each hold, and judges every answer, timeout and refusal against that.
+`HoldOracleTest` plays the exact oracle's games with holds in place of two redemptions in three. It keeps its own record of each hold, and judges every answer, timeout and refusal against that. While no site is cut off, a refusal must be true at some one moment of its call.
 Its false alarms were three mistakes of the oracle's, of which the last two were there before and had not been met.
 
 - It judged a refusal after a yes that followed it in the same entry.
 - It wanted a counted grant to be spent by its own attempt, though a retry may keep that promise from local rights.
 - It called a write-off of nothing too large, when a lost site had paid for a charge from a sale that no survivor knew of.
+
+The workload format has holds too, and `escrow simulate --holds --seeds N` runs whole nodes with them under random faults. Its check of refusals reads only what clients saw, and so is as lenient as the first oracle was.

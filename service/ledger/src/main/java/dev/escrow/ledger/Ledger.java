@@ -16,6 +16,7 @@ import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.hold.HoldLimits;
 import dev.escrow.ledger.hold.HoldStore;
 import dev.escrow.ledger.hold.Holds;
+import dev.escrow.ledger.hold.UnheardCloses;
 import dev.escrow.ledger.holder.Asks;
 import dev.escrow.ledger.holder.Barriers;
 import dev.escrow.ledger.holder.GivenLeases;
@@ -131,6 +132,7 @@ public final class Ledger {
   private final Headroom headroom;
   private final IndexPort indexPort;
   private final Holds holds;
+  private final UnheardCloses unheardCloses;
   private final RequestRouter requests;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
@@ -253,7 +255,9 @@ public final class Ledger {
     components.add("subscriptions", subscriptions);
     components.add("digest", site.digest);
     components.add("comparisons", site.comparisons);
-    holds = new Holds(site, holdStore, holdings, redemptionIds, redemptions, holdLimits);
+    unheardCloses = components.add("unheard closes", new UnheardCloses(site));
+    holds =
+        new Holds(site, holdStore, unheardCloses, holdings, redemptionIds, redemptions, holdLimits);
     requests =
         new RequestRouter(
             site,
@@ -347,7 +351,7 @@ public final class Ledger {
         entry.requests(),
         requests::expect,
         request -> requests.decide(nextTicket++, request, entry));
-    holdings.reportFreed();
+    holdings.reportFreed(asks::isWanted);
     restate();
     do {
       purchases.flush();
@@ -555,6 +559,7 @@ public final class Ledger {
       case Message.Heard m -> {
         site.streams.releaseYes(m.id());
         purchases.onHeard(from, m.id());
+        unheardCloses.onHeard(m.id());
       }
       case Message.Attest m -> sales.onAttest(m);
       case Message.Sale m -> sales.learn(m);

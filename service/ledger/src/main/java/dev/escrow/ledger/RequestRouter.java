@@ -60,7 +60,7 @@ record RequestRouter(
       case Request.Redeem hold when ours && hold.isHold() -> holds.reserve(ticket, hold);
       case Request.Redeem redeem when ours ->
           redemptions.redeem(ticket, redeem, disksFull ? Answer.No.DISKS_FULL : null);
-      case Request.HoldCall call -> site.answer(ticket, holds.decide(call));
+      case Request.HoldCall call -> holds.decide(ticket, call);
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence ->

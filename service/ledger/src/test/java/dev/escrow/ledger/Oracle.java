@@ -13,6 +13,7 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +57,14 @@ final class Oracle {
     final long acknowledgedBefore = acknowledged;
     final int chargesBefore = books.facts.size();
     final long closingsBefore = holds.closings();
+    final int fencedBefore = fenced;
     int granter = Topology.NOBODY;
     boolean isSold;
+
+    /** The least that was available at any one moment of the call, if every open grant is spent. */
+    long leastAvailable = Long.MAX_VALUE;
+
+    boolean metAPartition;
 
     /** Whether the entry that ended it said yes to its retry, which keeps a bound ask's promise. */
     boolean isServedByRetry;
@@ -198,8 +206,10 @@ final class Oracle {
     }
 
     @Override
-    public void timedOut(Key ofAccount, Key hold, long units) {
-      holds.onTimedOut(site, hold, ledger().nowMillis());
+    public void holdClosed(Key ofAccount, Key hold, HoldStatus status) {
+      long spent = holds.onClosed(site, hold, status, ledger().nowMillis());
+      expected -= spent;
+      books.minted[site] += spent;
     }
 
     @Override
@@ -226,6 +236,7 @@ final class Oracle {
           .sorted(Comparator.comparing(Oracle::meetsAnEarlierYes))
           .forEach(this::judgeAsHold);
       holds.checkSite(site, ledger().reserved(account), ledger().nowMillis());
+      noteWhatIsAvailable(answered);
       answered.forEach(Oracle.this::judge);
       answered.clear();
       checkCeiling(site);
@@ -295,14 +306,6 @@ final class Oracle {
 
     /** A grant comes from its steward, even if another site has brought its copy. */
     private void enterSpending(Call call) {
-      if (call.request instanceof Request.HoldCall about
-          && about.action() == Request.HoldCall.Action.CAPTURE
-          && about.redemption().minted()
-          && isFreshYes(call)) {
-        expected -= about.amount();
-        books.minted[site] += about.amount();
-      }
-
       if (call.request instanceof Request.Redeem redeem && isFreshYes(call)) {
         if (redeem.id().minted() && !redeem.isHold()) {
           expected -= redeem.units();
@@ -399,6 +402,32 @@ final class Oracle {
     return call.answer instanceof Yes yes && !yes.replayed();
   }
 
+  /**
+   * A hold counts until a caller has been told of its close, which is the latest that it can act.
+   */
+  private void noteWhatIsAvailable(List<Call> justAnswered) {
+    if (holds.isEmpty()) {
+      return;
+    }
+    long granted =
+        grants().stream().mapToLong(call -> ((Request.Redeem) call.request).units()).sum();
+    long available =
+        balanceWithout(fenced)
+            - books.soldInAll()
+            - holds.setAsideSince(holds.closings(), ~fenced)
+            - granted;
+    boolean isPartitioned =
+        IntStream.range(0, sites.count())
+            .anyMatch(site -> !isFenced(site) && (sites.ledger(site).view().cut() & ~fenced) != 0);
+    Stream.concat(open.stream().flatMap(calls -> calls.values().stream()), justAnswered.stream())
+        .forEach(
+            call -> {
+              call.leastAvailable =
+                  Math.min(call.leastAvailable, available + call.acknowledgedBefore);
+              call.metAPartition |= isPartitioned || fenced != call.fencedBefore;
+            });
+  }
+
   private void judge(Call call) {
     boolean isPromised = !isFenced(call.site) && !isFenced(call.steward);
     switch (call.request) {
@@ -422,6 +451,9 @@ final class Oracle {
   private void checkRefusal(Call call, long units) {
     count(fenced == 0 ? "refusals before any fence" : "refusals after a fence");
     check(!wasCharged(call), "wrong refusal: the ID was charged");
+    check(
+        holds.isEmpty() || call.metAPartition || call.leastAvailable < units,
+        "wrong refusal: enough was available at every moment");
     long balance =
         balanceWithout(fenced)
             - (books.soldInAll() - call.acknowledgedBefore)
@@ -462,7 +494,7 @@ final class Oracle {
     for (int member = 0; member < roster.size(); member++) {
       if (roster.has(member)) {
         balance -= books.sold[member] - book.totals(member).sold();
-        balance -= book.inHolds(member);
+        balance -= book.declared(member);
         remainder += book.totals(member).unspent();
       }
     }

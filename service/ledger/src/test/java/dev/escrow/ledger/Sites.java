@@ -18,6 +18,7 @@ import dev.escrow.ledger.hold.HoldLimits;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Confirmation;
+import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
@@ -207,8 +208,8 @@ public final class Sites {
           }
 
           @Override
-          public void timedOut(Key account, Key hold, long units) {
-            observerOf(site).timedOut(account, hold, units);
+          public void holdClosed(Key account, Key hold, HoldStatus status) {
+            observerOf(site).holdClosed(account, hold, status);
           }
         },
         holdLimits);

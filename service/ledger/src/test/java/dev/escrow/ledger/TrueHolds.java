@@ -32,13 +32,19 @@ final class TrueHolds {
     long deadlineMillis;
     long closedMillis;
 
-    /** How many holds had closed before it did. */
+    /** How many closes callers had been told of before they were told of this one. */
     long closing = Long.MAX_VALUE;
+
+    boolean closeWasAcknowledged;
 
     Fact(int site, Redeem request, long nowMillis) {
       this.site = site;
       this.request = request;
       deadlineMillis = nowMillis + 1000L * request.holdSeconds();
+    }
+
+    boolean isUntold() {
+      return !status.isOpen() && closing == Long.MAX_VALUE;
     }
 
     Answer yes(boolean replayed) {
@@ -57,6 +63,10 @@ final class TrueHolds {
     this.count = count;
   }
 
+  boolean isEmpty() {
+    return facts.isEmpty();
+  }
+
   /** It marks a moment, for {@link #setAsideSince}. */
   long closings() {
     return closings;
@@ -64,12 +74,16 @@ final class TrueHolds {
 
   /** What is in open holds at these sites. */
   long reservedAt(int sites) {
-    return setAsideSince(closings, sites);
+    return facts.stream()
+        .filter(fact -> fact.status.isOpen() && (sites >> fact.site & 1) != 0)
+        .mapToLong(fact -> fact.request.units())
+        .sum();
   }
 
   /**
-   * What the holds at these sites that have been open since that moment may count for, beyond the
-   * charges of their captures. Under an own ID, the charge may turn out to be a duplicate.
+   * What the holds at these sites that callers have not known to be closed since that moment may
+   * count for, beyond the charges of their captures. Under an own ID, the charge may turn out to be
+   * a duplicate.
    */
   long setAsideSince(long moment, int sites) {
     return facts.stream()
@@ -102,6 +116,7 @@ final class TrueHolds {
               && earlier.request.units() == request.units()
               && answer.equals(earlier.yes(true)),
           "wrong answer: a hold is replayed wrongly");
+      noteTold(requireNonNull(earlier));
     } else if (answer == No.ID_REUSED) {
       check(
           earlier != null && earlier.request.units() != request.units(),
@@ -119,15 +134,23 @@ final class TrueHolds {
     if (fact == null || answer == No.NO_SUCH_HOLD || answer == No.UNDECIDED) {
       check(answer == No.NO_SUCH_HOLD || answer == No.UNDECIDED, "wrong answer: there is no hold");
       check(
-          !remembers(site, call.hold(), nowMillis) || (answer == No.UNDECIDED && mayBeRedeemed),
+          !remembers(site, call.hold(), nowMillis)
+              || (answer == No.UNDECIDED && (mayBeRedeemed || requireNonNull(fact).isUntold())),
           "lost: a hold is not found");
     } else if (!fact.status.isOpen()) {
-      check(answer.equals(answerWhenClosed(fact, call)), "wrong answer: the hold was closed");
+      boolean isFirstYes = call.action() != Action.READ && answer.equals(fact.yes(false));
+      check(!isFirstYes || !fact.closeWasAcknowledged, "wrong answer: a hold was closed twice");
+      check(
+          answerWhenClosed(fact, call).equals(isFirstYes ? fact.yes(true) : answer),
+          "wrong answer: the hold was closed");
+      fact.closeWasAcknowledged |= isFirstYes;
+      noteTold(fact);
     } else if (call.action() == Action.CAPTURE && call.amount() > fact.request.units()) {
       check(answer == No.EXCEEDS_HOLD, "overspent: more was captured than was held");
     } else if (answer != No.ID_REUSED || !mayBeRedeemed) {
-      apply(fact, call, nowMillis);
-      check(answer.equals(fact.yes(false)), "wrong answer: the hold was open");
+      boolean leavesItOpen = call.action() == Action.EXTEND || call.action() == Action.READ;
+      check(leavesItOpen && answer.equals(fact.yes(false)), "wrong answer: the hold was open");
+      fact.deadlineMillis = Math.max(fact.deadlineMillis, nowMillis + 1000 * call.amount());
     }
   }
 
@@ -145,28 +168,24 @@ final class TrueHolds {
     return No.valueOf("HOLD_" + fact.status.state());
   }
 
-  private void apply(Fact fact, HoldCall call, long nowMillis) {
-    switch (call.action()) {
-      case CAPTURE -> close(fact, new HoldStatus(State.CAPTURED, call.amount()), nowMillis);
-      case RELEASE -> close(fact, HoldStatus.RELEASED, nowMillis);
-      case EXTEND ->
-          fact.deadlineMillis = Math.max(fact.deadlineMillis, nowMillis + 1000 * call.amount());
-      case READ -> {}
+  private void noteTold(Fact fact) {
+    if (fact.isUntold()) {
+      fact.closing = closings++;
     }
   }
 
-  void onTimedOut(int site, Key hold, long nowMillis) {
+  /** Returns the units that the close has spent under a minted ID. */
+  long onClosed(int site, Key hold, HoldStatus status, long nowMillis) {
     Fact fact = requireNonNull(latest.get(new Name(site, hold)));
-    check(fact.status.isOpen(), "overspent: a closed hold has timed out");
-    check(nowMillis >= fact.deadlineMillis, "lost: a hold has timed out early");
-    close(fact, HoldStatus.TIMED_OUT, nowMillis);
-  }
-
-  private void close(Fact fact, HoldStatus status, long nowMillis) {
+    check(fact.status.isOpen(), "overspent: a hold has closed twice");
+    check(status.captured() <= fact.request.units(), "overspent: more was captured than was held");
+    check(
+        status.state() != State.TIMED_OUT || nowMillis >= fact.deadlineMillis,
+        "lost: a hold has timed out early");
     fact.status = status;
     fact.closedMillis = nowMillis;
-    fact.closing = closings++;
     count.accept("holds " + status.state());
+    return fact.request.id().minted() ? status.captured() : 0;
   }
 
   /** It follows each of the site's entries. */

@@ -88,7 +88,7 @@ public final class LedgerContext {
   }
 
   /** The sites that are fenced or cut off. */
-  int missingSites() {
+  public int missingSites() {
     return topology.roster().fenced() | view.cut();
   }
 

@@ -2,6 +2,7 @@ package dev.escrow.ledger.context;
 
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
 
@@ -27,8 +28,8 @@ public interface Observer {
   /** So many more units of this site's charge have come back, since it was a duplicate. */
   default void returned(ChargeRecord charge, long units) {}
 
-  /** The hold with this key has timed out, which has freed its units. */
-  default void timedOut(Key account, Key hold, long units) {}
+  /** The hold with this key has closed. Its caller may be told only later. */
+  default void holdClosed(Key account, Key hold, HoldStatus status) {}
 
   /** A redemption could not be answered in its own entry. */
   default void waited(Request.Redeem request) {}

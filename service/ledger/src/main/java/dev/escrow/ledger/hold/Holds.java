@@ -9,14 +9,15 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.HoldStatus.State;
+import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request.HoldCall;
 import dev.escrow.ledger.model.Request.Redeem;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what happens to this site's holds. A new hold gets its rights as a redemption does, by
- * {@link Redemptions}. From then on they are here, so every other call is answered in its own entry
- * and needs no other site.
+ * {@link Redemptions}. From then on they are here, so every other call is decided in its own entry.
+ * Only the answer to a close may wait, among the {@link UnheardCloses}.
  */
 public final class Holds {
   /** Every request in an entry waits for its timers. */
@@ -27,6 +28,7 @@ public final class Holds {
 
   private final LedgerContext site;
   private final HoldStore store;
+  private final UnheardCloses unheard;
   private final Holdings holdings;
   private final RequestIds ids;
   private final Redemptions redemptions;
@@ -38,12 +40,14 @@ public final class Holds {
   public Holds(
       LedgerContext site,
       HoldStore store,
+      UnheardCloses unheard,
       Holdings holdings,
       RequestIds ids,
       Redemptions redemptions,
       HoldLimits limits) {
     this.site = site;
     this.store = store;
+    this.unheard = unheard;
     this.holdings = holdings;
     this.ids = ids;
     this.redemptions = redemptions;
@@ -52,14 +56,22 @@ public final class Holds {
 
   /** Times out the holds that are due. It comes before an entry's requests. */
   public void beginEntry() {
-    store.advance(TIMERS_PER_ENTRY, this::timeOut);
+    unheard.releaseForMissingStewards();
+    store.advance(unheard.isFull() ? 0 : TIMERS_PER_ENTRY, this::timeOut);
     timers = store.timers();
   }
 
   private void timeOut(Timer timer) {
-    store.close(timer.hold(), timer.units(), HoldStatus.TIMED_OUT);
-    holdings.closeHold(timer.account(), timer.units(), null);
-    site.observer.timedOut(timer.account(), timer.hold(), timer.units());
+    close(timer.account(), timer.hold(), timer.units(), HoldStatus.TIMED_OUT, null);
+  }
+
+  private Hold close(
+      Key account, Key hold, long units, HoldStatus status, @Nullable Redeem charge) {
+    if (holdings.closeHold(account, hold, units, charge)) {
+      unheard.add(account, hold);
+    }
+    site.observer.holdClosed(account, hold, status);
+    return store.close(hold, units, status);
   }
 
   /** How long the ledger may go without an entry, for all that the timers need. */
@@ -70,6 +82,12 @@ public final class Holds {
 
   /** Decides a new hold, now or once it has its rights. */
   public void reserve(long ticket, Redeem request) {
+    if (unheard.has(request.id().key())) {
+      // An ID is not new again while answers about its last hold wait, however long that takes.
+      Answer replay = store.replay(request);
+      unheard.answer(request.id().key(), ticket, replay != null ? replay : No.UNDECIDED);
+      return;
+    }
     boolean isAtLimit =
         store.openHolds() >= limits.openAtSite()
             || holdings.openHolds(request.account()) >= limits.openInAccount();
@@ -83,7 +101,11 @@ public final class Holds {
     return timers >= limits.timers() ? No.TOO_MANY_HOLDS : null;
   }
 
-  public Answer decide(HoldCall call) {
+  public void decide(long ticket, HoldCall call) {
+    unheard.answer(call.hold(), ticket, answerTo(call));
+  }
+
+  private Answer answerTo(HoldCall call) {
     if (call.site() != site.self) {
       return site.topology.roster().isFenced(call.site()) ? No.HOLD_AT_FENCED : No.UNDECIDED;
     }
@@ -151,9 +173,11 @@ public final class Holds {
   }
 
   private Answer close(HoldCall call, Hold hold, HoldStatus status, @Nullable Redeem charge) {
+    if (unheard.isFull() && holdings.isDeclared(call.account(), hold.units())) {
+      return No.OVERLOADED;
+    }
     store.cancelTimer(hold);
-    holdings.closeHold(call.account(), hold.units(), charge);
-    return store.close(call.hold(), hold.units(), status).yes(site.self, false);
+    return close(call.account(), call.hold(), hold.units(), status, charge).yes(site.self, false);
   }
 
   private Answer extend(HoldCall call, Hold hold) {

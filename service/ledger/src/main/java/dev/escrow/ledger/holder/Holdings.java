@@ -41,6 +41,7 @@ import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,8 +85,11 @@ public final class Holdings implements Component {
   private static final int RESERVED = 12;
   private static final int OPEN_HOLDS = 13;
 
+  /** How much of RESERVED the steward has been told that it may count. It is never more. */
+  private static final int DECLARED = 14;
+
   /** The first of the {@link UnsettledColumns}. */
-  private static final int UNSETTLED = 14;
+  private static final int UNSETTLED = 15;
 
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
@@ -96,11 +100,8 @@ public final class Holdings implements Component {
   /** The account is among the {@link Deferrals} for its steward. */
   private static final int DEFERRED = 4;
 
-  /** A hold has closed since the last report. */
-  private static final int HOLD_CLOSED = 8;
-
   /** A borrower has counted the rights here without those of the open holds. */
-  private static final int COUNTED_WITH_HOLDS = 16;
+  private static final int COUNTED_WITH_HOLDS = 8;
 
   private static final Widths WIDTHS =
       Widths.inGroupsOf(UNSETTLED + UnsettledColumns.COLUMNS)
@@ -266,13 +267,26 @@ public final class Holdings implements Component {
     }
   }
 
+  /** Whether closing a hold of so many units would leave less reserved than the steward counts. */
+  public boolean isDeclared(Key account, long units) {
+    Row row = table.findOrBlank(account);
+    return row.get(RESERVED) - units < row.get(DECLARED);
+  }
+
   /**
-   * Frees a hold's rights, and spends some of them on its capture if there is one. Nothing waits
-   * for the steward, since the barrier of any later ask brings it this news.
+   * Frees a hold's rights, and spends some of them on its capture if there is one.
+   *
+   * <p>If the steward counts the hold, nobody may see the close before the steward does, or it
+   * could refuse a request by both the hold and spending that followed the close. So the freed
+   * rights go to the steward behind the news. A steward that is cut off refuses nothing until it
+   * has caught up.
+   *
+   * @return whether the close must not be told to a caller before the steward has replied
    */
-  public void closeHold(Key account, long units, Request.@Nullable Redeem capture) {
+  public boolean closeHold(Key account, Key hold, long units, Request.@Nullable Redeem capture) {
     Row row = open(account);
     check(row.get(RESERVED) >= units, "a hold frees only what was reserved");
+    boolean wasDeclared = isDeclared(account, units);
     if (has(row, COUNTED_WITH_HOLDS)) {
       lower(row, COUNTED_WITH_HOLDS);
       site.noteGivenBack(account, row.get(RESERVED)); // This covers the other open holds too.
@@ -285,20 +299,52 @@ public final class Holdings implements Component {
     }
     long freed = units - (capture == null ? 0 : capture.units());
     row.add(SPENT_LATELY, -freed);
-    raise(row, UNREPORTED | HOLD_CLOSED);
+    raise(row, UNREPORTED);
     site.leaveTrace();
     sweep.schedule();
+    if (wasDeclared) {
+      row.set(DECLARED, row.get(RESERVED));
+      return !defer(account) && announceClose(account, hold, freed);
+    }
     if (row.get(SPENT_LATELY) < 0 && !defer(account)) {
       site.noteGivenBack(account, Math.min(freed, -row.get(SPENT_LATELY)));
       understated.add(account);
     }
+    return false;
   }
 
-  /** A steward recalls only what it knows a site to hold, so more than that is reported at once. */
-  public void reportFreed() {
+  /** Returns whether the steward will reply. One at this site hears in this very entry. */
+  private boolean announceClose(Key account, Key hold, long freed) {
+    int steward = site.topology.stewardOf(account);
+    boolean isElsewhere = steward != site.self;
+    site.noteGivenBack(account, freed);
+    site.send(steward, takeReport(account, open(account), isElsewhere ? hold : null));
+    if (isElsewhere && freed > 0) {
+      site.transfer(steward, new Offer(account, debitForPool(account, freed), 0), freed);
+    }
+    return isElsewhere;
+  }
+
+  /** Lets the steward count all that is reserved here, from the next report on. */
+  private static void declare(Row row) {
+    if (row.get(DECLARED) < row.get(RESERVED)) {
+      row.set(DECLARED, row.get(RESERVED));
+      raise(row, UNREPORTED);
+    }
+  }
+
+  /**
+   * A steward recalls only what it knows a site to hold, so more than that is reported at once. If
+   * a request waits for the account, those rights go along, which saves their recall.
+   */
+  public void reportFreed(Predicate<Key> isWanted) {
     for (Key account : understated) {
-      if (table.findOrBlank(account).get(SPENT_LATELY) < 0) {
+      long uncounted = -table.findOrBlank(account).get(SPENT_LATELY);
+      if (uncounted > 0) {
         report(account);
+        if (isWanted.test(account) && site.topology.stewardOf(account) != site.self) {
+          offerBought(account, uncounted);
+        }
       }
     }
     understated.clear();
@@ -325,6 +371,9 @@ public final class Holdings implements Component {
     report(account, row); // Placement has counted this request, and must not mix it with others.
     addGrant(granter, account, request.units());
     charge(row, request);
+    if (request.isHold()) {
+      declare(row); // The steward may be counting its grant.
+    }
     if (granter == site.topology.stewardOf(account)) {
       site.streams.sendTogether(granter, List.of(takeReport(account, row), confirm));
     } else {
@@ -426,8 +475,17 @@ public final class Holdings implements Component {
     }
   }
 
-  /** The same for a caller who waits, and so needs the account's charges compared soon too. */
+  /** The same for a request that may have to be refused, for which the holds here must count. */
   public void reportAwaited(Key account) {
+    Row row = find(account);
+    if (row != null) {
+      declare(row);
+      reportPolled(account);
+    }
+  }
+
+  /** The same for a caller who waits, and so needs the account's charges compared soon too. */
+  public void reportPolled(Key account) {
     Row row = find(account);
     if (row != null) {
       report(account, row);
@@ -463,6 +521,10 @@ public final class Holdings implements Component {
   }
 
   private Report takeReport(Key account, Row row) {
+    return takeReport(account, row, null);
+  }
+
+  private Report takeReport(Key account, Row row, @Nullable Key closedHold) {
     Totals totals = totalsIn(account, row);
     var report =
         new Report(
@@ -473,10 +535,11 @@ public final class Holdings implements Component {
             row.get(REQUESTS),
             has(row, BOUGHT),
             row.get(RESERVED),
-            has(row, HOLD_CLOSED));
+            row.get(DECLARED),
+            closedHold);
     row.set(SPENT_LATELY, 0);
     row.set(REQUESTS, 0);
-    lower(row, UNREPORTED | BOUGHT | HOLD_CLOSED);
+    lower(row, UNREPORTED | BOUGHT);
     return report;
   }
 

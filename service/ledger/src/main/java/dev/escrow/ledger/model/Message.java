@@ -70,7 +70,8 @@ public sealed interface Message {
    * @param requests how many it has served from its own rights since its last report
    * @param bought whether it has sold under a minted ID since then
    * @param reserved its rights that are in open holds. They count as sent away in {@code received}
-   * @param holdClosed whether any hold has closed since its last report
+   * @param declared the part of those that the steward may count as unavailable
+   * @param closed a hold whose close has just lowered that, and waits for {@link Heard}
    */
   record Report(
       Key account,
@@ -80,7 +81,8 @@ public sealed interface Message {
       long requests,
       boolean bought,
       long reserved,
-      boolean holdClosed)
+      long declared,
+      @Nullable Key closed)
       implements About, Leisurely {
     private static final int RECEIVED = 1;
 
@@ -91,14 +93,17 @@ public sealed interface Message {
     private static final int FLAG_BITS = 3;
 
     public void encode(Encoder out) {
-      boolean hasMore = fromFenced != 0 || reserved != 0 || holdClosed;
+      boolean hasMore = fromFenced != 0 || reserved != 0 || closed != null;
       int flags = (received == 0 ? 0 : RECEIVED) | (hasMore ? MORE : 0) | (bought ? BOUGHT : 0);
       totals.encode(out.count(requests << FLAG_BITS | flags));
       if (received != 0) {
         out.anySigned(received);
       }
       if (hasMore) {
-        out.anySigned(fromFenced).count(reserved).flag(holdClosed);
+        out.anySigned(fromFenced).count(reserved).count(declared).flag(closed != null);
+        if (closed != null) {
+          closed.encode(out);
+        }
       }
     }
 
@@ -113,7 +118,8 @@ public sealed interface Message {
           head >> FLAG_BITS,
           (head & BOUGHT) != 0,
           hasMore ? in.count() : 0,
-          hasMore && in.flag());
+          hasMore ? in.count() : 0,
+          hasMore && in.flag() ? Key.decode(in) : null);
     }
   }
 

@@ -181,7 +181,7 @@ public final class Reads implements Component {
   public void onPoll(int from, Poll poll, boolean undecided) {
     Key account = poll.account();
     if (poll.id() == null) {
-      holdings.reportAwaited(account);
+      holdings.reportPolled(account);
     }
     site.send(
         from,

@@ -67,6 +67,14 @@ public final class BarrierWaits {
     await(stewardsBarrierOf(batch), batch);
   }
 
+  /** Holds that were made after a member passed can leave a claim neither payable nor refusable. */
+  void askForDeclarations(Book book) {
+    int members = book.undeclaredAt() & site.uncutSites();
+    if (members != 0) {
+      barriers.request(book.account, members);
+    }
+  }
+
   /** The batch needs a new barrier from this steward, since a site may have joined. */
   void forgetStewardsBarrier(AskBatch batch) {
     stopAwaiting(stewardsBarrierOf(batch), batch);

@@ -54,7 +54,8 @@ public final class Book {
   private static final int FROM_FENCED = 5;
 
   private static final int IN_HOLDS = 6;
-  private static final int UNSETTLED = 7;
+  private static final int DECLARED = 7;
+  private static final int UNSETTLED = 8;
 
   private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
 
@@ -217,6 +218,7 @@ public final class Book {
     setOut(holder, report.totals().unspent() + report.received() + get(LENT, holder));
     set(FROM_FENCED, holder, report.fromFenced());
     set(IN_HOLDS, holder, report.reserved());
+    set(DECLARED, holder, report.declared());
   }
 
   private void setOut(int holder, long units) {
@@ -288,9 +290,22 @@ public final class Book {
     return get(IN_HOLDS, holder);
   }
 
-  /** The remainder, less what is in the members' holds. */
+  /**
+   * The part of those that counts, since the site will tell no caller of their close before this
+   * steward.
+   */
+  public long declared(int holder) {
+    return get(DECLARED, holder);
+  }
+
+  /** The members that have more in holds than they have declared, a bit each. */
+  int undeclaredAt() {
+    return (int) sum(members(), at -> inHolds(at) > declared(at) ? 1L << at : 0);
+  }
+
+  /** The remainder, less the members' declared holds. */
   public long available() {
-    return remainder() - sum(members(), this::inHolds);
+    return remainder() - sum(members(), this::declared);
   }
 
   /** What is available, and all that duplicates could add to it. Claims are yet to be taken off. */

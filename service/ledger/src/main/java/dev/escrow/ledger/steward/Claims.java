@@ -113,12 +113,6 @@ public final class Claims implements Component {
     }
   }
 
-  void dropPastCeilings(Key account) {
-    ClaimQueue line = lines.get(account);
-    if (line != null) {
-      line.pastCeilings.clear();
-    }
-  }
 
   @Nullable Claim of(int asker, long ticket) {
     return byAsker.get(new Asker(asker, ticket));

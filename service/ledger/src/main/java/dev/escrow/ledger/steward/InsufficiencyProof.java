@@ -33,9 +33,9 @@ import dev.escrow.ledger.model.Units;
  * acknowledged, since a seller waits for the steward. One that did not, in a cut, says so as it
  * passes, and earlier ceilings then count for nothing.
  *
- * <p>The ceiling leaves out the rights in holds. Each member has reported those since the claim's
- * barrier, so every hold that counts was open at some moment of the call. A report that a hold has
- * closed drops the past ceilings, which may have counted that hold or its grant.
+ * <p>The ceiling leaves out the holds that members have declared. The close of such a hold waits
+ * for the steward as a purchase does, so it has no effect that a caller can see while it is
+ * counted.
  */
 public final class InsufficiencyProof {
   private final LedgerContext site;

@@ -9,6 +9,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Ask;
 import dev.escrow.ledger.model.Message.Bound;
 import dev.escrow.ledger.model.Message.Confirm;
+import dev.escrow.ledger.model.Message.Heard;
 import dev.escrow.ledger.model.Message.Passed;
 import dev.escrow.ledger.model.Message.Report;
 import dev.escrow.ledger.model.Message.Return;
@@ -74,8 +75,11 @@ public final class Steward implements Component {
 
   public void onReport(int from, Report report) {
     books.onReport(from, report);
-    if (report.holdClosed()) {
-      claims.dropPastCeilings(report.account());
+    if (report.closed() != null) {
+      site.send(from, new Heard(report.closed()));
+    }
+    if (report.reserved() > report.declared() && claims.lines.containsKey(report.account())) {
+      claims.barrierWaits.askForDeclarations(books.read(report.account()));
     }
   }
 
@@ -86,6 +90,7 @@ public final class Steward implements Component {
       placement.asked(book, from, ask.units());
     }
     claims.onAsk(book, from, ask);
+    claims.barrierWaits.askForDeclarations(book);
   }
 
   public void onPassed(int member, Passed reply) {

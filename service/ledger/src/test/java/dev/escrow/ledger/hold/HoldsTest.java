@@ -66,9 +66,12 @@ class HoldsTest {
     return sites.settle(site, Redeem.hold(ACME, id, units, seconds));
   }
 
-  /** No message is delivered, so the answer has needed no other site. */
   private @Nullable Answer call(int site, RequestId id, Action action, long amount) {
-    return sites.send(site, new HoldCall(ACME, id, site, action, amount)).answer;
+    return sites.settle(site, new HoldCall(ACME, id, site, action, amount));
+  }
+
+  private Pending send(int site, Action action, long amount) {
+    return sites.send(site, new HoldCall(ACME, JOB, site, action, amount));
   }
 
   private @Nullable Answer redeem(int site, RequestId id, long units) {
@@ -150,18 +153,43 @@ class HoldsTest {
   }
 
   @Test
-  void aReleaseCountsForALaterRequestThoughTheStewardHasYetToHearOfIt() {
+  void aCloseNeedsNoOtherSiteUnlessTheAccountHasRunShort() {
+    hold(EAST, JOB, 100, 60);
+    assertBalance(100, 100);
+
+    assertThat(send(EAST, CAPTURE, 30).isYes()).isTrue();
+    assertThat(sites.ledger(EAST).held(ACME)).isEqualTo(70);
+  }
+
+  @Test
+  void nobodySeesTheCloseOfAHoldThatTheStewardCountsBeforeTheStewardDoes() {
     hold(EAST, JOB, 100, 60);
     assertThat(redeem(WEST, own("early"), 1)).isEqualTo(No.INSUFFICIENT);
-    call(EAST, JOB, RELEASE, 0);
 
-    Pending later = sites.send(WEST, new Redeem(ACME, sites.minted("later", WEST), 100));
-    sites.deliver(WEST, STEWARD, Lane.URGENT);
-    sites.deliver(STEWARD, WEST, Lane.URGENT);
-    assertThat(later.answer).isNull();
+    List<Pending> calls =
+        List.of(
+            send(EAST, RELEASE, 0),
+            send(EAST, READ, 0),
+            sites.send(EAST, Redeem.hold(ACME, JOB, 100, 60)),
+            sites.send(EAST, new Redeem(ACME, own("next"), 100)));
+    sites.reload(EAST);
+    assertThat(calls).allMatch(call -> call.answer == null);
     sites.runUntilQuiet();
 
-    assertThat(later.isYes()).isTrue();
+    assertThat(calls).allMatch(Pending::isYes);
+  }
+
+  @Test
+  void aCloseStopsWaitingForAStewardThatIsCutOff() {
+    hold(EAST, JOB, 100, 60);
+    redeem(WEST, own("early"), 1);
+    Pending capture = send(EAST, CAPTURE, 30);
+
+    sites.isolate(STEWARD);
+
+    assertThat(capture.isYes()).isTrue();
+    sites.heal();
+    assertBalance(70, 0);
   }
 
   @Test
@@ -194,6 +222,7 @@ class HoldsTest {
 
   @Test
   void aKeptCutOffEndsWhenASiteInReachReleasesEnough() {
+    sites.elapse(10_000); // No refusal is kept that is as old as a top-up.
     hold(EAST, JOB, 100, 60);
     sites.isolate(STEWARD);
     sites.runUntilQuiet();
@@ -239,7 +268,7 @@ class HoldsTest {
     hold(WEST, JOB, 50, 60);
     sites.send(WEST, new Redeem(ACME, JOB, 30));
 
-    assertThat(call(WEST, JOB, CAPTURE, 30)).isEqualTo(No.UNDECIDED);
+    assertThat(send(WEST, CAPTURE, 30).answer).isEqualTo(No.UNDECIDED);
     sites.runUntilQuiet();
 
     assertThat(call(WEST, JOB, CAPTURE, 30)).isInstanceOf(Yes.class);
@@ -250,7 +279,7 @@ class HoldsTest {
   void aHoldThatWaitsForRightsIsNotCalledUnknown() {
     sites.send(WEST, Redeem.hold(ACME, JOB, 50, 60));
 
-    assertThat(call(WEST, JOB, RELEASE, 0)).isEqualTo(No.UNDECIDED);
+    assertThat(send(WEST, RELEASE, 0).answer).isEqualTo(No.UNDECIDED);
   }
 
   @Test
