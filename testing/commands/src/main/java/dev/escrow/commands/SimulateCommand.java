@@ -53,7 +53,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--seeds",
       paramLabel = "N",
-      description = "Run this many seeds, each without and then with operations.")
+      description = "Run this many seeds, each plain, with operations and with holds.")
   @Nullable Integer seeds;
 
   // Selects the scenarios that found the faults in journal/operations-in-the-seeds.md. The time
@@ -64,6 +64,14 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--operations",
       description = "Run only the scenarios in which sites are fenced or added, or members change.")
   boolean operations;
+
+  // Selects the scenarios of journal/holds.md, which saves two thirds of the time. It is off
+  // because
+  // --seeds then runs every kind. Turn it on to replay such a failure with --seed, or after a
+  // change
+  // to holds.
+  @Option(names = "--holds", description = "Run only the scenarios in which jobs use holds.")
+  boolean holds;
 
   @Option(names = "--from", paramLabel = "S", description = "The first of those seeds.")
   long firstSeed = 1;
@@ -148,16 +156,27 @@ final class SimulateCommand implements Callable<Integer> {
     if (workloadFile != null) {
       passed = run(scenarioOf(WorkloadFile.read(workloadFile)), System.err::println);
     } else if (seed != null) {
-      Scenario scenario =
-          (operations ? randomScenarios().withOperations() : randomScenarios()).scenario(seed);
+      Scenario scenario = randomScenarios().of(families().getFirst()).scenario(seed);
       System.out.println(scenario.describe());
       passed = run(scenario, line -> {});
     } else {
       int count = Objects.requireNonNull(seeds);
-      passed = operations || runSeeds(randomScenarios(), count);
-      passed &= runSeeds(randomScenarios().withOperations(), count);
+      passed = true;
+      for (Seeds.Family family : families()) {
+        passed &= runSeeds(randomScenarios().of(family), count);
+      }
     }
     return passed ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private List<Seeds.Family> families() {
+    if (operations && holds) {
+      throw new IllegalArgumentException("give at most one of --operations and --holds");
+    }
+    if (operations || holds) {
+      return List.of(operations ? Seeds.Family.OPERATIONS : Seeds.Family.HOLDS);
+    }
+    return List.of(Seeds.Family.values());
   }
 
   private Scenario scenarioOf(Workload file) {
@@ -216,7 +235,7 @@ final class SimulateCommand implements Callable<Integer> {
     System.out.printf(
         "%d seeds%s in %.0f s: %d failed, %d more had a late answer, %d one that is no proven limit%n",
         count,
-        scenarios.operations() ? " with operations" : "",
+        scenarios.family() == Seeds.Family.PLAIN ? "" : " with " + scenarios.family().text(),
         (System.nanoTime() - startNanos) / 1e9,
         failed,
         count(Seeds.Verdict.LATE, results),

@@ -79,6 +79,7 @@ public record Excerpt(int seconds, int maxAccounts, Optional<Stream.IdForm> ids)
         stream.units(),
         ids.orElse(stream.id()),
         stream.thenRedeemAt(),
-        stream.repeats());
+        stream.repeats(),
+        stream.holds());
   }
 }

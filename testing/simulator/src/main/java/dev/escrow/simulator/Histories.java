@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,10 +72,19 @@ final class Histories {
 
   /** The account's rights at the sites whose bits are set. */
   long held(Key account, long siteBits) {
+    return sum(siteBits, ledger -> ledger.held(account));
+  }
+
+  /** The same without those in holds. */
+  long free(Key account, long siteBits) {
+    return sum(siteBits, ledger -> ledger.held(account) - ledger.reserved(account));
+  }
+
+  private long sum(long siteBits, ToLongFunction<Ledger> rights) {
     long held = 0;
     for (int site = 0; site < sites.size(); site++) {
       Ledger ledger = latest(site);
-      if (ledger != null && (siteBits >> site & 1) != 0) held += ledger.held(account);
+      if (ledger != null && (siteBits >> site & 1) != 0) held += rights.applyAsLong(ledger);
     }
     return held;
   }

@@ -97,7 +97,8 @@ final class Insights implements Figures, Histories.Reader {
 
   /** Tells the checks which sites an attempt needed, before its end is judged. */
   void noteNeeds(Attempt attempt, long tookNanos, @Nullable Reply reply) {
-    boolean promptYes = reply instanceof Reply.Yes && tookNanos < PROMPT_NANOS;
+    boolean promptYes =
+        (reply instanceof Reply.Yes || reply instanceof Reply.Hold) && tookNanos < PROMPT_NANOS;
     if (promptYes
         || !(translator.prepare(attempt.call())
             instanceof Submission.Valid(Request request, _, _))) {
@@ -111,7 +112,7 @@ final class Insights implements Figures, Histories.Reader {
         && counting
         && !waitingIds.contains(redeem.id().key())) {
       long decider = 1L << redeem.decidedBy(topology, attempt.site());
-      boolean covered = histories.held(redeem.account(), decider) >= redeem.units();
+      boolean covered = histories.free(redeem.account(), decider) >= redeem.units();
       if (covered || reply instanceof Reply.Yes) attempt.markNeededNoRights();
     }
   }
@@ -124,7 +125,7 @@ final class Insights implements Figures, Histories.Reader {
     if (reply instanceof Reply.Problem problem && problem.code() == Code.CUT_OFF) {
       int account = attempt.request().account();
       long inReach = ~timeline.latest().outOfReach(attempt.site());
-      if (histories.held(keys[account], inReach) >= attempt.call().units()) {
+      if (histories.free(keys[account], inReach) >= attempt.call().units()) {
         needlessCutOffs[accounts.groupOf(account)]++;
       }
     }
@@ -138,7 +139,8 @@ final class Insights implements Figures, Histories.Reader {
     boolean waited =
         request instanceof Request.Redeem redeem
             ? waitingIds.remove(redeem.id().key())
-            : topology.stewardOf(request.account()) != attempt.site();
+            : !(request instanceof Request.HoldCall)
+                && topology.stewardOf(request.account()) != attempt.site();
     return waited || request.decidedBy(topology, attempt.site()) != attempt.site();
   }
 

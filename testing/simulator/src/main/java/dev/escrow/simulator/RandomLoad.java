@@ -45,6 +45,20 @@ final class RandomLoad {
     dice.someOf(kinds, dice.between(1, 4)).forEach(Runnable::run);
   }
 
+  /** Has some or all jobs of each stream use holds, of which some outlast their timeouts. */
+  void addHolds() {
+    streams.replaceAll(stream -> stream.op() == Op.REDEEM ? stream.withHolds(holds()) : stream);
+  }
+
+  private Stream.Holds holds() {
+    return new Stream.Holds(
+        dice.chance(0.3) ? 1 : dice.scale(0.1, 0.9),
+        dice.chance(0.5) ? Dist.constant(0) : Dist.between(1, dice.between(1, 20)),
+        Dist.between(1, (long) dice.scale(10, 5_000)),
+        dice.oneOf(List.of(1, 2, 3, 3_600)),
+        dice.scale(0.05, 0.7));
+  }
+
   /** Demand a little above a trickle of small purchases. */
   private void nearEmpty() {
     addGroup("near-empty", dice.between(1, 6), Dist.between(1, 30));

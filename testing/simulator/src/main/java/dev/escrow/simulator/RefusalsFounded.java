@@ -98,7 +98,9 @@ final class RefusalsFounded implements Histories.Reader {
   private void begin(Request request, long earliestNanos) {
     Account account = watched.get(request.account());
     if (account == null) return;
-    if (request instanceof Request.Purchase purchase) {
+    if (request instanceof Request.Redeem redeem && redeem.isHold()) {
+      watched.remove(redeem.account()); // The contract's check knows which holds may count.
+    } else if (request instanceof Request.Purchase purchase) {
       account.unacknowledgedUnits += purchase.units();
       account.boughtUnits += purchase.units();
     } else if (request instanceof Request.Redeem) {

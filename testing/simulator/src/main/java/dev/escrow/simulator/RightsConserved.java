@@ -104,6 +104,11 @@ final class RightsConserved implements Histories.Reader {
           && verdict.answer() instanceof Answer.Yes) {
         count(redeem);
       }
+      if (verdict.request() instanceof Request.HoldCall call
+          && call.action() == Request.HoldCall.Action.CAPTURE
+          && verdict.answer() instanceof Answer.Yes) {
+        count(new Request.Redeem(call.account(), call.redemption(), call.amount()));
+      }
     }
     chapter.verdicts().forEach(verdict -> checkBound(verdict.request().account()));
     for (Chapter.Transfer transfer : chapter.transfers()) {
@@ -168,7 +173,8 @@ final class RightsConserved implements Histories.Reader {
   private void count(Request.Redeem redeem) {
     Account account = watched.get(redeem.account());
     if (account == null) return;
-    long more = redeem.units() - account.costs.getOrDefault(redeem.id().key(), 0L);
+    long more =
+        (redeem.isHold() ? 0 : redeem.units()) - account.costs.getOrDefault(redeem.id().key(), 0L);
     if (more > 0) {
       account.costs.put(redeem.id().key(), redeem.units());
       account.cost += more;

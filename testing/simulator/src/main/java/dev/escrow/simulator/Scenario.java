@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -57,6 +58,16 @@ public record Scenario(
 
   /** A random cluster on some of the network's sites, with a random load and random faults. */
   public static Scenario random(long seed, Wan network, Placement placement) {
+    return random(seed, network, placement, _ -> {});
+  }
+
+  /** The same, with holds in the load. */
+  public static Scenario randomWithHolds(long seed, Wan network, Placement placement) {
+    return random(seed, network, placement, RandomLoad::addHolds);
+  }
+
+  private static Scenario random(
+      long seed, Wan network, Placement placement, Consumer<RandomLoad> amend) {
     var dice = new Dice(new SplittableRandom(seed));
     int most = network.size();
     int sites = dice.between(2, dice.chance(0.8) ? Math.min(5, most) : most);
@@ -64,6 +75,7 @@ public record Scenario(
     List<Integer> nodes = randomNodeCounts(dice, sites);
     double durationS = dice.between(6, 16);
     var load = new RandomLoad(dice, sites, durationS);
+    amend.accept(load);
     var faults = new RandomFaults(dice, nodes, topology(wan, sites).stewards(), durationS);
     return random(seed, dice, wan, nodes, load, faults, List.of(), placement);
   }

@@ -5,6 +5,7 @@ import dev.escrow.workload.check.Cause;
 import dev.escrow.workload.check.Findings;
 import dev.escrow.workload.model.Wan;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -17,13 +18,24 @@ import java.util.stream.LongStream;
  * <p>Any wrong answer fails a seed, and so does a late one with no {@link Cause}. Other late ones
  * are counted by cause, since under some faults no service could be on time.
  *
- * @param operations whether the scenarios are those with {@link Operation}s; each seed has one
- *     scenario with them and one without
+ * @param family each seed has one scenario in each
  */
 public record Seeds(
-    Wan network, String policy, boolean udpBlocked, MachineKind machine, boolean operations) {
+    Wan network, String policy, boolean udpBlocked, MachineKind machine, Family family) {
   /** In a range, one seed in so many is run twice to see that it does the same. */
   private static final int REPEAT_ONE_IN = 16;
+
+  /** What a scenario has besides redemptions, purchases and faults. */
+  public enum Family {
+    PLAIN,
+    /** See {@link Operation}. */
+    OPERATIONS,
+    HOLDS;
+
+    public String text() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   public enum Verdict {
     CLEAN,
@@ -50,23 +62,29 @@ public record Seeds(
   }
 
   public Seeds(Wan network, String policy, boolean udpBlocked) {
-    this(network, policy, udpBlocked, MachineKind.INSTANT, false);
+    this(network, policy, udpBlocked, MachineKind.INSTANT, Family.PLAIN);
   }
 
   public Seeds withMachine(MachineKind kind) {
-    return new Seeds(network, policy, udpBlocked, kind, operations);
+    return new Seeds(network, policy, udpBlocked, kind, family);
   }
 
   public Seeds withOperations() {
-    return new Seeds(network, policy, udpBlocked, machine, true);
+    return of(Family.OPERATIONS);
+  }
+
+  public Seeds of(Family other) {
+    return new Seeds(network, policy, udpBlocked, machine, other);
   }
 
   public Scenario scenario(long seed) {
     Placement placement = Policies.named(policy);
     Scenario scenario =
-        operations
-            ? Scenario.randomWithOperations(seed, network, placement)
-            : Scenario.random(seed, network, placement);
+        switch (family) {
+          case PLAIN -> Scenario.random(seed, network, placement);
+          case OPERATIONS -> Scenario.randomWithOperations(seed, network, placement);
+          case HOLDS -> Scenario.randomWithHolds(seed, network, placement);
+        };
     return scenario.withUdpBlocked(udpBlocked).withMachine(machine);
   }
 
@@ -120,7 +138,7 @@ public record Seeds(
     String command =
         "./escrow simulate --seed "
             + seed
-            + (operations ? " --operations" : "")
+            + (family == Family.PLAIN ? "" : " --" + family.text())
             + (udpBlocked ? " --block-udp" : "")
             + (machine == MachineKind.INSTANT ? "" : " --machine " + machine);
     return policy.equals(Policies.SHIPPED) ? command : command + " --policy " + policy;

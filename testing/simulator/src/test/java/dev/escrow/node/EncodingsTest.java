@@ -46,7 +46,7 @@ class EncodingsTest {
     "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, 82b944f3",
     "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, d9a3c0e5",
     "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.VERSION, 8b4bec5f",
-    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, 885b4a81",
+    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, 8a2199a2",
     "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.VERSION, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, 85b6f359",
     "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",

@@ -113,7 +113,6 @@ public final class Claims implements Component {
     }
   }
 
-
   @Nullable Claim of(int asker, long ticket) {
     return byAsker.get(new Asker(asker, ticket));
   }

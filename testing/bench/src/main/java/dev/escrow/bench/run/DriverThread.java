@@ -143,7 +143,7 @@ final class DriverThread implements AutoCloseable {
 
     @Override
     public void answered(int node, Reply reply) {
-      if (reply instanceof Reply.Yes) {
+      if (reply instanceof Reply.Yes || reply instanceof Reply.Hold) {
         silences.get(attempt.site()).heardYes(System.nanoTime());
       }
       end(node, reply);

@@ -2,6 +2,7 @@ package dev.escrow.bench.run;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.faults.Timeline;
@@ -63,10 +64,21 @@ final class DryRun {
 
   private Reply replyTo(Attempt attempt) {
     Call call = attempt.call();
+    if (attempt.request().isAboutHold()) {
+      return replyAboutHold(call);
+    }
     return switch (call.kind() == Call.Kind.REDEEM ? ++redemptions % 100 : 0) {
       case 1 -> new Reply.Problem(Code.UNAVAILABLE, "");
       case 2 -> new Reply.Problem(Code.INSUFFICIENT, "");
       default -> new Reply.Yes(call.units(), workload.wan().sites().get(attempt.site()), false);
+    };
+  }
+
+  private static Reply replyAboutHold(Call call) {
+    return switch (call.kind()) {
+      case HOLD -> new Reply.Hold("", call.units(), HoldState.OPEN, 0, false);
+      case CAPTURE -> new Reply.Hold("", call.units(), HoldState.CAPTURED, call.units(), false);
+      default -> new Reply.Hold("", 1, HoldState.RELEASED, 0, false);
     };
   }
 }

@@ -27,7 +27,7 @@ public class Attempt {
   /** Null while pending, and after a timeout. */
   @Nullable Reply reply;
 
-  /** The account's acknowledged purchases when this was sent. */
+  /** The account's acknowledged purchases when this was sent, and what its holds had freed. */
   long boughtWhenSent;
 
   /** Whether its {@code unavailable} was put down to rights being fetched. */
@@ -97,7 +97,7 @@ public class Attempt {
   }
 
   public final boolean isYes() {
-    return reply instanceof Reply.Yes;
+    return reply instanceof Reply.Yes || reply instanceof Reply.Hold;
   }
 
   public final boolean got(Code code) {
@@ -105,7 +105,7 @@ public class Attempt {
   }
 
   public final boolean isRefusal() {
-    return got(Code.INSUFFICIENT) || got(Code.CUT_OFF) || got(Code.ID_REUSED);
+    return got(Code.INSUFFICIENT) || got(Code.CUT_OFF) || got(Code.ID_REUSED) || got(Code.CLOSED);
   }
 
   /** Whether it ended in a yes or a refusal. */

@@ -8,7 +8,9 @@ final class Books {
   private static final int OFFERED = 0;
   private static final int BOUGHT = 1;
   private static final int REDEEMED = 2;
-  private static final int COLUMNS = 3;
+  private static final int SET_ASIDE = 3;
+  private static final int FREED = 4;
+  private static final int COLUMNS = 5;
 
   private final long[] cells;
   private final int shards;
@@ -30,6 +32,25 @@ final class Books {
 
   long redeemed(int account) {
     return cells[row(account) + REDEEMED];
+  }
+
+  /** All that holds have ever reserved, less what their captures have redeemed. */
+  long setAside(int account) {
+    return cells[row(account) + SET_ASIDE];
+  }
+
+  /** The part of that which closed holds have given back. */
+  long freed(int account) {
+    return cells[row(account) + FREED];
+  }
+
+  void reserve(int account, long units) {
+    cells[row(account) + SET_ASIDE] += units;
+  }
+
+  void close(int account, long reserved, long captured) {
+    cells[row(account) + SET_ASIDE] -= captured;
+    cells[row(account) + FREED] += reserved - captured;
   }
 
   void ask(Request request, long units) {

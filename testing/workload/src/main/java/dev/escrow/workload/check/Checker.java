@@ -30,6 +30,7 @@ public final class Checker {
   private final EnoughRights enoughRights;
   private final WrongRefusal wrongRefusal;
   private final Late late;
+  private final HoldAnswers holdAnswers;
   private final Unsettled unsettled;
 
   /** A checker for one of every {@code shards} consecutive accounts. */
@@ -45,6 +46,7 @@ public final class Checker {
     enoughBalance = new EnoughBalance(workload.sites(), books, past, verdicts);
     enoughRights = new EnoughRights(workload, past, verdicts);
     wrongRefusal = new WrongRefusal(past, verdicts, enoughBalance, enoughRights);
+    holdAnswers = new HoldAnswers(books, verdicts, overspent, enoughBalance, wrongRefusal);
     late = new Late(past, verdicts);
     unsettled = new Unsettled(verdicts);
   }
@@ -52,13 +54,17 @@ public final class Checker {
   public void sent(Attempt attempt, long nowNanos) {
     Request request = attempt.request;
     attempt.sentNanos = nowNanos;
-    attempt.boughtWhenSent = books.bought(request.account);
+    attempt.boughtWhenSent = books.bought(request.account) + books.freed(request.account);
     attempt.previous = request.latest;
     request.latest = attempt;
-    books.ask(request, attempt.call().units());
+    if (request.isAboutHold()) {
+      enoughRights.holding(request.account);
+    } else {
+      books.ask(request, attempt.call().units());
+    }
     if (request.isPurchase()) {
       enoughRights.buying(attempt, nowNanos);
-    } else if (attempt.isWrite()) {
+    } else if (attempt.isWrite() && request.hold == null) {
       races.sent(attempt);
     }
   }
@@ -70,7 +76,12 @@ public final class Checker {
     }
     attempt.reply = reply instanceof Reply.Problem problem ? retries.shared(problem) : reply;
     attempt.endedNanos = nowNanos;
-    if (attempt.isWrite()) {
+    if (attempt.request.isAboutHold()) {
+      holdAnswers.ended(attempt);
+      if (attempt.request.hold == null && !attempt.isYes() && attempt.mayCount()) {
+        races.undecided(attempt);
+      }
+    } else if (attempt.isWrite()) {
       written(attempt);
       RepeatedRetries.shorten(attempt);
     } else if (attempt.call().kind() == Call.Kind.LOOKUP) {

@@ -11,6 +11,8 @@ import java.util.List;
  * Finds {@code insufficient} for N although the purchases acknowledged before it was sent, less
  * every other charged request sent before it returned, are at least N.
  *
+ * <p>A hold counts as a charge of all its units, and what its close frees counts as a purchase.
+ *
  * <p>Most refusals are cleared at once by the charges already known. The rest become {@link
  * Suspects}, since requests still pending may yet turn out charged, and are judged when the run
  * ends.
@@ -60,7 +62,11 @@ final class EnoughBalance {
 
   void refused(Attempt refusal) {
     Request request = refusal.request;
-    long others = books.redeemed(request.account) - request.countedUnits - unheardCharges(refusal);
+    long others =
+        books.redeemed(request.account)
+            + books.setAside(request.account)
+            - request.countedUnits
+            - unheardCharges(refusal);
     long spare = refusal.boughtWhenSent - others - refusal.call().units();
     if (spare >= 0) {
       suspected.set(request.account);

@@ -4,6 +4,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.workload.model.Workload;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ final class EnoughRights {
   private final Past past;
   private final Verdicts verdicts;
   private Long2ObjectMap<Watch> watches = new Long2ObjectOpenHashMap<>();
+
+  /** A site gains rights unseen whenever a hold times out. */
+  private final BitSet accountsWithHolds = new BitSet();
+
   private long shapeNanos = Stretch.NEVER;
 
   EnoughRights(Workload workload, Past past, Verdicts verdicts) {
@@ -45,6 +50,10 @@ final class EnoughRights {
       watch.refusal = null;
       watch.buyingUntilNanos = Math.max(watch.buyingUntilNanos, purchase.sentNanos + timeoutNanos);
     }
+  }
+
+  void holding(int account) {
+    accountsWithHolds.set(account);
   }
 
   void refused(Attempt refusal) {
@@ -81,7 +90,10 @@ final class EnoughRights {
 
   private void reveal(Attempt attempt, long units, boolean spent) {
     Watch watch = isAlone(attempt, attempt.endedNanos) ? watches.get(key(attempt)) : null;
-    if (watch == null || watch.refusal == null || !watch.refusal.endedBefore(attempt)) {
+    if (watch == null
+        || accountsWithHolds.get(attempt.request.account)
+        || watch.refusal == null
+        || !watch.refusal.endedBefore(attempt)) {
       return;
     }
     watch.unproven -= spent ? units : 0;

@@ -19,6 +19,9 @@ public class Request {
   final int mintedAt;
   final Call call;
 
+  /** For a capture or a release, the request that made its hold. */
+  @Nullable Request hold;
+
   @Nullable Attempt latest;
 
   /** The largest amount that it is known to count for. */
@@ -31,13 +34,23 @@ public class Request {
    * Starts the history of an ID.
    *
    * @param call the purchase or redemption as first sent
-   * @param mintedAt the site that the ID names, or {@link #OWN_ID}
+   * @param mintedAt the site that the ID names or that keeps the hold, or {@link #OWN_ID}
    */
   public Request(int account, int group, int mintedAt, Call call) {
     this.account = account;
     this.group = group;
     this.mintedAt = mintedAt;
     this.call = call;
+  }
+
+  /** Makes this the capture or the release of that hold. */
+  public final void closes(Request madeBy) {
+    hold = madeBy;
+  }
+
+  /** Whether it makes, captures or releases a hold. */
+  public final boolean isAboutHold() {
+    return call.kind() == Call.Kind.HOLD || call.namesSite();
   }
 
   public final int account() {

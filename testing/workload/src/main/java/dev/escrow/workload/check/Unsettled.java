@@ -34,6 +34,8 @@ final class Unsettled {
       fail(read, "held plus redeemed differs from purchased");
     } else if (balance.held().values().stream().anyMatch(units -> units < 0)) {
       fail(read, "a site holds less than nothing");
+    } else if (balance.reserved() != 0) {
+      fail(read, "units are reserved though every hold was closed or refused");
     }
   }
 

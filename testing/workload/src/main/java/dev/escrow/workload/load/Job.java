@@ -32,7 +32,13 @@ final class Job extends Request {
   boolean waitedOnWan;
 
   Job(Stream stream, Place place, int account, int site, long dueNanos, Call call) {
-    super(account, stream.group(), stream.id() == Stream.IdForm.MINTED ? site : OWN_ID, call);
+    super(
+        account,
+        stream.group(),
+        stream.id() == Stream.IdForm.MINTED || call.kind() == Call.Kind.HOLD || call.namesSite()
+            ? site
+            : OWN_ID,
+        call);
     this.stream = stream;
     this.place = place;
     this.site = site;
@@ -42,6 +48,16 @@ final class Job extends Request {
   /** Whether this is the redemption that {@code then_redeem_at} adds to a purchase. */
   boolean followsPurchase() {
     return stream.op() == Stream.Op.BUY && !isPurchase();
+  }
+
+  /** Whether a yes for it is a charge. */
+  boolean charges() {
+    return call().kind() == Call.Kind.REDEEM || call().kind() == Call.Kind.CAPTURE;
+  }
+
+  /** A request that takes the same job on from that time. */
+  Job followedBy(Call next, long nextDueNanos) {
+    return new Job(stream, place, account(), site, nextDueNanos, next);
   }
 
   int firstNode() {

@@ -66,7 +66,7 @@ final class Keepsakes {
   void finished(Job job) {
     if (!job.doubtfulUnits().isEmpty()) {
       doubts.add(job);
-    } else if (!job.hadYes && !job.isPurchase()) {
+    } else if (!job.hadYes && !job.isPurchase() && !job.isAboutHold()) {
       refusals.offer(job);
     }
   }

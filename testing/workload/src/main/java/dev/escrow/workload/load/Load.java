@@ -27,6 +27,9 @@ final class Load {
   /** Probes are not part of the workload, so they stay too rare to be felt. */
   private static final long PROBE_GAP_NANOS = 100_000_000;
 
+  /** The first argument of the draws about a job's hold, in {@code FORMAT.md}. */
+  private static final int HOLD_DRAWS = 13;
+
   private final Workload workload;
   private final Accounts accounts;
   private final Dispatcher dispatcher;
@@ -83,13 +86,60 @@ final class Load {
       long requestHash = place.hash(workload.seed(), 6);
       long units = stream.units().draw(uniform(requestHash, 0));
       Call call = new Call(kind, account, ids.of(arrival, j, site, requestHash), units);
-      Job job = new Job(stream, place, arrival.account(), site, arrival.dueNanos(), call);
-      planRepeats(job);
+      Job job =
+          new Job(
+              stream,
+              place,
+              arrival.account(),
+              site,
+              arrival.dueNanos(),
+              holdOr(call, stream, place));
+      if (!job.isAboutHold()) {
+        planRepeats(job);
+      }
       start(job);
     }
     stoppedNanos = Math.max(stoppedNanos, dispatcher.loadTime());
     arrival.next();
     findSoonest();
+  }
+
+  /** The hold with which the job begins, or its redemption if it has none. */
+  private Call holdOr(Call call, Stream stream, Job.Place place) {
+    Stream.Holds holds = stream.holds();
+    if (holds == null) {
+      return call;
+    }
+    long draws = place.hash(workload.seed(), HOLD_DRAWS);
+    long units = call.units() + holds.spareUnits().draw(uniform(draws, 1));
+    return uniform(draws, 0) < holds.p()
+        ? Call.hold(call.account(), call.id(), units, holds.timeoutS())
+        : call;
+  }
+
+  /** Captures or releases the hold when its job ends, which is with the load at the latest. */
+  private void planClose(Job hold) {
+    Stream.Holds holds = Objects.requireNonNull(hold.stream.holds());
+    long draws = hold.place.hash(workload.seed(), HOLD_DRAWS);
+    String account = hold.call().account();
+    String site = workload.wan().sites().get(hold.site);
+    long cost = hold.call().units() - holds.spareUnits().draw(uniform(draws, 1));
+    Call call =
+        uniform(draws, 3) < holds.releaseP()
+            ? Call.release(account, site, hold.call().id())
+            : Call.capture(account, site, hold.call().id(), cost);
+    long nowNanos = dispatcher.loadTime();
+    long jobNanos = holds.jobMs().draw(uniform(draws, 2)) * 1_000_000;
+    long delayNanos = Math.max(0, Math.min(jobNanos, durationNanos - nowNanos));
+    Job close = hold.followedBy(call, nowNanos + delayNanos);
+    close.closes(hold);
+    hold.unfinished++;
+    dispatcher.after(
+        delayNanos,
+        () -> {
+          start(close);
+          finish(hold);
+        });
   }
 
   private void findSoonest() {
@@ -194,10 +244,18 @@ final class Load {
     if (attempt.isYes() && !job.hadYes) {
       job.hadYes = true;
       keepsakes.yes(attempt);
+      if (job.call().kind() == Call.Kind.HOLD) {
+        planClose(job);
+      }
       Weights thenRedeemAt = job.stream.thenRedeemAt();
       if (thenRedeemAt != null && job.isPurchase() && dispatcher.loadTime() < durationNanos) {
         redeemPurchase(job, thenRedeemAt, attempt.call().units());
       }
+    } else if (attempt.got(Code.CLOSED) && job.charges() && dispatcher.loadTime() < durationNanos) {
+      Call call = job.call();
+      start(
+          job.followedBy(
+              Call.redeem(call.account(), call.id(), call.units()), dispatcher.loadTime()));
     } else if (attempt.got(Code.CUT_OFF)) {
       maybeProbe(attempt);
     }
@@ -228,7 +286,10 @@ final class Load {
   }
 
   private void resend(Job job, Call call, Target target, double u, Consumer<Attempt> onEnd) {
-    int site = target == Target.OTHER_SITE ? other(job.site, workload.sites(), u) : job.site;
+    // Under an own ID, another site would make a second hold.
+    boolean stays = call.kind() == Call.Kind.HOLD && job.stream.id() != Stream.IdForm.MINTED;
+    int site =
+        target == Target.OTHER_SITE && !stays ? other(job.site, workload.sites(), u) : job.site;
     int first = job.firstNode();
     int node =
         switch (target) {

@@ -70,7 +70,7 @@ final class Meter {
     }
     if (job.isPurchase()) {
       ideal.buy(job.account(), job.call().units());
-    } else {
+    } else if (job.charges()) {
       job.dueInCut = timeline.latest().hasCut();
       boolean served = ideal.redeem(job.account(), job.call().units());
       add(job, Count.IDEAL_YESES_IN_CUTS, served && job.dueInCut);
@@ -87,7 +87,7 @@ final class Meter {
       add(job, Count.UNAVAILABLE, attempt.got(Code.UNAVAILABLE));
       add(job, Count.OVERLOADED, attempt.got(Code.OVERLOADED));
       add(job, Count.TIMEOUTS, attempt.reply() == null);
-    } else if (!job.hadYes && !job.isPurchase()) {
+    } else if (!job.hadYes && job.charges()) {
       add(job, Count.REDEEMED_IDS, true);
       counts[job.group()][Count.UNITS_SPENT.ordinal()] += attempt.call().units();
     }

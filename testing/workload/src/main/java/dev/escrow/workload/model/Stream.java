@@ -2,6 +2,7 @@ package dev.escrow.workload.model;
 
 import static dev.escrow.workload.model.InvalidWorkloadException.require;
 
+import dev.escrow.api.Call;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ public record Stream(
     Dist units,
     IdForm id,
     @Nullable Weights thenRedeemAt,
-    List<Repeat> repeats) {
+    List<Repeat> repeats,
+    @Nullable Holds holds) {
 
   public enum Op {
     REDEEM,
@@ -58,6 +60,21 @@ public record Stream(
     }
   }
 
+  /**
+   * A share {@code p} of the jobs reserve their units, and {@code spareUnits} more, when they are
+   * due. When such a job ends it captures its units, or with the chance {@code releaseP} none.
+   */
+  public record Holds(double p, Dist spareUnits, Dist jobMs, long timeoutS, double releaseP) {
+    public Holds {
+      require(
+          p >= 0 && p <= 1 && releaseP >= 0 && releaseP <= 1,
+          "p and release_p must be from 0 to 1");
+      require(
+          timeoutS >= 1 && timeoutS <= Call.MAX_HOLD_SECONDS,
+          "timeout_s must be from 1 to " + Call.MAX_HOLD_SECONDS);
+    }
+  }
+
   public Stream {
     phases = List.copyOf(phases);
     repeats = List.copyOf(repeats);
@@ -65,6 +82,51 @@ public record Stream(
     require(fromS >= 0 && fromS <= untilS, "a stream needs 0 <= from_s <= until_s");
     require(units.isPositive() && batch.isPositive(), "units and batch must be at least 1");
     require(thenRedeemAt == null || op == Op.BUY, "then_redeem_at is only for a buy");
+    require(holds == null || op == Op.REDEEM, "holds are only for a redeem");
+  }
+
+  /** A stream without holds. */
+  public Stream(
+      int group,
+      Op op,
+      List<Phase> phases,
+      double fromS,
+      double untilS,
+      Popularity popularity,
+      Dist batch,
+      Dist units,
+      IdForm id,
+      @Nullable Weights thenRedeemAt,
+      List<Repeat> repeats) {
+    this(
+        group,
+        op,
+        phases,
+        fromS,
+        untilS,
+        popularity,
+        batch,
+        units,
+        id,
+        thenRedeemAt,
+        repeats,
+        null);
+  }
+
+  public Stream withHolds(@Nullable Holds others) {
+    return new Stream(
+        group,
+        op,
+        phases,
+        fromS,
+        untilS,
+        popularity,
+        batch,
+        units,
+        id,
+        thenRedeemAt,
+        repeats,
+        others);
   }
 
   /** Single requests to uniformly chosen accounts, at one rate from the start. */
@@ -112,6 +174,7 @@ public record Stream(
         byUnits ? units.times(c) : units,
         id,
         thenRedeemAt,
-        repeats);
+        repeats,
+        holds);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.escrow.api.Call;
 import dev.escrow.workload.model.Fault.Nodes;
 import dev.escrow.workload.model.Fault.Pick;
 import java.io.IOException;
@@ -101,6 +102,7 @@ public final class WorkloadFile {
   }
 
   private Stream stream(Json json) {
+    Json holds = json.find("holds");
     return new Stream(
         groupNamed(json.get("group")),
         json.get("op").oneOf(Stream.Op.values()),
@@ -115,7 +117,17 @@ public final class WorkloadFile {
         dist(json.get("units")),
         json.get("id").oneOf(Stream.IdForm.values()),
         optionalSites(json.find("then_redeem_at")),
-        json.get("repeats", list -> list.objects(WorkloadFile::repeat), List.of()));
+        json.get("repeats", list -> list.objects(WorkloadFile::repeat), List.of()),
+        holds == null ? null : holds.object(WorkloadFile::holds));
+  }
+
+  private static Stream.Holds holds(Json json) {
+    return new Stream.Holds(
+        json.get("p").number(),
+        dist(json.get("spare_units")),
+        dist(json.get("job_ms")),
+        json.get("timeout_s", Json::integer, Call.DEFAULT_HOLD_SECONDS),
+        json.get("release_p", Json::number, 0.0));
   }
 
   private Stream.Phase phase(Json json) {
