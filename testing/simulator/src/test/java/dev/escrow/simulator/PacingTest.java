@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import java.util.function.Function;
 import static dev.escrow.simulator.Story.ACCOUNT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,8 +19,12 @@ import org.junit.jupiter.api.Test;
 class PacingTest {
   private static final Hardware SLOW = Hardware.withPacketCost(Duration.ofNanos(400_000));
 
-  @Test
-  void theBusierItsLeaderTheFewerEntriesASiteMakes() {
+  private static final Function<Story, Call> REDEMPTION = story -> Call.redeem(ACCOUNT, story.ownId(), 1);
+
+  /** It has no ID, whose lookup costs packets that are no part of the pacing. */
+  private static final Function<Story, Call> READ = _ -> Call.localBalance(ACCOUNT);
+
+  @Test void theBusierItsLeaderTheFewerEntriesASiteMakes() {
     assertThat(entriesPerSecond(site(Hardware.INSTANT))).isBetween(320L, 340L);
     assertThat(entriesPerSecond(site(SLOW))).isBetween(83L, 170L);
   }
@@ -47,7 +52,7 @@ class PacingTest {
     Story story = site(SLOW);
     NodeRef front = front(story, 0);
     var messages = new AtomicInteger();
-    call(story, front);
+    call(story, front, READ);
     story
         .world
         .wires()
@@ -58,7 +63,7 @@ class PacingTest {
             });
     long before = entries(story);
 
-    call(story, front);
+    call(story, front, READ);
 
     assertThat(messages.get()).isLessThanOrEqualTo((int) (entries(story) - before) * 11 / 10);
   }
@@ -67,10 +72,10 @@ class PacingTest {
   @Test
   void aFollowersCallsWaitForItsBatchAndNotForTheEntryToo() {
     Story story = site(SLOW);
-    double direct = meanWaitMillis(story, story.leader("iad"));
+    double direct = meanWaitMillis(story, story.leader("iad"), READ);
 
     for (int nth = 0; nth < 4; nth++) {
-      assertThat(meanWaitMillis(story, front(story, nth))).isLessThan(direct + 4.5);
+      assertThat(meanWaitMillis(story, front(story, nth), READ)).isLessThan(direct + 4.5);
     }
   }
 
@@ -80,13 +85,23 @@ class PacingTest {
     Story story = site(SLOW);
 
     for (int nth = 0; nth < 4; nth++) {
-      NodeRef front = front(story, nth);
-      double readMillis = meanWaitMillis(story, front);
+      NodeRef front = front(story, nth); double readMillis = meanWaitMillis(story, front, READ);
       List<Asked> asked =
           story.everyMilli(2000, _ -> story.ask(front, Call.redeem(ACCOUNT, story.ownId(), 1)));
       asked.forEach(call -> call.gets("yes", 100));
       assertThat(asked.stream().mapToDouble(Asked::tookMillis).average().orElseThrow())
           .isLessThan(readMillis + 9);
+    }
+  }
+
+  /** The leader's own callers wait for owners too. */
+  @Test
+  void aFollowersRedemptionsWaitLittleLongerThanThoseAtTheLeader() {
+    Story story = site(SLOW);
+    double direct = meanWaitMillis(story, story.leader("iad"), REDEMPTION);
+
+    for (int nth = 0; nth < 4; nth++) {
+      assertThat(meanWaitMillis(story, front(story, nth), REDEMPTION)).isLessThan(direct + 5.5);
     }
   }
 
@@ -100,30 +115,25 @@ class PacingTest {
     return new NodeRef(0, 19 - nth == story.leader("iad").node() ? 15 : 19 - nth);
   }
 
-  /**
-   * Two calls in each millisecond of a second: one at the node, and one at the leader. They have no
-   * IDs, whose lookups cost packets that are no part of the pacing.
-   */
-  private static List<Asked> call(Story story, NodeRef at) {
+  /** Two calls in each millisecond of a second: one at the node, and one at the leader. */
+ private static List<Asked> call(Story story, NodeRef at, Function<Story, Call> kind) {
     return story.everyMilli(
         1000,
         _ -> {
-          story.ask(story.leader("iad"), Call.localBalance(ACCOUNT));
-          return story.ask(at, Call.localBalance(ACCOUNT));
+          story.ask(story.leader("iad"), kind.apply(story));
+          return story.ask(at, kind.apply(story));
         });
   }
 
-  private static double meanWaitMillis(Story story, NodeRef at) {
-    call(story, at);
-    List<Asked> asked = call(story, at);
+  private static double meanWaitMillis(Story story, NodeRef at, Function<Story, Call> kind) { call(story, at, kind); List<Asked> asked = call(story, at, kind);
     asked.forEach(call -> call.gets("yes", 100));
     return asked.stream().mapToDouble(Asked::tookMillis).average().orElseThrow();
   }
 
   private static long entriesPerSecond(Story story) {
-    call(story, front(story, 0));
+    call(story, front(story, 0), REDEMPTION);
     long before = entries(story);
-    call(story, front(story, 0));
+    call(story, front(story, 0), REDEMPTION);
     return entries(story) - before;
   }
 
