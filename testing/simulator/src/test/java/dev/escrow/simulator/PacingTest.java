@@ -1,6 +1,5 @@
 package dev.escrow.simulator;
 
-import java.util.function.Function;
 import static dev.escrow.simulator.Story.ACCOUNT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,18 +12,21 @@ import dev.escrow.world.Hardware;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** How often a site of 20 makes entries, and how its followers' calls fit in between them. */
 class PacingTest {
   private static final Hardware SLOW = Hardware.withPacketCost(Duration.ofNanos(400_000));
 
-  private static final Function<Story, Call> REDEMPTION = story -> Call.redeem(ACCOUNT, story.ownId(), 1);
+  private static final Function<Story, Call> REDEMPTION =
+      story -> Call.redeem(ACCOUNT, story.ownId(), 1);
 
   /** It has no ID, whose lookup costs packets that are no part of the pacing. */
   private static final Function<Story, Call> READ = _ -> Call.localBalance(ACCOUNT);
 
-  @Test void theBusierItsLeaderTheFewerEntriesASiteMakes() {
+  @Test
+  void theBusierItsLeaderTheFewerEntriesASiteMakes() {
     assertThat(entriesPerSecond(site(Hardware.INSTANT))).isBetween(320L, 340L);
     assertThat(entriesPerSecond(site(SLOW))).isBetween(83L, 170L);
   }
@@ -85,7 +87,8 @@ class PacingTest {
     Story story = site(SLOW);
 
     for (int nth = 0; nth < 4; nth++) {
-      NodeRef front = front(story, nth); double readMillis = meanWaitMillis(story, front, READ);
+      NodeRef front = front(story, nth);
+      double readMillis = meanWaitMillis(story, front, READ);
       List<Asked> asked =
           story.everyMilli(2000, _ -> story.ask(front, Call.redeem(ACCOUNT, story.ownId(), 1)));
       asked.forEach(call -> call.gets("yes", 100));
@@ -116,7 +119,7 @@ class PacingTest {
   }
 
   /** Two calls in each millisecond of a second: one at the node, and one at the leader. */
- private static List<Asked> call(Story story, NodeRef at, Function<Story, Call> kind) {
+  private static List<Asked> call(Story story, NodeRef at, Function<Story, Call> kind) {
     return story.everyMilli(
         1000,
         _ -> {
@@ -125,7 +128,9 @@ class PacingTest {
         });
   }
 
-  private static double meanWaitMillis(Story story, NodeRef at, Function<Story, Call> kind) { call(story, at, kind); List<Asked> asked = call(story, at, kind);
+  private static double meanWaitMillis(Story story, NodeRef at, Function<Story, Call> kind) {
+    call(story, at, kind);
+    List<Asked> asked = call(story, at, kind);
     asked.forEach(call -> call.gets("yes", 100));
     return asked.stream().mapToDouble(Asked::tookMillis).average().orElseThrow();
   }

@@ -12,6 +12,7 @@ import dev.escrow.node.lookup.Ownership;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.store.Store;
+import dev.escrow.store.lsm.WorkListener;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Fault;
 import java.util.List;
@@ -92,6 +93,31 @@ class SliceOwnersTest {
     assertAllReplayWithin(30, front);
 
     assertThat(messages).hasValue(0);
+  }
+
+  /** The lookups of both copies come before either is charged, and so find nothing. */
+  @Test
+  void aCopyThatFollowsItsOriginalAtOnceMakesNoNodeSearchOutsideItsSlice() {
+    var searches = new AtomicInteger();
+    WorkListener listener =
+        new WorkListener() {
+          @Override
+          public void searchedWithoutFilters(int keys) {
+            searches.addAndGet(keys);
+          }
+        };
+    MEMBERS.forEach(node -> story.node(new NodeRef(0, node)).reportWorkTo(listener));
+
+    List<Asked> copies =
+        story.everyMilli(
+            JOBS,
+            job -> {
+              story.ask(front, Call.redeem(ACCOUNT, "twice-" + job, 1));
+              return story.ask(front, Call.redeem(ACCOUNT, "twice-" + job, 1));
+            });
+
+    assertThat(copies).allMatch(Asked::replayed);
+    assertThat(searches).hasValue(0);
   }
 
   @Test

@@ -74,19 +74,21 @@ public final class OwnIds {
 
   /** The ID's charges that still replay, with the latest generation first. */
   private List<Charge> chargesOf(Key id) {
-    Charge next = replaying(id);
+    Charge next = replaying(charges.get(id));
     if (next == null) {
       return List.of();
     }
     List<Charge> all = new ArrayList<>(2);
-    for (; next != null; next = replaying(keyOf(id, all.size()))) {
+    // An ID's records are stored together. So a quick retry, whose lookup came too early to find
+    // the first, need not search a day's files for a second.
+    long second = next.second();
+    for (; next != null; next = replaying(charges.getSince(keyOf(id, all.size()), second))) {
       all.add(next);
     }
     return all;
   }
 
-  private @Nullable Charge replaying(Key key) {
-    Charge charge = charges.get(key);
+  private @Nullable Charge replaying(@Nullable Charge charge) {
     return charge != null && site.generations.current() - charge.generation() <= ChargeRecord.WINDOW
         ? charge
         : null;

@@ -26,6 +26,11 @@ public record DigestedStorage(LedgerStorage storage, RunningDigest digest)
     }
 
     @Override
+    public @Nullable Charge getSince(Key id, long second) {
+      return charges.getSince(id, second);
+    }
+
+    @Override
     public void put(Key id, Charge charge) {
       digest.add(id).add(charge.units()).add(charge.second() << Integer.SIZE | charge.site());
       digest.add(charge.position());

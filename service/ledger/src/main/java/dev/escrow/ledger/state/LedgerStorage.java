@@ -31,6 +31,12 @@ public interface LedgerStorage {
     /** The latest charge put under this key, if it is not forgotten. */
     @Nullable Charge get(Key id);
 
+    /** The same, if it is of this second or a later one. Only the newer files are searched. */
+    default @Nullable Charge getSince(Key id, long second) {
+      Charge charge = get(id);
+      return charge != null && charge.second() >= second ? charge : null;
+    }
+
     /** Seconds never fall from one call to the next. */
     void put(Key id, Charge charge);
 

@@ -129,6 +129,21 @@ public final class Charges implements LedgerStorage.Charges {
   }
 
   @Override
+  public @Nullable Charge getSince(Key key, long second) {
+    long least = Math.max(second, horizonSecond);
+    Charge latest = inMemory(key);
+    if (latest == null) {
+      latest =
+          inRuns(
+              key,
+              runs.since(0).stream().filter(run -> run.extent().lastSecond() >= least).toList());
+    }
+    Charge charge = latest != null && latest.second() >= least ? latest : null;
+    observer.read(key, charge, active.endPut(), least);
+    return charge;
+  }
+
+  @Override
   public @Nullable Charge getSpared(Key key) {
     Charge latest = latest(key);
     return latest != null && isSpared(latest.second(), latest.second()) ? latest : null;
@@ -140,6 +155,15 @@ public final class Charges implements LedgerStorage.Charges {
   }
 
   private @Nullable Charge latest(Key key) {
+    Charge latest = inMemory(key);
+    if (latest != null) {
+      return latest;
+    }
+    reportSearch(List.of(key));
+    return inRuns(key, runs.since(0));
+  }
+
+  private @Nullable Charge inMemory(Key key) {
     Charge latest = inUnwrittenTables(key, 0);
     while (latest == null && unprimed != null) {
       primeNext(unprimed);
@@ -148,14 +172,7 @@ public final class Charges implements LedgerStorage.Charges {
     if (latest == null && written != null) {
       latest = written.get(key);
     }
-    if (latest == null) {
-      latest = cachedBefore.get(key.shortened());
-    }
-    if (latest != null) {
-      return latest;
-    }
-    reportSearch(List.of(key));
-    return inRuns(key, runs.since(0));
+    return latest != null ? latest : cachedBefore.get(key.shortened());
   }
 
   private void reportSearch(List<Key> keys) {
