@@ -245,8 +245,15 @@ public final class Store {
 
   /** Whether so much of the filters has yet to be loaded that most lookups would read the disk. */
   public boolean isCold() {
-    return filters.isLoading()
-        && slicedCharges().anyMatch(charges -> Search.falseMatches(charges.searchedRuns()) > 1);
+    return filters.isLoading() && mostReadsPerId() > 1;
+  }
+
+  /** The pages that a new ID of its slice is expected to read, if it is of the dearest kind. */
+  public double mostReadsPerId() {
+    return slicedCharges()
+        .mapToDouble(charges -> Search.falseMatches(charges.searchedRuns()))
+        .max()
+        .orElse(0);
   }
 
   private Stream<Charges> slicedCharges() {

@@ -15,6 +15,7 @@ import dev.escrow.store.Store;
 import dev.escrow.store.lsm.WorkListener;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Fault;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -61,6 +62,19 @@ class SliceOwnersTest {
     assertThat(retries).allMatch(Asked::replayed);
   }
 
+  private AtomicInteger countSearchesWithoutFilters() {
+    var searches = new AtomicInteger();
+    WorkListener listener =
+        new WorkListener() {
+          @Override
+          public void searchedWithoutFilters(int keys) {
+            searches.addAndGet(keys);
+          }
+        };
+    MEMBERS.forEach(node -> story.node(new NodeRef(0, node)).reportWorkTo(listener));
+    return searches;
+  }
+
   private long lookedUpBy(NodeRef node) {
     return story.node(node).status().counters().getOrDefault("escrow_id_lookups_total", 0L);
   }
@@ -98,15 +112,7 @@ class SliceOwnersTest {
   /** The lookups of both copies come before either is charged, and so find nothing. */
   @Test
   void aCopyThatFollowsItsOriginalAtOnceMakesNoNodeSearchOutsideItsSlice() {
-    var searches = new AtomicInteger();
-    WorkListener listener =
-        new WorkListener() {
-          @Override
-          public void searchedWithoutFilters(int keys) {
-            searches.addAndGet(keys);
-          }
-        };
-    MEMBERS.forEach(node -> story.node(new NodeRef(0, node)).reportWorkTo(listener));
+    AtomicInteger searches = countSearchesWithoutFilters();
 
     List<Asked> copies =
         story.everyMilli(
@@ -161,14 +167,36 @@ class SliceOwnersTest {
   }
 
   @Test
-  void aLeaderThatReachesNoOwnerReadsItsOwnDisk() {
+  void aLeaderThatReachesNoOwnerServesATrickleFromItsOwnDisk() {
     story.world.wires().filter((_, _, on, _) -> on == Channel.LOOKUPS);
     var _ = redeemJobs(leader);
     story.pass(2_000);
     long before = lookedUpBy(leader);
 
-    assertAllReplayWithin(200, leader);
+    for (int job = 0; job < JOBS; job++) {
+      Asked retry = story.ask(leader, Call.redeem(ACCOUNT, "job-" + job, 1));
+      retry.gets("yes", 200);
+      assertThat(retry.replayed()).isTrue();
+    }
     assertThat(lookedUpBy(leader) - before).isGreaterThanOrEqualTo(JOBS);
+  }
+
+  /** Each would cost a read of every run, at a node that the site's majority may need. */
+  @Test
+  void aFloodForASliceWithoutOwnersWaitsForItsStandInAndIsNotReadWithoutFilters() {
+    AtomicInteger searches = countSearchesWithoutFilters();
+    owners.forEach(story::cutPower);
+
+    List<Asked> flood = new ArrayList<>();
+    for (int milli = 0; milli < 600; milli++) {
+      for (int call = 0; call < 30; call++) {
+        flood.add(story.ask(front, Call.redeem(ACCOUNT, story.mintedId(SITE), 1)));
+      }
+      story.pass(1);
+    }
+
+    flood.forEach(call -> call.gets("yes", 700));
+    assertThat(searches).hasValueLessThan(300);
   }
 
   @Test

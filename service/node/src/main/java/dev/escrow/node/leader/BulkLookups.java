@@ -64,7 +64,7 @@ final class BulkLookups {
       ids += part.ids;
       unready.add(part);
       var keys = new EntryIds(part.frames, List.of(), List.of());
-      lookups.findAll(keys, found -> finish(part, new IdPrefetch(keys, found)));
+      lookups.findAhead(keys, found -> finish(part, new IdPrefetch(keys, found)));
     }
   }
 

@@ -64,7 +64,7 @@ final class ReportLookups {
     var part = new Part(reports, loop.nanos());
     parts.add(part);
     var ids = new EntryIds(List.of(), List.of(), reports);
-    lookups.findAll(
+    lookups.findAhead(
         ids,
         findings -> {
           part.prefetch = new IdPrefetch(ids, findings);

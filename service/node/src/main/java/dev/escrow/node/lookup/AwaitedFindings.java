@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * that nobody can answer for holds up only its own attempts, which run out of time here.
  */
 public final class AwaitedFindings {
-  /** These two bound the reads that queue at a node which has yet to load the slice's filters. */
+  /** These two bound the lookups that queue at a slice's last owner, which declines none. */
   private static final int MOST_ATTEMPTS_PER_QUERY = 1024;
 
   private static final int MOST_QUERIES_PER_SLICE = 2;

@@ -30,6 +30,9 @@ public final class IdLookups {
   /** In place of a slice's number, for an attempt whose ID no owner is asked about. */
   static final int UNSLICED = -1;
 
+  /** Without their filters, so many IDs take a few milliseconds of a processor. */
+  private static final int FEW_IDS = 16;
+
   private final Host host;
   private final ReplicatedLog log;
   private final Store store;
@@ -157,6 +160,15 @@ public final class IdLookups {
    * answer promptly are read from this node's disk, so in a large site they should be few.
    */
   public void findAll(EntryIds ids, Consumer<IdFindings> done) {
+    findAll(ids, Integer.MAX_VALUE, done);
+  }
+
+  /** The same for IDs that no entry waits for. Any but a few wait for an owner or a stand-in. */
+  public void findAhead(EntryIds ids, Consumer<IdFindings> done) {
+    findAll(ids, FEW_IDS, done);
+  }
+
+  private void findAll(EntryIds ids, int mostReadHere, Consumer<IdFindings> done) {
     int count = sliceCount();
     if (count == 1) {
       findHere(ids, done);
@@ -181,15 +193,17 @@ public final class IdLookups {
           parts.add(findings);
           countdown.run();
         };
-    bySlice.forEach((slice, part) -> findAnywhere(new Slice(slice, count), part, take));
+    bySlice.forEach(
+        (slice, part) -> findAnywhere(new Slice(slice, count), part, mostReadHere, take));
     findHere(unsliced, take);
   }
 
-  private void findAnywhere(Slice slice, EntryIds ids, Consumer<IdFindings> done) {
+  private void findAnywhere(
+      Slice slice, EntryIds ids, int mostReadHere, Consumer<IdFindings> done) {
     queries.start(
         slice,
         ids,
-        () -> false,
+        () -> ids.size() > mostReadHere && log.leads(),
         findings -> {
           if (findings == null) {
             findHere(ids, done);

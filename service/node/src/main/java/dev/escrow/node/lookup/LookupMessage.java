@@ -17,8 +17,8 @@ public sealed interface LookupMessage {
 
   /**
    * @param entries how many the asker has applied
-   * @param insistent whether the leader has nobody better to ask. The receiver then answers at any
-   *     cost, and loads the slice's filters if it is asked so for long
+   * @param insistent whether the leader has nobody better to ask. The receiver then answers even if
+   *     it is slow to, and loads the slice's filters if it is asked so for long
    */
   record Question(
       long number, long askedNanos, Slice slice, long entries, boolean insistent, EntryIds ids)
@@ -29,7 +29,7 @@ public sealed interface LookupMessage {
 
   record Found(long number, long askedNanos, IdFindings findings) implements Reply {}
 
-  /** Another node would answer sooner, but this one could answer if it had to. */
+  /** The node is up to date, but has too much to do or lacks the filters. */
   record Busy(long number, long askedNanos) implements Reply {}
 
   /** The node lacks so many entries that its findings would be of no use. */

@@ -21,6 +21,9 @@ import java.util.function.LongSupplier;
  * <p>The slice is the one that {@link Ownership} gives the node, unless the leader keeps insisting
  * on another, all of whose owners are gone. The node then <i>stands in</i> for them, and gives up
  * its own slice meanwhile, so that it needs no more memory.
+ *
+ * <p>Without a slice's filters it answers only a trickle. More would slow their loading, and could
+ * silence a node that the site's majority needs.
  */
 final class SliceOwner {
   /** It is half of what a leader {@linkplain Store#recognizes recognizes}. */
@@ -30,9 +33,17 @@ final class SliceOwner {
   private static final long BUSY_NANOS = Millis.toNanos(50);
 
   /** A stall of the leader's own can make it insist for a moment, and loading takes seconds. */
-  private static final long STAND_IN_AFTER_NANOS = Millis.toNanos(500);
+  private static final long STAND_IN_AFTER_NANOS = Millis.toNanos(300);
 
   private static final long STAND_DOWN_AFTER_NANOS = Millis.toNanos(10_000);
+
+  /** An ID outside the node's slice costs a read of each of a day's runs. */
+  private static final int READS_WITHOUT_FILTERS = 32;
+
+  /** The trickle: 16,000 reads a second, which take a sixth of a small core, and 2,048 at once. */
+  private static final long NANOS_PER_READ = 62_500;
+
+  private static final long BURST_NANOS = 2_048 * NANOS_PER_READ;
 
   private final Loop loop;
   private final Store store;
@@ -45,6 +56,9 @@ final class SliceOwner {
   private long firstInsistedNanos;
   private long lastInsistedNanos;
 
+  /** When the reads that it has made for the trickle will have been paid for. */
+  private long trickledUntilNanos;
+
   /**
    * @param entries how many this node has applied
    */
@@ -54,6 +68,7 @@ final class SliceOwner {
     this.entries = entries;
     firstInsistedNanos = loop.nanos();
     lastInsistedNanos = firstInsistedNanos;
+    trickledUntilNanos = firstInsistedNanos;
   }
 
   /** Has the store keep the filters of this slice, or of the one that the node stands in for. */
@@ -75,7 +90,7 @@ final class SliceOwner {
     if (question.insistent()) {
       noteInsistence(question.slice(), now);
     }
-    if (open.containsKey(number) || !(question.insistent() || isQuickFor(question.slice(), now))) {
+    if (open.containsKey(number) || !takesOn(question, now)) {
       reply.accept(new Busy(number, question.askedNanos()));
       return;
     }
@@ -97,10 +112,24 @@ final class SliceOwner {
     lastInsistedNanos = nowNanos;
   }
 
-  private boolean isQuickFor(Slice slice, long nowNanos) {
-    return slice.equals(store.slice())
-        && !store.isCold()
-        && (open.isEmpty() || nowNanos - open.firstEntry().getValue() < BUSY_NANOS);
+  private boolean takesOn(Question question, long nowNanos) {
+    boolean keepsTheSlice = question.slice().equals(store.slice());
+    if (keepsTheSlice && !store.isCold()) {
+      return question.insistent()
+          || open.isEmpty()
+          || nowNanos - open.firstEntry().getValue() < BUSY_NANOS;
+    }
+    double readsPerId = keepsTheSlice ? store.mostReadsPerId() : READS_WITHOUT_FILTERS;
+    return question.insistent() && trickleAllows(question.ids().size() * readsPerId, nowNanos);
+  }
+
+  private boolean trickleAllows(double reads, long nowNanos) {
+    long owedNanos = Math.max(0, trickledUntilNanos - nowNanos) + (long) (reads * NANOS_PER_READ);
+    if (owedNanos > BURST_NANOS) {
+      return false;
+    }
+    trickledUntilNanos = nowNanos + owedNanos;
+    return true;
   }
 
   /** A store that is restored never ends the lookups that it had begun. */
