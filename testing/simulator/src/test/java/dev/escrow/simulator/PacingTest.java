@@ -19,11 +19,10 @@ import org.junit.jupiter.api.Test;
 class PacingTest {
   private static final Hardware SLOW = Hardware.withPacketCost(Duration.ofNanos(400_000));
 
-  private static final Function<Story, Call> REDEMPTION =
-      story -> Call.redeem(ACCOUNT, story.ownId(), 1);
+  private static final Function<Story, Call> REDEMPTION = PacingTest::redemption;
 
   /** It has no ID, whose lookup costs packets that are no part of the pacing. */
-  private static final Function<Story, Call> READ = _ -> Call.localBalance(ACCOUNT);
+  private static final Function<Story, Call> READ = PacingTest::read;
 
   @Test
   void theBusierItsLeaderTheFewerEntriesASiteMakes() {
@@ -106,6 +105,14 @@ class PacingTest {
     for (int nth = 0; nth < 4; nth++) {
       assertThat(meanWaitMillis(story, front(story, nth), REDEMPTION)).isLessThan(direct + 5.5);
     }
+  }
+
+  private static Call redemption(Story story) {
+    return Call.redeem(ACCOUNT, story.ownId(), 1);
+  }
+
+  private static Call read(Story unused) {
+    return Call.localBalance(ACCOUNT);
   }
 
   private static Story site(Hardware hardware) {
