@@ -93,7 +93,7 @@ final class Load {
               arrival.account(),
               site,
               arrival.dueNanos(),
-              holdOr(call, stream, place));
+              holdOr(call, arrival, place));
       if (!job.isAboutHold()) {
         planRepeats(job);
       }
@@ -105,16 +105,22 @@ final class Load {
   }
 
   /** The hold with which the job begins, or its redemption if it has none. */
-  private Call holdOr(Call call, Stream stream, Job.Place place) {
-    Stream.Holds holds = stream.holds();
+  private Call holdOr(Call call, Arrivals arrival, Job.Place place) {
+    Stream.Holds holds = arrival.stream.holds();
     if (holds == null) {
       return call;
     }
     long draws = place.hash(workload.seed(), HOLD_DRAWS);
     long units = call.units() + holds.spareUnits().draw(uniform(draws, 1));
-    return uniform(draws, 0) < holds.p()
+    // Otherwise all the holds that are open would close together as the load ends.
+    boolean endsInTime = arrival.dueNanos() + jobNanos(holds, draws) < durationNanos;
+    return endsInTime && uniform(draws, 0) < holds.p()
         ? Call.hold(call.account(), call.id(), units, holds.timeoutS())
         : call;
+  }
+
+  private static long jobNanos(Stream.Holds holds, long draws) {
+    return holds.jobMs().draw(uniform(draws, 2)) * 1_000_000;
   }
 
   /** Captures or releases the hold when its job ends, which is with the load at the latest. */
@@ -129,8 +135,8 @@ final class Load {
             ? Call.release(account, site, hold.call().id())
             : Call.capture(account, site, hold.call().id(), cost);
     long nowNanos = dispatcher.loadTime();
-    long jobNanos = holds.jobMs().draw(uniform(draws, 2)) * 1_000_000;
-    long delayNanos = Math.max(0, Math.min(jobNanos, durationNanos - nowNanos));
+
+    long delayNanos = Math.max(0, Math.min(jobNanos(holds, draws), durationNanos - nowNanos));
     Job close = hold.followedBy(call, nowNanos + delayNanos);
     close.closes(hold);
     hold.unfinished++;
