@@ -2,6 +2,7 @@ package dev.escrow.store;
 
 import static dev.escrow.base.Invariants.check;
 
+import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.state.Snapshot;
 import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.Manifest;
@@ -68,17 +69,18 @@ final class SnapshotChain {
         });
   }
 
-  /** Takes on a checkpoint's chain, and returns its files. */
-  List<FrameFile> load(Manifest.Reader manifest) {
+  /** Takes on a checkpoint's chain. */
+  void load(Manifest.Reader manifest) {
     for (FrameFile file : manifest.in().all(manifest::file)) {
       file.retain();
       add(file);
     }
-    return List.copyOf(files);
   }
 
-  /** Every block of the chain in turn. */
-  Iterator<byte[]> blocks() {
+  /**
+   * Every block of the chain in turn, checked as it is read. Damage is reported, and then thrown.
+   */
+  Iterator<byte[]> blocks(Runnable onDamage) {
     var unread = new ArrayDeque<>(files.stream().filter(file -> file.size() > 0).toList());
     return new Iterator<>() {
       private long position;
@@ -93,7 +95,13 @@ final class SnapshotChain {
         if (!hasNext()) {
           throw new NoSuchElementException();
         }
-        byte[] block = unread.getFirst().read(position);
+        byte[] block;
+        try {
+          block = unread.getFirst().read(position);
+        } catch (MalformedException damage) {
+          onDamage.run();
+          throw damage;
+        }
         position += FrameFile.HEADER_BYTES + block.length;
         if (position == unread.getFirst().size()) {
           unread.removeFirst();

@@ -363,7 +363,8 @@ public final class Store {
    * checkpoint's chain of snapshots. It needs no room on the disk. The folder must stay until a
    * later checkpoint is saved or restored.
    *
-   * @throws MalformedException if the checkpoint is damaged; the storage is then empty
+   * @throws MalformedException if the checkpoint is damaged, as does the iterator. The storage is
+   *     then empty
    */
   public Iterator<byte[]> restore(@Nullable String folder) {
     workspace = workspace.startAfresh();
@@ -384,13 +385,15 @@ public final class Store {
     var manifest = Manifest.Reader.adopting(workspace, folder);
     chargesByKind.forEach(charges -> charges.load(manifest));
     manifest.in().all(() -> loadSpool(manifest));
-    List<FrameFile> chain = snapshots.load(manifest);
+    snapshots.load(manifest);
     List<FrameFile> files = manifest.files();
     boolean small = files.stream().mapToLong(FrameFile::size).sum() <= settings.scrubBytes();
-    (small || workspace.damageSuspected() ? files : chain).forEach(FrameFile::scrub);
+    if (small || workspace.damageSuspected()) {
+      files.forEach(FrameFile::scrub);
+    }
     workspace.clearSuspicion();
     manifest.release();
-    return snapshots.blocks();
+    return snapshots.blocks(() -> restore(null));
   }
 
   private SpillingSpool loadSpool(Manifest.Reader manifest) {

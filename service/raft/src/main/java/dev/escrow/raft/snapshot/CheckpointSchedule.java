@@ -16,8 +16,8 @@ final class CheckpointSchedule {
   /** Each checkpoint also cuts a file of request IDs short, so they come no closer than this. */
   private static final long MIN_INTERVAL_BYTES = 8 << 20;
 
-  /** A node that has just started replays this much log in about three seconds on two cores. */
-  private static final long REPLAY_BYTES = 32 << 20;
+  /** A node that has just started replays this much log in under three seconds on two cores. */
+  private static final long REPLAY_BYTES = 28 << 20;
 
   /**
    * The latest checkpoint keeps the files that the machine has since forgotten or merged. So a node
