@@ -257,6 +257,14 @@ public final class RecordRuns {
     }
   }
 
+  /** Every lookup probes every run, so an index that is searched never spreads its merges out. */
+  private long mergeNanos(long rows) {
+    if (congested) {
+      return 0;
+    }
+    return rows * (filtered ? MIN_MERGE_NANOS_PER_ROW : mergeNanosPerRow);
+  }
+
   private int fanInBits() {
     return filtered ? FAN_IN_BITS : STORING_FAN_IN_BITS;
   }
@@ -282,7 +290,7 @@ public final class RecordRuns {
             inputs.stream().<Supplier<RecordCursor>>map(run -> run::cursor).toList(),
             filters.planesAfterMerge(
                 inputs, Filters.Demand.of(Shape.of(bounds.rows()), Slice.WHOLE)),
-            () -> congested ? 0 : bounds.rows() * mergeNanosPerRow,
+            () -> mergeNanos(bounds.rows()),
             merged -> {
               mergingTiers.remove(tier);
               inputs.forEach(beingMerged::remove);
