@@ -34,6 +34,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [A grant is a plain transfer, but an ID should rarely get two](duplicate-grants.md) | Stands |
 | [A request for too much leaves the rights where they are](oversized-requests.md) | Stands |
 | [Where rights wait](placement.md) | Stands |
+| [Which calls wait on the WAN](waits-on-the-wan.md) | Stands |
+| [Where the opening's time goes](opening-accounts.md) | Stands |
 | [An exact balance while duplicates come and go](balances-amid-voids.md) | Stands |
 | [Copying sales and books](copying-sales-and-books.md) | Stands |
 | [How an account's numbers are kept](account-rows.md) | Stands |
@@ -300,6 +302,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [An exact oracle over real ledgers](exact-oracle.md) | Stands |
 | [Checking every answer without keeping the history](checking-as-it-runs.md) | Stands |
 | [Reading the checks](reading-the-checks.md) | Stands |
+| [What a waiting request costs the load driver](waiting-requests-in-the-driver.md) | Stands |
 | [Would the simulator notice a bug?](planted-bugs.md) | Stands |
 | [Planting the model's bugs in the ledger](planted-bugs-of-the-model.md) | Stands |
 | [Charging for packets and work in the simulator](charging-for-work.md) | Stands |

@@ -31,3 +31,32 @@ It costs a replica 1 MiB for each stream that it reads, and a leader 1.5 MiB for
 | Bytes between sites for each call | Before | After |
 |---|--:|--:|
 | The simulator, `peak.json --nodes 1 --scale 0.05`, where heartbeats are about 45 of them | 85.0 | 65.6 |
+| Real processes: four sites of 3 at their full rates, with TLS, three runs each in turn | 39.63, 39.58, 39.59 | 24.79, 24.81, 24.78 |
+
+Those runs used `testing/tools/peak-on-sites --warmup 5 --peak 20`, on 16 cores of a quiet 32-core machine, and none gave a wrong answer. All twelve sites have not been measured on real processes. They have more heartbeats for each call, and fewer charges of the hot account in each stream.
+
+**It costs CPU.** The same runs took 63.7, 63.9 and 63.3 s for each million calls before, and 66.7, 64.9 and 66.5 after. We had expected a gain from dropping a hash map for each batch.
+A pointer misses the processor's caches at the sender and at six replicas, which explains about 1.5 of those 4%. The later runs also [opened their accounts sooner](opening-accounts.md), which may have left more work for the load.
+
+## What the streams cost now
+
+These are shares of the nodes' own code, without sockets or TLS, in the simulator: four sites of 3 at 0.4 of their rates, with a tenth of the `small` accounts, for 50 s. The opening and the audit are included.
+
+| Part | CPU, % | Allocation, % |
+|---|--:|--:|
+| Appending to the stream | 0.6 | 0.6 |
+| Reading it, for two readers and the site's own index | 1.8 | 4.2 |
+| Packing, and unpacking on each replica | 2.9 | 3.6 |
+| The index: comparing, half of it in filters | 6.8 | 2.0 |
+| The index: its tables, runs and merges | 9.3 | 4.1 |
+| The index: routing, polls and reports | 2.6 | 2.6 |
+| Copies of sales, nearly all in the opening | 5.5 | 10.0 |
+| Reports of totals | 2.1 | 2.1 |
+| Placement | 4.7 | 3.3 |
+
+## Not built: a second reader that stores batches unopened
+
+The second reader only stores, so it could append each batch to a file. That would save about 45% of the unpacking, tables, runs and merges, which is 5% of the code above, and cut its 35 bytes a record, rewritten at each merge, to 17 written once.
+
+The price comes at a fence. The second reader is the heir, and it can refuse no own ID until it has sorted all that it holds. At [the measured 1.1 million records a second](duplicate-index-files.md#measurements), the busiest slot's 9 billion take over two hours, against a scan of 150 s today.
+A lasting stall ranks above speed, so we kept the index. Sorting a whole generation at once, when it ends, would keep the saving in merges and bound that wait at about 8 minutes. That is the next thing to try.

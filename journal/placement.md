@@ -99,5 +99,5 @@ These are the runs of `testing/tools/compare-placement`, just before and after t
 
 ## Not done
 - Learning how often buyers are spenders, and the sizes of a new account's requests. It assumes four in five, and single units.
-- A purchase that settles while a site is cut off is not spread to it after the heal, until the account is next used.
+- A purchase that settles while a site is cut off is not spread to it after the heal, until the account is next used. [The steward keeps its share](waits-on-the-wan.md) until then.
 - Beyond 40,000 purchases waiting at one steward, spreading stops yielding to a slow link.

@@ -62,6 +62,19 @@ class LayeredTest {
   }
 
   @Test
+  void aSiteThatWasCutOffDuringAPurchaseGetsItsShareAtTheAccountsNextUse() {
+    sites.isolate(WEST);
+    buy(EAST, 400_000);
+    assertThat(held(WEST)).isZero();
+    sites.heal();
+
+    waits(EAST, 64);
+    pass(100);
+
+    assertThat(held(WEST)).isGreaterThan(90_000);
+  }
+
+  @Test
   void aSmallPurchaseLeansToItsBuyerAndThenFollowsItsSpender() {
     buy(EAST, 16);
     assertThat(held(EAST)).isGreaterThan(7);

@@ -147,8 +147,28 @@ final class Shares {
   long[] dues() {
     double[] dues = needs.clone();
     double forCut = Math.min(undealt, CUT_SECONDS * demand.habitualUnitsPerSecond());
-    deal(dues, undealt - deal(dues, forCut, demand.habit()), even);
+    double rest = undealt - deal(dues, forCut, demand.habit());
+    double kept = rest * partForAbsentSites();
+    dues[book.steward()] += kept;
+    deal(dues, rest - kept, even);
     return whole(dues);
+  }
+
+  /**
+   * The steward keeps the even shares of the members that are out of reach and hold nothing. After
+   * the heal those are beyond its due, so it lends them at the account's next use.
+   */
+  private double partForAbsentSites() {
+    int inReach = 0;
+    int absent = 0;
+    for (int site = 0; site < book.sites(); site++) {
+      if (book.reachable(site)) {
+        inReach++;
+      } else if (book.isMember(site) && has(site) == 0) {
+        absent++;
+      }
+    }
+    return (double) absent / (inReach + absent);
   }
 
   private static long[] whole(double[] shares) {

@@ -136,6 +136,10 @@ public final class Book {
     return site.congestion.queued();
   }
 
+  public boolean isMember(int holder) {
+    return site.topology.roster().has(holder);
+  }
+
   public boolean reachable(int holder) {
     return (site.upSites() >> holder & 1) != 0;
   }

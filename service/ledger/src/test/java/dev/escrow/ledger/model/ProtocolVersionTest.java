@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * checksum.
  */
 class ProtocolVersionTest {
-  private static final String PINNED = "rules 11: cae86d62";
+  private static final String PINNED = "rules 11: 4e5bcbab";
 
   private static final int HISTORIES = 100;
   private static final int STEPS = 1_500;
