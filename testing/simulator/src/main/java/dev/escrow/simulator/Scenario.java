@@ -40,6 +40,9 @@ public record Scenario(
   /** A node's default depends on its heap, and a run must not. */
   private static final long FILTER_BYTES = 256 << 20;
 
+  /** With small tables, all nodes' together hold about so many IDs of each kind. */
+  private static final int ALL_TABLES_CHARGES = 1 << 22;
+
   private static final int SMALL_TABLE_CHARGES = 1 << 16;
 
   /** The load goes on for this long after the last fault and after the last operation is due. */
@@ -160,9 +163,10 @@ public record Scenario(
   /** Nodes write their request IDs out sooner, so that hundreds of them fit in one heap. */
   public Scenario withSmallTables() {
     Store.Settings usual = settings.store();
+    int nodes = workload.nodes().stream().mapToInt(count -> count).sum();
+    int charges = Math.min(SMALL_TABLE_CHARGES, Integer.highestOneBit(ALL_TABLES_CHARGES / nodes));
     var store =
-        new Store.Settings(
-            SMALL_TABLE_CHARGES, usual.filterBytes(), usual.spoolBytes(), usual.scrubBytes());
+        new Store.Settings(charges, usual.filterBytes(), usual.spoolBytes(), usual.scrubBytes());
     return new Scenario(
         workload,
         new Node.Settings(settings.placement(), settings.log(), store),
