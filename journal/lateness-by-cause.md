@@ -35,9 +35,10 @@ Each was added in turn, and run on 22 seeds that had been chosen for these cause
 
 The last two rows also have holds and other changes of the same hours beneath them.
 
+Seed 164 with operations had 52 late answers, and has none.
+
 ## What remains
 
 - **Rights that cross an ask.** In seeds 7 and 31000231, loans are on their way to a far site, or it sells units, just as its requests run out. Refusals and yeses there take 510 to 670 ms. The traces suggest that the steward waits for those rights to come back, but that is not proven.
-- **Seed 164 with operations** has 8 late answers where it had 52. One of them has no fault near, and is not traced.
 - **429 on a slow and lossy link,** in seed 31000111 alone, which the old ledger did not give. It is not traced.
 - **Retries in a partition,** which are most of the late answers in either ledger.

@@ -35,5 +35,8 @@ A loser waited for the grant to reach the winner, for the charge to come back, a
 The steward sends the winner a `Replay` that names the twin's site and ticket. It follows the grant in the same lane, so the charge exists when it arrives, and the winner keeps no state. The winner fills in its record and passes the message on.
 The twin's site replays it and withdraws its ask. The twin also waits on at the steward, so nothing changes if the winner has declined or the message is slow.
 
+**A mistake.** At first the steward still granted a twin whose 460 ms had run out, just before its withdrawal came. The site declined that grant, and so had to discard the next refusals, which might have counted it.
+Seed 154 then had three `unavailable`s with no fault near, and seed 164 with operations had one. A referred claim now waits twice as long for a grant of its own.
+
 A bound ask has promised a charge of its own amount, on which another request's refusal may rest. So a winner's charge of another amount does not end it, and that `id_reused` still takes the long way.
 The rule passed 20,000 games of the model, in which 8,768 asks were answered so.

@@ -9,14 +9,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class SimulationTest {
-  private static @Nullable List<Seeds.Result> failuresWithOperations;
 
   private final Seeds seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false);
 
@@ -28,31 +25,12 @@ class SimulationTest {
         .isEmpty();
   }
 
-  /** The one failure that is let pass here is held open by the next test. */
   @Test
   void fencesJoinsAndChangesOfMembersUnderRandomFaultsGiveNoWrongAnswer() {
-    assertThat(failuresWithOperations())
-        .allMatch(failure -> failure.seed() == 164 && failure.reason().matches("late \\d+"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "seed 164 has one such answer left: see journal/lateness-by-cause.md",
-      withExceptions = AssertionError.class)
-  void seedsWithOperationsHaveNoLateAnswerWithoutAFault() {
-    assertThat(failuresWithOperations()).isEmpty();
-  }
-
-  /** The seeds run once, when a test first needs them. */
-  private List<Seeds.Result> failuresWithOperations() {
-    if (failuresWithOperations == null) {
-      int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
-      failuresWithOperations =
-          seeds.withOperations().run(1, 180, cores, _ -> {}).stream()
-              .filter(result -> result.verdict() == Seeds.Verdict.FAILED)
-              .toList();
-    }
-    return failuresWithOperations;
+    int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
+    assertThat(seeds.withOperations().run(1, 180, cores, _ -> {}))
+        .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
+        .isEmpty();
   }
 
   @Test

@@ -56,6 +56,9 @@ final class Claim {
   /** The sites that have been sent a copy of its grant. */
   int copiedTo;
 
+  /** Whether the winner of its ID has been asked to send it the charge. */
+  boolean referred;
+
   /** Whether its asker has made a charge from the grant. */
   boolean confirmed;
 
@@ -108,6 +111,7 @@ final class Claim {
         .setConfirmed(confirmed)
         .setMatched(matched)
         .setGrantedAt(grantedAt)
+        .setReferred(referred)
         .build();
   }
 
@@ -130,6 +134,7 @@ final class Claim {
     claim.confirmed = saved.getConfirmed();
     claim.matched = saved.getMatched();
     claim.grantedAt = saved.getGrantedAt();
+    claim.referred = saved.getReferred();
     return claim;
   }
 }

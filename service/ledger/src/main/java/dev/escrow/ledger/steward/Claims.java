@@ -229,6 +229,7 @@ public final class Claims implements Component {
               Position.START,
               0);
       site.send(won.site(), new Replay(twin.site(), twin.asker.ticket(), expected));
+      twin.referred = true;
       site.streams.rush(won.site(), 0);
     }
   }

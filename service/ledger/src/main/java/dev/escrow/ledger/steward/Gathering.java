@@ -130,7 +130,9 @@ final class Gathering {
    * way to the same site, which charges an ID once and so could not spend a second grant.
    */
   private boolean followsAGrant(Claim claim) {
-    boolean hasTime = site.nowMillis - claim.dueMillis < LOSERS_PATIENCE_MILLIS;
+    // A referred claim has most likely been answered already, and its withdrawal is on its way.
+    long patienceMillis = (claim.referred ? 2 : 1) * LOSERS_PATIENCE_MILLIS;
+    boolean hasTime = site.nowMillis - claim.dueMillis < patienceMillis;
     for (Claim grant : claims.grants.ofId(claim.id)) {
       boolean inReach = grant.site() == claim.site() || site.view.up(grant.site());
       if (inReach && (!grant.confirmed || hasTime)) {
