@@ -1,5 +1,7 @@
 # Routed slices
 
+Status: superseded by [sliced-ids](sliced-ids.md).
+
 **Not shipped.** The code and these commands are at `340361c`; [a day of IDs](a-day-of-ids.md) has the design that won. It divides the filters' memory by
 the number of slices. It makes callers wait longer, sends the leader more packets, and depends on
 the followers that own the slices.
