@@ -22,7 +22,20 @@ This is two sites of 3 with TLS at 40,000 redemptions a second, on four cores of
 
 The profile is flat. The hottest leaf is the JVM's stub for calls through interfaces, with 3.8%, and no caller has more than 0.2% of that. All system calls together take about 12%.
 
-What stood out was that 8% of the samples were in the quick compiler's code, long after the start, and that 4% were in method handles that optimised code would not have. That is [the third cause of the cold start](first-redemptions.md#the-problem), and its cure was the only cheap gain: about 15% of the loop's time.
+What stood out was that 8% of the samples were in the quick compiler's code, long after the start, and that 4% were in method handles that optimised code would not have. That is [the third cause of the cold start](first-redemptions.md#the-problem), and its cure was the only cheap gain.
+
+## What each change gains
+
+This is one site of 3 with TLS at 33,000 a second on 200,000 accounts, on four cores of a busy machine. The builds took turns three times. CPU is from 15 to 27 s into the load, and allocation from 28 to 35 s. No run went on to its audit.
+
+| Build | The loops' CPU s per million | The nodes' | KB allocated for each call | The optimiser's CPU s before the load |
+|---|--:|--:|--:|--:|
+| Without small entries in training | 13.3; 15.2; 15.2 | 25; 29; 28 | 4.3; 4.1; 3.8 | 34; 31; 35 |
+| Without the savings in allocation | 13.0; 12.7; 13.0 | 24; 23; 24 | 4.8; 4.8; 4.6 | 43; 51; 43 |
+| **With both** | 12.1; 12.7; 14.2 | 21; 23; 25 | 3.8; 3.7; 4.1 | 46; 50; 46 |
+
+Small entries in training save about a sixth of the CPU in those seconds, partly by moving the compiler's work to the start. That is 4 CPU seconds more for each node, and we did not measure what it adds to a restart.
+The savings in allocation are a fifth of the bytes, and too little CPU to tell from the noise.
 
 ## What we did not build, and its bound
 
