@@ -30,7 +30,7 @@ The table has four sites of `peak.json` (fra, ord, sin and gru), with three node
 | Late answers, with the start and the audit | 223, 5,580, 4,530 | 2,078, 3,475, 2,467 |
 | The opening: GB written; seconds | 20.4 to 20.8; 70 to 84 | 14.4 to 14.7; 73 to 76 |
 
-The second run of the old build stalled 66 s into the load, when its indexes' first large merges fell due. The second of the new build had one sync of 86 ms at 71 s, which we did not trace.
+The second run of the old build stalled 66 s into the load, about when its indexes' first large merges fell due. The second of the new build had one sync of 86 ms at 71 s, which we did not trace.
 
 ## The budget
 `WriteBudget` allows one step of 256 KiB in four times the log's latest sync: 128 MB a second at 0.5 ms, and 32 at 2 ms. Writers queue for it, and each cuts its pause short at a limit of its own. So no slowness of the log can starve any of them.
@@ -38,7 +38,8 @@ The second run of the old build stalled 66 s into the load, when its indexes' fi
 | Writer | Its own pace | The most that the budget may slow it |
 |---|---|---|
 | A snapshot, a new run, the spools' tails | None | To 32 MB a second |
-| A merge | Eight times as fast as its rows arrived | To twice as fast as they arrived, and never below 5 MB a second |
+| A merge in an index that is searched | 2 million rows a second | To 500,000 |
+| Any other merge | Eight times as fast as its rows arrived | To twice as fast as they arrived, and never below 5 MB a second |
 | A merge in an index that has too many runs | None | To 32 MB a second |
 | A spool's spill, of 4 MB | None | Not at all, but the others pay for it |
 
@@ -49,12 +50,27 @@ The second run of the old build stalled 66 s into the load, when its indexes' fi
 | Lift the budget when the store is behind | It needs a signal from every kind of writer, and lifts the limit just when the disk is slowest |
 | **A rate in inverse proportion to the sync's time, with a limit for each writer** | It has no state but a debt. Its cost is that a disk whose syncs are always slow always gets the lowest rates |
 
-Those were argued, and only the last was built. The sync's time includes the wait for the loop, so background work also gives way when the processor is short.
+Those were argued, and only the last was built. The sync's time includes the wait for the loop.
 A paced full snapshot takes up to 6 s. So a node now rests after a checkpoint for as long as it took, and not four times as long, or a restart would have had more log to replay.
 
 ## Turns
 A merge waits for its node's number modulo three, plus a fraction that depends on the site, times its own planned length. A turn is at most two minutes, since runs gather meanwhile. So a site's three replicas do not overlap, but in the merge of a whole generation.
-Random delays would leave two of the three overlapping most of the time. An index measures its merges' pace by its latest commit, and looks again at each step, so a backlog that arrives during a slow merge speeds that merge up.
+Random delays would leave two of the three overlapping most of the time. An index that only stores measures its merges' pace by its latest commit, and looks again at each step, so a backlog that arrives during a slow merge speeds that merge up.
+
+## The budget by itself: no gain was shown
+All 12 sites ran at their full rates, with three nodes each, but with 270,000 accounts, for 70 s on a 32-core machine. The two builds differed only in the budget and the turns. The processors were saturated, with a median of 20 ms, while the disk's mean sync stayed under 1.4 ms.
+The first run of each build passed its time limit and gave no figures. None of the others gave a wrong answer.
+
+| Calls that needed no other site | Without | With |
+|---|--:|--:|
+| p50, ms | 19.5, 20.1 | 27.6, 22.1 |
+| p99.9 | 868, 379 | **13,132,** 741 |
+| Late answers | 165,578, 52,963 | 3,144,628, 237,612 |
+| The worst seconds of the load | 68 to 73, in both runs | 59 to the end; 47 to 49 |
+
+Without the budget the worst seconds were those of the indexes' first large merges. With it one run had no stall there, but both were worse overall, and one collapsed. Two runs prove little, and we have no profile of them.
+Our guess is that the budget slowed the wrong work. A busy loop looks like a slow sync, so a steward's merges took their longest, and by calculation each lookup then probes about two and a half times as many runs.
+So an index that is searched now plans its merges at the old speed, and keeps only the turns and the budget. **That change has not been measured,** nor has the budget on a disk that is itself the bottleneck. Repeat this comparison first, and if it is still worse, time the sync apart from the loop.
 
 ## Recycling the log
 A new segment is the oldest archived file under a new name. Two checkpoint intervals of such files are kept beyond what peers may need, unless the disk is short of space.
@@ -81,4 +97,5 @@ The price is up to four times as many open files, and more merging when such a s
 
 These runs were too short for the larger merges and for full snapshots. By argument a long run adds about 350 bytes for the indexes, 80 for the IDs and 60 for the snapshots.
 
+With 12 sites and 270,000 accounts, checkpoints come more often, and the spools' tails took 100 bytes a call. The device then took 824 to 929.
 In the opening the log now writes 5.1 GB and the spools 6.6, of which 1.9 are tails that each checkpoint writes and a spill writes again. The opening waits for the processor and not for the disk, so we left that.
