@@ -17,9 +17,9 @@ The judge's first form could not have seen it either, since it counted every hol
 ## A capture after a 404
 
 The contract makes a lookup's 404 final for every attempt whose caller had given up. A redemption carries its age, and the ledger drops it if a 404 has overtaken it. A capture carries none.
-In `spot paused_node_captures_after_a_404` one of each waits at a paused follower, and only the capture is charged. A caller who trusts the 404, and bills the job under a new ID, pays twice.
+In `spot paused_node_captures_after_a_404` one of each waits at a paused follower, and only the capture was charged. A caller who trusted the 404, and billed the job under a new ID, paid twice.
 
-A capture that crosses a slow link is safe, because a forwarded call expires (`spot capture_after_a_404`). There are two cures.
+A capture that crosses a slow link is safe, because a forwarded call expires (`spot capture_after_a_404`). There were two cures, and the second was built, because it changes no format.
 
 | Cure | Cost |
 |---|---|
@@ -28,8 +28,8 @@ A capture that crosses a slow link is safe, because a forwarded call expires (`s
 
 ## Two stalls in a cut
 
-- **A capture waits behind a lease.** A far site may repeat a `cut_off` under a lease, and a redemption revokes that lease before it is charged. A capture only waits for it, which took 10.4 s (`spot capture_after_a_far_refusal`).
-  The same rule makes a capture `unavailable` for some tens of milliseconds, with no fault, while a redemption under its ID is parked.
+- **A capture waits behind a lease.** A far site may repeat a `cut_off` under a lease, and a redemption revokes that lease before it is charged. A capture only waited for it, which took 10.4 s (`spot capture_after_a_far_refusal`). It now revokes the lease too.
+  The same rule still makes a capture `unavailable` for some tens of milliseconds, with no fault, while a redemption under its ID is parked.
 - **A far hold's yes is not kept.** In a partition the caller is told to retry before a far site's answer can come. A redemption's late yes is kept for that retry. An open hold's is not, since it may have closed, so every retry is too early (`spot far_hold_in_a_cut`).
 
 ## What held

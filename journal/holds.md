@@ -68,6 +68,19 @@ A close clears a bit, and a cleared timer is dropped unread. A timer has all tha
 The record is stored again with each timer. That lets it name its timer, and lets the store forget by age although an open hold can outlast any retention period.
 The longest delay is a trade: twice as long would double the disk for dead timers, which is 6 GB, and halve the 23,000 records a second that 48 million long holds rewrite.
 
+## What a hold costs
+
+One site of three nodes and the load generator shared four cores, over TLS. The loads ran in turns, and every run passed its check.
+
+| Load | Calls a second | CPU seconds per million calls, by run |
+|---|--:|---|
+| Redemptions | 15,000 | 83.2, 78.6, 82.7 |
+| Redemptions | 30,000 | 47.2, 49.5 |
+| Holds, each with its capture | 30,000 | 54.9, 48.9, 48.9 |
+
+At the same rate of calls, a hold with its capture costs 2.0 to 2.3 redemptions, and the target was 2.5. At the same rate of jobs it costs 1.2 to 1.4, but only because a busier node batches better.
+These jobs lasted 0.5 to 2 s, so most records were still in memory. The capture of an older hold also reads the disk, and that has not been measured. Nor has a run with 48 million open holds.
+
 ## Checks
 
 `HoldOracleTest` plays the exact oracle's games with holds in place of two redemptions in three. It keeps its own record of each hold, and judges every answer, timeout and refusal against that. While no site is cut off, a refusal must be true at some one moment of its call.
@@ -76,5 +89,7 @@ Its false alarms were three mistakes of the oracle's, of which the last two were
 - It judged a refusal after a yes that followed it in the same entry.
 - It wanted a counted grant to be spent by its own attempt, though a retry may keep that promise from local rights.
 - It called a write-off of nothing too large, when a lost site had paid for a charge from a sale that no survivor knew of.
+
+Against the first version, the tests caught 13 of 14 planted bugs, and a test was strengthened for the survivor. That hunt has not been repeated since declarations were added, with three new bugs.
 
 The workload format has holds too, and `escrow simulate --holds --seeds N` runs whole nodes with them under random faults. Its check of refusals reads only what clients saw, and so is as lenient as the first oracle was.

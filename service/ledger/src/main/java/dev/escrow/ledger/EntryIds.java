@@ -45,6 +45,10 @@ public final class EntryIds {
     RequestId id = request.id();
     if (id != null) {
       of(IdKind.of(request, id)).add(id.key());
+      if (request instanceof Request.Lookup && id.minted()) {
+        holds.add(RequestId.holdKeyOf(id.key()));
+      }
+
     } else if (request instanceof Request.HoldCall call) {
       add(call);
     }
@@ -77,6 +81,7 @@ public final class EntryIds {
       own.add(replay.charge().id());
     } else if (message instanceof Message.Poll poll && poll.id() != null) {
       own.add(poll.id());
+      holds.add(RequestId.holdKeyOf(poll.id()));
     }
   }
 

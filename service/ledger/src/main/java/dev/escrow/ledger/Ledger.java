@@ -568,7 +568,8 @@ public final class Ledger {
       case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
       case Message.Token m -> suspensions.takeToken(m.slot());
       case Message.PassedOn m -> handover.onPassedOn(from, m);
-      case Message.Poll m -> reads.onPoll(from, m, redemptions.onPoll(m));
+      case Message.Poll m ->
+          reads.onPoll(from, m, redemptions.onPoll(m) || holds.mayCapture(m.id()));
       case Message.Polled m -> reads.onPolled(from, m);
       case Message.Ping _ -> deferrals.onPing(from);
       case Message.Trace _ -> {}

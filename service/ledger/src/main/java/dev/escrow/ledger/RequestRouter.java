@@ -75,10 +75,17 @@ record RequestRouter(
       case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
       case Request.Lookup lookup when !ours && lookup.id().minted() ->
           site.answer(ticket, Answer.No.UNDECIDED);
-      case Request.Lookup lookup -> site.answer(ticket, redemptions.lookUp(lookup));
+      case Request.Lookup lookup -> site.answer(ticket, lookUpHere(lookup));
       case Request.Balance balance when ours -> reads.poll(ticket, balance);
       case Request.Balance balance -> site.answer(ticket, reads.partialBalance(balance.account()));
       case Request.LocalBalance local -> site.answer(ticket, reads.localBalance(local.account()));
     }
+  }
+
+  private Answer lookUpHere(Request.Lookup lookup) {
+    Answer answer = redemptions.lookUp(lookup);
+    return answer instanceof Answer.No && holds.mayCapture(lookup.id().key())
+        ? Answer.No.UNDECIDED
+        : answer;
   }
 }

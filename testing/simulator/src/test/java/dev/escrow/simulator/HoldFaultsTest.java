@@ -13,9 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Holds that meet a pause or a cut. Each case is also a spot of the black-box check. */
 class HoldFaultsTest {
   @Test
-  @ExpectedToFail(
-      value = "A capture carries no age, so the ledger cannot tell that a lookup has overtaken it",
-      withExceptions = AssertionError.class)
   void aCaptureThatWaitedAtAPausedNodeIsNotChargedAfterALookupFoundNothing() {
     var story = new Story(3, "iad");
     String id = story.mintedId("iad");
@@ -34,9 +31,6 @@ class HoldFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A capture waits for the refusal's lease to run out, and does not revoke it",
-      withExceptions = AssertionError.class)
   void aHoldIsCapturedInACutAfterAFarRedemptionUnderItsIdWasRefused() {
     Story story = threeSitesWith900Units();
     String id = story.mintedId("sin");

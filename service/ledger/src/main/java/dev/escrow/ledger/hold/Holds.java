@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.HoldStatus.State;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request.HoldCall;
 import dev.escrow.ledger.model.Request.Redeem;
+import dev.escrow.ledger.model.RequestId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,18 @@ public final class Holds {
     return timers >= limits.timers() ? No.TOO_MANY_HOLDS : null;
   }
 
+  /**
+   * Whether a hold under this redemption's ID is open. A lookup must not then call the ID
+   * uncharged, since a capture that its caller has given up may still be on its way.
+   */
+  public boolean mayCapture(@Nullable Key redemption) {
+    Hold hold =
+        redemption == null || store.openHolds() == 0
+            ? null
+            : store.find(RequestId.holdKeyOf(redemption));
+    return hold != null && hold.status().isOpen();
+  }
+
   public void decide(long ticket, HoldCall call) {
     unheard.answer(call.hold(), ticket, answerTo(call));
   }
@@ -160,6 +173,7 @@ public final class Holds {
       return No.DISKS_FULL;
     }
     if (redemptions.isBeingDecided(call.redemption().key())) {
+      redemptions.revokeLease(call.redemption().key());
       return No.UNDECIDED; // A steward could count both this charge and that redemption's grant.
     }
     var charge = new Redeem(call.account(), call.redemption(), call.amount());

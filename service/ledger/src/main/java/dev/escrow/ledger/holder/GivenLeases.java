@@ -257,6 +257,13 @@ public final class GivenLeases implements Component {
     List.copyOf(live.values()).forEach(this::revoke);
   }
 
+  void revokeIfLive(Key id) {
+    Leased lease = live.get(id);
+    if (lease != null) {
+      revoke(lease);
+    }
+  }
+
   private void revoke(Leased lease) {
     live.remove(lease.id);
     leasesOf(lease.account).remove(lease.id);

@@ -266,6 +266,11 @@ public final class Redemptions {
     return parked.hasId(id) || leases.covers(id);
   }
 
+  /** Stops far sites from repeating a refusal of the ID, which a capture is about to charge. */
+  public void revokeLease(Key id) {
+    leases.revokeIfLive(id);
+  }
+
   /**
    * The steward's poll may be for a lookup, and what that calls uncharged must stay so.
    *

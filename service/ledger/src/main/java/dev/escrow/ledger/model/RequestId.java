@@ -20,7 +20,11 @@ public record RequestId(Key key, int mintedFor, long mintedMillis) {
    * last bit, so that they lie in the same range of any index.
    */
   public RequestId ofHold() {
-    return new RequestId(new Key(key.high(), key.low() ^ 1), mintedFor, mintedMillis);
+    return new RequestId(holdKeyOf(key), mintedFor, mintedMillis);
+  }
+
+  public static Key holdKeyOf(Key key) {
+    return new Key(key.high(), key.low() ^ 1);
   }
 
   public boolean minted() {

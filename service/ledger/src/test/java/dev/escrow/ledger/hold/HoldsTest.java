@@ -275,6 +275,18 @@ class HoldsTest {
     assertBalance(70, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdIsNotCalledUnchargedWhileItsHoldIsOpen(boolean minted) {
+    var lookup = new Request.Lookup(ACME, minted ? sites.minted("job", EAST) : JOB);
+    int decider = minted ? EAST : STEWARD;
+    hold(EAST, lookup.id(), 50, 60);
+
+    assertThat(sites.settle(decider, lookup)).isEqualTo(No.UNDECIDED);
+    call(EAST, lookup.id(), RELEASE, 0);
+    assertThat(sites.settle(decider, lookup)).isEqualTo(No.NOT_CHARGED);
+  }
+
   @Test
   void aHoldThatWaitsForRightsIsNotCalledUnknown() {
     sites.send(WEST, Redeem.hold(ACME, JOB, 50, 60));
