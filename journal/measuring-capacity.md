@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Decision.** `./escrow capacity` finds the highest rate that a simulated site carries with a p99.9 of 150 ms, for several sizes of site. Its nodes pay for lookups as if they held a day of request IDs, and ten clients share the calls. `./escrow simulate` has the same options for a single run.
+**Decision.** `./escrow capacity` finds the highest rate that a simulated site carries with a p99.9 of 150 ms and no follower over 98% busy, for several sizes of site. Its nodes pay for lookups as if they held a day of request IDs, and ten clients share the calls. `./escrow simulate` has the same options for a single run.
 
 ## The problem
 
@@ -26,9 +26,12 @@ A search holds its core until it is done, and the node's messages wait for that.
 
 One process applies every entry on every replica. Five seconds of 100,000 calls a second on 60 nodes took 72 s, of which about a third was the closing audit. Three things help.
 
-- **An excerpt** runs two seconds of warm-up and a few more at the workload's final rates. It keeps a limited number of each group's accounts, uses tables of 65,536 IDs, and skips the audit. Every answer is still checked.
+- **An excerpt** runs two seconds of warm-up and a few more at the workload's final rates. It keeps a limited number of each group's accounts, uses tables of at most 65,536 IDs, and skips the audit. Every answer is still checked.
 - **A weight** of W simulates one call in W, and charges it as W calls and W times its bytes. This is only a guide. Windows and batches count simulated calls, and a client with few of those sends fewer packets: at 20,000 a second and a weight of 10, a leader of three was 40% busy, against 49% with every call.
+  Near a large site's capacity it is too pessimistic, because entries grow past their real limit: 20 nodes had a p50 of 172 ms at 220,000 a second and a weight of 20, and 76 ms once the limits were divided by 20 in a trial build.
 - The searches for different sizes and seeds run side by side.
+
+**All 436 nodes of `peak` do not fit in 11 GB with every call simulated.** With a weight of 5 and 3,401 accounts they fit in 8 GB, and a run takes about four minutes. Attempts at weights of 1 and 2, with 7,000 to 8,000 accounts and larger tables, filled heaps of 11 and 9 GB. Over half of that was arrays of bytes, which we did not trace further. Sharing equal pages between the replicas' disks was not tried, since their log files differ.
 
 ## What it showed at once
 

@@ -45,4 +45,6 @@ These are excerpts of `peak` on its 436 machines and the costly network, with a 
 
 Three in flight were kept, since more lowered the capacity of 60 nodes: two seeds carried 177,000 and 113,000 a second with the old gap, 169,000 and 122,000 with the new one, and 161,000 and 113,000 with five in flight. **So on that network the busiest sites still miss 20 ms, by about a millisecond on average,** for an ask that waits out a whole gap. On a plain network the sum is 10 to 11 ms.
 
+The shorter gap uses up slack. In the final excerpt, with a weight of 5, the leaders of iad and fra were 89% and 88% busy on the costly network, which is where the gap starts to widen again.
+
 Shortening the gap only before an entry with an ask was not tried. At the peak iad has over a hundred calls a second that wait for another site, so it would shorten most gaps anyway.
