@@ -35,6 +35,7 @@ Each was added in turn, and run on 22 seeds that had been chosen for these cause
 
 The last two rows also have holds and other changes of the same hours beneath them.
 
+With all three, and the other changes of those hours, 51 of the same 300 seeds have a late answer, 21 of them an `extra_hop`, and none fails. Seeds 1 to 300 have 66.
 Seed 164 with operations had 52 late answers, and has none.
 
 ## What remains

@@ -41,9 +41,9 @@ The design had 16 slots for each founding steward, and spread 30 hash ranges ove
 The ledger still keeps a vector for each range, but three nodes hold all of a slot's ranges. So a large site's index nodes need as much disk as a small site's.
 
 ## What it cost
-- **Wrong answers.** Of the README's 14, eleven now pass their tests, two lie outside the fault model, and one remains. Two new ones are open: see [the known issues](../docs/known-issues.md).
+- **Wrong answers.** Of the README's 14, eleven now pass their tests, two lie outside the fault model, and one remains. Three new ones have since been cured: [an uncopied replay](replayed-charges.md), [an unnoticed restore](stream-checksums.md) and [a refused twin](twin-asks.md).
 - **Size.** We expected `core` to lose 3,000 lines. It grew from 20,627 to 22,249, and has 60 kinds of message in place of 77. The estimate counted what would go, but not the index, the recount, the import, or that a Protocol Buffers `save` and `load` is longer than a packed one.
-- **Late answers.** A refusal now hears every site, and racers no longer share a grant. Of 600 fresh seeds at `e4a5ba1c`, from 31000001, 130 had a late answer. The old ledger had one in 6 of seeds 1 to 60. The model has no time in it, so it could not show this.
+- **Late answers.** A refusal now hears every site, and racers no longer share a grant. Of 600 fresh seeds at `e4a5ba1c`, from 31000001, 130 had a late answer. The old ledger had one in 6 of seeds 1 to 60, but [on the same seeds the gap was small](lateness-by-cause.md). The model has no time in it, so it could not show this.
 - **The peak** has [its own entry](peak-on-the-new-ledger.md).
 
 ## What found the bugs

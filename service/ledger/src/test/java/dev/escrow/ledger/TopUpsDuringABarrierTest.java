@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Confirmation;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
@@ -50,6 +51,26 @@ class TopUpsDuringABarrierTest {
     sites.deliver(STEWARD, EAST, Lane.URGENT);
 
     assertThat(beaten.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
+  @Test
+  void aCeilingThatCountedAWithdrawnGrantRefusesNobody() {
+    var job = new Request.Redeem(ACME, sites.minted("refused", EAST), 3);
+    assertThat(sites.settle(EAST, job)).isEqualTo(No.INSUFFICIENT);
+    topUp(3);
+    sites.runUntilSettled();
+    long staleTicket = sites.ledger(EAST).nextTicket();
+    sites.send(EAST, job.withAge(1000, 0));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    Pending next = ask(EAST, 2);
+
+    sites.confirm(EAST, new Confirmation(staleTicket, false, 0));
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    pass(EAST, WEST);
+    pass(EAST, NORTH);
+    sites.runUntilSettled();
+
+    assertThat(next.isYes()).isTrue();
   }
 
   private Pending ask(int site, long units) {

@@ -42,7 +42,7 @@ final class ExpiryBugs {
               "ledger/dedup/DuplicateIndex",
               "!missing.configuration().equals(configuration)",
               "false",
-              TestClass.ORACLE),
+              new TestClass("ledger/dedup/EvictionTest")),
           new Bug(
               "window-too-short",
               "The window has no generation to spare for a site that is one ahead",

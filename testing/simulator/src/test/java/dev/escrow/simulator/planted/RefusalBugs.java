@@ -14,7 +14,7 @@ final class RefusalBugs {
               "ledger/steward/Claims",
               "line.pastCeilings.raiseFrom(grant.grantedAt, asker, grant.units);",
               "",
-              TestClass.ORACLE),
+              new TestClass("ledger/TopUpsDuringABarrierTest")),
           new Bug(
               "match-leaves-twins",
               "A match answers only the ask that its replica had seen",
