@@ -238,14 +238,13 @@ class HoldAccount:
             yield "unsettled", self.calls[-1], f"the balance is {view}, and the sites say they hold {held}"
 
     def in_time(self) -> Findings:
-        """A call to a hold's own site needs no other, unless a redemption under its ID is being decided."""
-        redeemed = {c["id"] for c in self.calls if c["op"] == "redeem"}
+        """A call to an open hold's own site needs no other. Only an answer that shows its close may wait for the steward."""
         for hold in self.holds:
             for op in ALLOWED:
                 timed = [c | dict(code="yes" if c["code"] in ANSWERS else c["code"]) for c in hold.calls if c["op"] == op
                          and c["phase"] == "load" and (op in ("hold", "capture", "release") or c["site"] == hold.site)]
                 for call in timed:
-                    call["had_rights"] = call["site"] == hold.site and call["sent"] > hold.known_from and hold.id not in redeemed
+                    call["had_rights"] = call["site"] == hold.site and hold.is_open_throughout(call["sent"], call["got"])
                 for call, outcome in lateness.judge(timed, self.timeline):
                     if op != "hold" and outcome in lateness.UNDECIDED and hold.is_being_decided(call):
                         outcome = "excused: the hold that it names was still being decided"
