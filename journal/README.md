@@ -317,10 +317,12 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Tests give their nodes ports below the ephemeral range](ports-in-tests.md) | Stands |
 | [The independent check](independent-check.md) | A record |
 | [The independent checks before the new ledger](checks-before-the-new-ledger.md) | A record |
+| [The independent check of the new ledger](check-of-the-new-ledger.md) | A record |
 | [What the independent check found in the new ledger](checking-the-new-ledger.md) | A record |
 | [A second reading of the tests that the new ledger changed](reading-the-changed-tests.md) | A record |
 | [Following the trace as a newcomer](tracing-as-a-newcomer.md) | A record |
 | [What the independent check found in holds, slices and the new checkpoints](checking-holds-and-slices.md) | Stands |
+| [A second reading of the tests that changed with holds, slices and the new checkpoints](reading-the-tests-after-holds.md) | Stands |
 | [What reviews found that the seeds did not](what-reviews-found.md) | A record |
 | Bug: [The simulator took a held grant for lost rights](bug-held-grants-taken-for-lost.md) | Fixed |
 | Bug: [Some right answers are late near faults](bug-late-near-faults.md) | Fixed in part |

@@ -43,10 +43,12 @@ All runs used `testing/blackbox/run --lab --reuse`, on four cores for all nodes 
 | Recycled log files | `--seed 303 --disks --holds 15 --ballast 20000`, with old and empty disks and a blackout | 101,879 and 4,900,000 | 8 | None |
 | Checkpoints | `--seed 304 --disks --holds 10 --ballast 14000`, with six losses of power in a checkpoint | 144,188 and 3,290,000 | 18 | None, but see below |
 | Stream checksums | `--seed 305 --retention 60`, with failovers in cuts, and old disks and indexes | 53,053 | 47 | None, and no site was stopped |
+| Slices and relays, with no ballast | `--seed 306 --nodes 9 --holds 15`, with lost owners, broken links and slow disks inside the site | 66,964 | 31 | None |
+| Holds, after the cure of the refusal | `--seed 307 --holds 25`, with cuts, delays, loss and wrong clocks | 51,979 | 29 | None |
 
 In `spot full_steward_recovers`, a steward with a disk of 72 MB got a backlog of 400,000 IDs, and was restarted. It had exact books 79 s after the heal. Public-key tokens met every rule of their page.
 
 **Runs 302 and 304 failed, on `not_ready`,** and 302 also on three accounts of the ballast's audit, whose refusals did not come in time. In those and in 303, a restarted node called itself ready, took callers, fell behind, and was unready again 3 to 7 s later.
-In 304 that cost the site its majority several times, and the backlog grew to 800,000 calls. The cores were full, so this shows only that a cold node cannot catch up without spare cores. Whether it happens on cores of its own is not known.
+In 304 that cost the site its majority several times, and the backlog grew to 800,000 calls. The cores were full, so this shows only that a cold node cannot catch up without spare cores. It did not happen in run 306. Whether it happens under load on cores of its own is not known.
 
 **The check had two faults of its own.** It crashed on a cluster of one site. And `kill_in_a_checkpoint` first looked in the wrong folder, so in 302 and 303 it killed nothing; it now says when that happens.
