@@ -230,6 +230,8 @@ class HoldAccount:
     def settled(self) -> Findings:
         audit = {(c["phase"], c["op"], c["id"], c.get("at")): c for c in self.calls if c["phase"] in ("resolve", "resolved", "drain")}
         for call in audit.values():
+            if call.get("hold_is_open") and call["code"] == "unavailable":
+                continue  # It may yet be captured. The books must then show the ID as uncharged.
             if call["code"] not in ANSWERS or call.get("expect") not in (None, call["code"]):
                 yield "unsettled", call, f"the audit expected {call.get('expect') or 'an answer'}"
         view = audit.get(("resolved", "read", None, None), {}).get("reply", {})

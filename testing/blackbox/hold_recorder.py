@@ -164,7 +164,10 @@ class HoldRecorder(Recorder):
         spends = {call["id"] for call in calls
                   if call["op"] == "redeem" or call["op"] == "capture" and (call["code"] == "yes" or call["id"] not in still_open)}
         purchases = {call["id"]: call["units"] for call in calls if call["op"] == "buy"}
-        await asyncio.gather(*(self.insist("lookup", self.site(), account, request_id) for request_id in spends),
+        still_open = [state for state in states if state.get("reply", {}).get("state") == "open"]
+        capturable = {state["id"] for state in still_open}
+        await asyncio.gather(*(self.insist("lookup", self.site(), account, request_id) for request_id in spends - capturable),
+                             *(self.once("lookup", self.site(), account, request_id, hold_is_open=True) for request_id in spends & capturable),
                              *(self.insist("buy", self.site(), account, *purchase) for purchase in purchases.items()))
         PHASE.set("resolved")
         await asyncio.gather(*(self.insist("local", site, account, roam=0) for site in self.sites))
@@ -173,6 +176,5 @@ class HoldRecorder(Recorder):
         for units, expect in [(available, "yes")] * (available > 0) + [(1, "insufficient")]:
             site = self.site()
             await self.insist("redeem", site, account, self.new_id(site), units, roam=0, expect=expect)
-        await asyncio.gather(*(self.act("capture", state, state["reply"]["units"])
-                               for state in states if state.get("reply", {}).get("state") == "open"))
+        await asyncio.gather(*(self.act("capture", state, state["reply"]["units"]) for state in still_open))
         await self.insist("read", self.site(), account)
