@@ -2,7 +2,7 @@
 
 Status: current.
 
-A fault test may be replaced only by one that is as strict. A tester who wrote none of these changes read every altered line of the tests and of `testing/` from `1e9a3c5b` to `READ_TO`, leaving out renames, moves and new tests.
+A fault test may be replaced only by one that is as strict. A tester who wrote none of these changes read every altered line of the tests and of `testing/` from `1e9a3c5b` to `6c226188`, leaving out renames, moves and new tests.
 **Three checks had been loosened more than they needed, and all three are mended. One test of speed is weaker.** No test was disabled, and no test that passed is now expected to fail.
 
 ## Loosened
@@ -21,7 +21,7 @@ A fault test may be replaced only by one that is as strict. A tester who wrote n
 | The oracle's games | A third of them limit the indexes' room, and a crash loses a disk one time in four, not three. So each seed plays another game | There are as many, and they must still cover every listed event. The check of large write-offs applies to 888 of 2,275 lost sites; 663 had nothing written off, and 724 were in games that dropped records |
 | The oracle's write-offs | One of nothing is never too large | That cannot hide a loss |
 | The oracle's grants | A retry's yes keeps a bound ask's promise | It must be a fresh yes for the same ID and units, in the same entry |
-| `FaultyIndexes` | Evicted and shed records are excused, like those of a lost disk | A missed duplicate still fails the final books, and the planted bugs cover evictions |
+| `FaultyIndexes` | Evicted and shed records are excused, like those of a lost disk | A missed duplicate still fails the final books. But the oracle misses one planted bug of evictions, which now has a test of its own |
 | `EnoughRights`, `RefusalsFounded` | Both leave out an account once it has a hold | No older workload has holds. But **nothing in the simulator now finds a `cut_off` with enough local rights on such an account** |
 | The checker's `RepeatedRetries` | It keeps only the ends of a run of fruitless retries | Each is judged before it is dropped, and fewer attempts can only explain fewer charges |
 | The store's check for leaked files | It takes one more checkpoint, and allows its one snapshot | A chain of snapshots is now a working file. Any other file fails |
@@ -40,7 +40,9 @@ A fault test may be replaced only by one that is as strict. A tester who wrote n
 
 ## The black-box check
 
-The same tester changed `testing/blackbox`, so these two changes have had no second reader. The older judges' rules are untouched.
+The same tester changed `testing/blackbox`, so the first three of these changes have had no second reader. The older judges' rules are untouched.
 
 - `--reuse` also retries old IDs, and `--lab` leaves out its last cut if there is only one site.
 - The new judge of holds at first wanted every close to be local. It now lets a close wait for the steward, as the contract does since the cure of the wrong refusal.
+- Its audit accepts `unavailable` for the lookup of an ID whose hold is open, which the contract now demands. The books must still be exact.
+- The author of holds changed `spot paused_node_captures_after_a_404` to accept that answer too. A 404 that is followed by a charge still fails it.
