@@ -46,3 +46,4 @@ The same tester changed `testing/blackbox`, so the first three of these changes 
 - The new judge of holds at first wanted every close to be local. It now lets a close wait for the steward, as the contract does since the cure of the wrong refusal.
 - Its audit accepts `unavailable` for the lookup of an ID whose hold is open, which the contract now demands. The books must still be exact.
 - The author of holds changed `spot paused_node_captures_after_a_404` to accept that answer too. A 404 that is followed by a charge still fails it.
+  The same author had the audit skip some of those lookups. That was replaced by the rule above, which still makes them.

@@ -159,12 +159,10 @@ class HoldRecorder(Recorder):
         calls = [call for attempts in self.attempts[account].values() for call in attempts]
         holds = {(decider(call), call["id"]): call for call in calls if call["op"] == "hold"}
         states = await asyncio.gather(*(self.act("get_hold", hold) for hold in holds.values()))
-        # A lookup is `unavailable` for an uncharged ID whose hold is open. The hold's state tells its captures' fate.
-        still_open = {state["id"] for state in states if state.get("reply", {}).get("state") == "open"}
-        spends = {call["id"] for call in calls
-                  if call["op"] == "redeem" or call["op"] == "capture" and (call["code"] == "yes" or call["id"] not in still_open)}
+        spends = {call["id"] for call in calls if call["op"] in ("redeem", "capture")}
         purchases = {call["id"]: call["units"] for call in calls if call["op"] == "buy"}
         still_open = [state for state in states if state.get("reply", {}).get("state") == "open"]
+        # A lookup is `unavailable` for an uncharged ID whose hold is open, so those are asked about only once.
         capturable = {state["id"] for state in still_open}
         await asyncio.gather(*(self.insist("lookup", self.site(), account, request_id) for request_id in spends - capturable),
                              *(self.once("lookup", self.site(), account, request_id, hold_is_open=True) for request_id in spends & capturable),
