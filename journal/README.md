@@ -80,6 +80,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A charged ID was told `insufficient`](bug-insufficient-for-a-reused-id.md) | Superseded by [read-barriers](read-barriers.md) |
 | Bug: [A retry whose report came late was paid for twice](bug-late-duplicates.md) | Superseded by [generations](generations.md) |
 | Bug: [In a cut, a lookup stated the smaller of an ID's two charges](bug-lookup-of-the-smaller-charge.md) | Fixed |
+| Bug: [An incomplete balance understated the steward's own rights](bug-stewards-own-figure.md) | Fixed |
 | Bug: [An own ID outlived its period](bug-own-ids-outlived-their-period.md) | Superseded by [generations](generations.md) |
 | Bug: [Shortening the retention period in a cut made fresh IDs look old](bug-period-shortened-in-a-cut.md) | Superseded by [generations](generations.md) |
 | Bug: [After a busy cut, an account takes over 10 s to settle](bug-settling-after-a-cut.md) | Partly superseded by [carrying-charge-streams](carrying-charge-streams.md) |

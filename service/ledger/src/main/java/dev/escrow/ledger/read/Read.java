@@ -112,14 +112,15 @@ final class Read {
     return held;
   }
 
-  /** The rights of the sites that have replied, for a balance that lacks the others. */
-  List<Long> heldAsReported(Book book) {
+  /**
+   * The rights of the sites that have replied, for a balance that lacks the others.
+   *
+   * @param heldAtSteward as of now, since its pool may have lent to its own holding since the poll
+   */
+  List<Long> heldAsReported(Book book, long heldAtSteward) {
     List<Long> held = new ArrayList<>(Collections.nCopies(book.sites(), Answer.Balance.UNKNOWN));
-    replies.forEach(
-        (holder, reply) -> {
-          long pool = holder == book.steward() ? book.pool() : 0;
-          held.set(holder, heldAt(holder, reply.polled, book) + pool);
-        });
+    replies.forEach((holder, reply) -> held.set(holder, heldAt(holder, reply.polled, book)));
+    held.set(book.steward(), heldAtSteward);
     return held;
   }
 

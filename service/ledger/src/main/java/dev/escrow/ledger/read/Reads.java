@@ -305,7 +305,8 @@ public final class Reads implements Component {
       return null; // A member may yet pass on a lost site's sale.
     }
     if (!read.reachesAll || !handover.isReceived()) {
-      return new Answer.Balance(book.purchased(), read.heldAsReported(book), false);
+      long here = localBalance(book.account).units();
+      return new Answer.Balance(book.purchased(), read.heldAsReported(book, here), false);
     }
     long unchecked = uncomparedUnits(read, book);
     if (unchecked == 0 || !mayWait) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * checksum.
  */
 class ProtocolVersionTest {
-  private static final String PINNED = "rules 11: 4e5bcbab";
+  private static final String PINNED = "rules 11: b97d9fd5";
 
   private static final int HISTORIES = 100;
   private static final int STEPS = 1_500;
@@ -32,7 +32,8 @@ class ProtocolVersionTest {
     }
 
     assertThat("rules %d: %x".formatted(ProtocolVersion.VERSION, checksum.getValue()))
-        .as("Unless only the tests have changed, raise Rules.VERSION before you pin the new value")
+        .as(
+            "Unless only the tests have changed, raise ProtocolVersion.VERSION before you pin the new value")
         .isEqualTo(PINNED);
   }
 

@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.steward.Book;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -178,6 +179,35 @@ class ReadsTest {
     List<Long> held =
         List.of(sites.ledger(STEWARD).held(ACME), UNKNOWN, sites.ledger(WEST).held(ACME));
     assertThat(read).extracting("heldBySite", "complete").containsExactly(held, false);
+  }
+
+  /** See journal/bug-stewards-own-figure.md. */
+  @Test
+  void aLoanFromThePoolToItsOwnSiteDuringAReadStaysInThatSitesFigure() {
+    var sites =
+        new Sites(
+            3,
+            250,
+            new EvenSplit() {
+              @Override
+              public void place(Book book) {
+                if (book.pool() == 1_000) {
+                  book.lend(STEWARD, 300);
+                }
+              }
+            });
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.isolate(EAST);
+    Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+
+    sites.send(STEWARD, new Request.Purchase(ACME, "acme", own("top-up"), 100, STEWARD));
+    assertThat(read.answer).isNull();
+    sites.runUntilSettled();
+
+    assertThat(sites.ledger(STEWARD).held(ACME)).isEqualTo(1_000);
+    assertThat(read.answer)
+        .extracting("heldBySite", "complete")
+        .containsExactly(List.of(1_000L, UNKNOWN, 0L), false);
   }
 
   @Test
