@@ -3,7 +3,7 @@
 Status: current.
 
 A fault test may be replaced only by one that is as strict. A tester who wrote none of these changes read every altered line of the tests and of `testing/` from `1e9a3c5b` to `6c226188`, leaving out renames, moves and new tests.
-**Three checks had been loosened more than they needed, and all three are mended. One test of speed is weaker.** No test was disabled, and no test that passed is now expected to fail.
+**Three checks had been loosened more than they needed, and all three are mended. One test of speed is weaker, and the black-box check of holds has two gaps.** No test was disabled, and no test that passed is now expected to fail.
 
 ## Loosened
 
@@ -40,10 +40,22 @@ A fault test may be replaced only by one that is as strict. A tester who wrote n
 
 ## The black-box check
 
-The same tester changed `testing/blackbox`, so the first three of these changes have had no second reader. The older judges' rules are untouched.
+The same tester changed `testing/blackbox`, so another reader judged the first three of these changes, as told below. The older judges' rules are untouched.
 
 - `--reuse` also retries old IDs, and `--lab` leaves out its last cut if there is only one site.
 - The new judge of holds at first wanted every close to be local. It now lets a close wait for the steward, as the contract does since the cure of the wrong refusal.
 - Its audit accepts `unavailable` for the lookup of an ID whose hold is open, which the contract now demands. The books must still be exact.
 - The author of holds changed `spot paused_node_captures_after_a_404` to accept that answer too. A 404 that is followed by a charge still fails it.
   The same author had the audit skip some of those lookups. That was replaced by the rule above, which still makes them.
+
+That reader ran nothing, and changed no check.
+
+- **The first change is as strict.** It adds a story, and one site has no link to cut. A seed of `--reuse` now draws other stories.
+- **The second is looser than the contract.** No capture or release that closes a hold is judged as local any more, though the contract lets it wait only once its account has run short. So another site's fault can excuse a late close on any account.
+- **The third is right, but checks only half of the rule.** The audit still accepts a 404 for an ID whose hold is open, which the contract forbids. So do both spots, unless a charge follows.
+
+The same reader read two cures.
+
+- **The steward's own figure (`d70dd0c1`) is sound.** It is the answering site's local balance at the end of an entry, in that site's own place. A fence or a join starts each open read again. The other sites' figures are still from other moments.
+- **No close waits for ever (`6004239f`).** The steward replies to every such report, and its cut or fence ends the wait. A capture of a whole hold sends no rights, so its report can wait for a heartbeat of 40 ms.
+- **A refusal may still count a closed hold in two narrow cases,** which are among the known issues. A lookup, a replayed redemption or a local balance can show a close that is unheard. And a site that has passed a barrier stops waiting if it then loses the steward.
