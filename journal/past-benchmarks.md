@@ -24,6 +24,7 @@ The release is `d183e898` and the new ledger `18bfd6fb`. They took turns, as 12 
 | Release | 12.8 | 116 | 236 | 48.5 | 25.4 | 10,024 | 9,653 | 24 |
 | New ledger | 14.3 | 83 | 155 | 53.5 | 42.5 | 305,113 | 303,965 | 29 |
 
+The new ledger missed every target: 4, 10 and 20 ms, no late answer, 18 CPU seconds and 25 bytes. [Runs of `ee897709`](../BENCHMARKS.md#the-peak) have replaced these.
 The other sections' timings are of the earlier ledger.
 
 ## What the fixes for correctness cost
