@@ -121,3 +121,7 @@ The simulator caught 10.
 | `ack-before-sync` | 11 | site 1 applies an entry that only 2 of its 4 nodes have synced |
 | `past-deadline` | 24 | an attempt entered the log of site 0 at 3277 ms past its deadline |
 | `no-voting-rule` | 20 | a node disagrees with its site on entry 487 of 490 |
+
+## After holds, slices and full indexes
+
+The list has grown to 95. One hunt with 300 seeds caught 93. The exact oracle missed `past-ceiling-keeps-a-grant` and `eviction-outlives-configuration`, so each now has a direct test as its hunter, and a second hunt of those two caught both. That the oracle's games never reach them is a gap in the games.
