@@ -132,8 +132,8 @@ public final class Ledger {
   private final Headroom headroom;
   private final IndexPort indexPort;
   private final Holds holds;
-  private final UnheardCloses unheardCloses;
-  private final RequestRouter requests;
+  final UnheardCloses unheardCloses;
+  final RequestRouter requests;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
   private long entries;
@@ -559,7 +559,7 @@ public final class Ledger {
       case Message.Heard m -> {
         site.streams.releaseYes(m.id());
         purchases.onHeard(from, m.id());
-        unheardCloses.onHeard(m.id());
+        holds.onHeard(m.id());
       }
       case Message.Attest m -> sales.onAttest(m);
       case Message.Sale m -> sales.learn(m);

@@ -10,6 +10,7 @@ import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Membership;
 import dev.escrow.ledger.membership.Quorum;
 import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.purchase.Headroom;
@@ -58,8 +59,7 @@ record RequestRouter(
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem hold when ours && hold.isHold() -> holds.reserve(ticket, hold);
-      case Request.Redeem redeem when ours ->
-          redemptions.redeem(ticket, redeem, disksFull ? Answer.No.DISKS_FULL : null);
+      case Request.Redeem redeem when ours -> redeem(ticket, redeem, disksFull);
       case Request.HoldCall call -> holds.decide(ticket, call);
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
@@ -78,8 +78,20 @@ record RequestRouter(
       case Request.Lookup lookup -> site.answer(ticket, lookUpHere(lookup));
       case Request.Balance balance when ours -> reads.poll(ticket, balance);
       case Request.Balance balance -> site.answer(ticket, reads.partialBalance(balance.account()));
-      case Request.LocalBalance local -> site.answer(ticket, reads.localBalance(local.account()));
+      case Request.LocalBalance local -> site.answer(ticket, localBalance(local.account()));
     }
+  }
+
+  private void redeem(long ticket, Request.Redeem request, boolean disksFull) {
+    if (!holds.replayCapture(ticket, request)) {
+      redemptions.redeem(ticket, request, disksFull ? Answer.No.DISKS_FULL : null);
+    }
+  }
+
+  Answer.Held localBalance(Key account) {
+    Answer.Held here = reads.localBalance(account);
+    long announced = holds.announcedUnits(account);
+    return new Answer.Held(here.units() + announced, here.reserved() + announced);
   }
 
   private Answer lookUpHere(Request.Lookup lookup) {

@@ -16,6 +16,7 @@ class HoldOracleTest {
             "holds CAPTURED",
             "holds RELEASED",
             "holds TIMED_OUT",
+            "closes announced",
             "refusals because of holds",
             "duplicates returned",
             "copies of grants",

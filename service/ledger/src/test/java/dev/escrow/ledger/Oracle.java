@@ -235,7 +235,11 @@ final class Oracle {
       answered.stream()
           .sorted(Comparator.comparing(Oracle::meetsAnEarlierYes))
           .forEach(this::judgeAsHold);
-      holds.checkSite(site, ledger().reserved(account), ledger().nowMillis());
+      holds.checkSite(
+          site,
+          ledger().requests.localBalance(account).reserved(),
+          ledger().unheardCloses::has,
+          ledger().nowMillis());
       noteWhatIsAvailable(answered);
       answered.forEach(Oracle.this::judge);
       answered.clear();
@@ -402,9 +406,7 @@ final class Oracle {
     return call.answer instanceof Yes yes && !yes.replayed();
   }
 
-  /**
-   * A hold counts until a caller has been told of its close, which is the latest that it can act.
-   */
+  /** A hold counts only until its site has closed it, since any caller may then see that. */
   private void noteWhatIsAvailable(List<Call> justAnswered) {
     if (holds.isEmpty()) {
       return;

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** What has really become of one account's holds. It judges every answer about them. */
 final class TrueHolds {
@@ -32,19 +33,18 @@ final class TrueHolds {
     long deadlineMillis;
     long closedMillis;
 
-    /** How many closes callers had been told of before they were told of this one. */
+    /** How many holds had closed before this one. */
     long closing = Long.MAX_VALUE;
 
     boolean closeWasAcknowledged;
+
+    /** Whether its site has been waiting for the steward in order to close it. */
+    boolean wasAnnounced;
 
     Fact(int site, Redeem request, long nowMillis) {
       this.site = site;
       this.request = request;
       deadlineMillis = nowMillis + 1000L * request.holdSeconds();
-    }
-
-    boolean isUntold() {
-      return !status.isOpen() && closing == Long.MAX_VALUE;
     }
 
     Answer yes(boolean replayed) {
@@ -116,7 +116,7 @@ final class TrueHolds {
               && earlier.request.units() == request.units()
               && answer.equals(earlier.yes(true)),
           "wrong answer: a hold is replayed wrongly");
-      noteTold(requireNonNull(earlier));
+
     } else if (answer == No.ID_REUSED) {
       check(
           earlier != null && earlier.request.units() != request.units(),
@@ -135,7 +135,7 @@ final class TrueHolds {
       check(answer == No.NO_SUCH_HOLD || answer == No.UNDECIDED, "wrong answer: there is no hold");
       check(
           !remembers(site, call.hold(), nowMillis)
-              || (answer == No.UNDECIDED && (mayBeRedeemed || requireNonNull(fact).isUntold())),
+              || (answer == No.UNDECIDED && (mayBeRedeemed || requireNonNull(fact).wasAnnounced)),
           "lost: a hold is not found");
     } else if (!fact.status.isOpen()) {
       boolean isFirstYes = call.action() != Action.READ && answer.equals(fact.yes(false));
@@ -144,7 +144,6 @@ final class TrueHolds {
           answerWhenClosed(fact, call).equals(isFirstYes ? fact.yes(true) : answer),
           "wrong answer: the hold was closed");
       fact.closeWasAcknowledged |= isFirstYes;
-      noteTold(fact);
     } else if (call.action() == Action.CAPTURE && call.amount() > fact.request.units()) {
       check(answer == No.EXCEEDS_HOLD, "overspent: more was captured than was held");
     } else if (answer != No.ID_REUSED || !mayBeRedeemed) {
@@ -168,12 +167,6 @@ final class TrueHolds {
     return No.valueOf("HOLD_" + fact.status.state());
   }
 
-  private void noteTold(Fact fact) {
-    if (fact.isUntold()) {
-      fact.closing = closings++;
-    }
-  }
-
   /** Returns the units that the close has spent under a minted ID. */
   long onClosed(int site, Key hold, HoldStatus status, long nowMillis) {
     Fact fact = requireNonNull(latest.get(new Name(site, hold)));
@@ -183,17 +176,28 @@ final class TrueHolds {
         status.state() != State.TIMED_OUT || nowMillis >= fact.deadlineMillis,
         "lost: a hold has timed out early");
     fact.status = status;
+    fact.closing = closings++;
     fact.closedMillis = nowMillis;
     count.accept("holds " + status.state());
     return fact.request.id().minted() ? status.captured() : 0;
   }
 
   /** It follows each of the site's entries. */
-  void checkSite(int site, long reserved, long nowMillis) {
+  void checkSite(int site, long reserved, Predicate<Key> isAnnounced, long nowMillis) {
     check(reserved == reservedAt(1 << site), "books: what is reserved is not what is in holds");
     for (Fact fact : facts) {
+      if (fact.site == site
+          && fact.status.isOpen()
+          && !fact.wasAnnounced
+          && isAnnounced.test(fact.request.id().key())) {
+        fact.wasAnnounced = true;
+        count.accept("closes announced");
+      }
       check(
-          fact.site != site || !fact.status.isOpen() || nowMillis < fact.deadlineMillis + 1_000,
+          fact.site != site
+              || !fact.status.isOpen()
+              || fact.wasAnnounced
+              || nowMillis < fact.deadlineMillis + 1_000,
           "stall: a hold has not timed out");
     }
   }

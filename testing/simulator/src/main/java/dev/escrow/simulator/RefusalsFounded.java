@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * No request is called insufficient if, recent purchases apart, the sites held enough for it all
- * the while that it waited. Rights at a fenced site do not count.
+ * the while that it waited. Rights in holds or at a fenced site do not count.
  *
  * <p>The contract's check forgives a site that has not heard of a purchase just after a heal. This
  * one does not, since a steward that has noticed a cut claims to catch up before it refuses.
@@ -98,9 +98,7 @@ final class RefusalsFounded implements Histories.Reader {
   private void begin(Request request, long earliestNanos) {
     Account account = watched.get(request.account());
     if (account == null) return;
-    if (request instanceof Request.Redeem redeem && redeem.isHold()) {
-      watched.remove(redeem.account()); // The contract's check knows which holds may count.
-    } else if (request instanceof Request.Purchase purchase) {
+    if (request instanceof Request.Purchase purchase) {
       account.unacknowledgedUnits += purchase.units();
       account.boughtUnits += purchase.units();
     } else if (request instanceof Request.Redeem) {
@@ -110,7 +108,7 @@ final class RefusalsFounded implements Histories.Reader {
   }
 
   private void noteHeld(Key key) {
-    Objects.requireNonNull(watched.get(key)).note(histories.held(key, ~histories.fencedSites()));
+    Objects.requireNonNull(watched.get(key)).note(histories.free(key, ~histories.fencedSites()));
   }
 
   private void end(Chapter.Verdict verdict) {

@@ -104,11 +104,9 @@ public final class HoldStore implements HoldIds, Component {
   }
 
   /** Stores the end of a hold whose timer has gone. */
-  Hold close(Key key, long units, HoldStatus status) {
+  void close(Key key, long units, HoldStatus status) {
     openHolds--;
-    Hold closed = Hold.closed(units, status, site.nowSecond());
-    records.put(key, closed.toCharge());
-    return closed;
+    records.put(key, Hold.closed(units, status, site.nowSecond()).toCharge());
   }
 
   /** Visits at most so many due timers, and hands over those whose holds have no time left. */

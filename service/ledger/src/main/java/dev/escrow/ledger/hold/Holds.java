@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what happens to this site's holds. A new hold gets its rights as a redemption does, by
  * {@link Redemptions}. From then on they are here, so every other call is decided in its own entry.
- * Only the answer to a close may wait, among the {@link UnheardCloses}.
+ * Only the close of a hold that the steward counts takes effect later: see {@link UnheardCloses}.
  */
 public final class Holds {
   /** Every request in an entry waits for its timers. */
@@ -57,22 +57,70 @@ public final class Holds {
 
   /** Times out the holds that are due. It comes before an entry's requests. */
   public void beginEntry() {
-    unheard.releaseForMissingStewards();
+    unheard.endForMissingStewards(this::finish);
     store.advance(unheard.isFull() ? 0 : TIMERS_PER_ENTRY, this::timeOut);
     timers = store.timers();
   }
 
   private void timeOut(Timer timer) {
-    close(timer.account(), timer.hold(), timer.units(), HoldStatus.TIMED_OUT, null);
+    close(new Close(timer.account(), timer.hold(), timer.units(), HoldStatus.TIMED_OUT, null));
   }
 
-  private Hold close(
-      Key account, Key hold, long units, HoldStatus status, @Nullable Redeem charge) {
-    if (holdings.closeHold(account, hold, units, charge)) {
-      unheard.add(account, hold);
+  private void close(Close close) {
+    if (mustAnnounce(close)) {
+      holdings.announceClose(close.account(), close.hold(), close.freedUnits(), close.charge());
+      unheard.add(close);
+    } else {
+      holdings.closeHold(close.account(), close.units(), close.charge());
+      record(close);
     }
-    site.observer.holdClosed(account, hold, status);
-    return store.close(hold, units, status);
+  }
+
+  private boolean mustAnnounce(Close close) {
+    return holdings.isDeclared(close.account(), close.units())
+        && close.mayFreeUnits()
+        && holdings.mustAnnounce(close.account());
+  }
+
+  public void onHeard(Key announcement) {
+    unheard.onHeard(announcement, this::finish);
+  }
+
+  private void finish(Close announced) {
+    holdings.finishClose(announced.account(), announced.charge());
+    record(announced);
+  }
+
+  private void record(Close close) {
+    site.observer.holdClosed(close.account(), close.hold(), close.status());
+    store.close(close.hold(), close.units(), close.status());
+  }
+
+  /** The hold as it has been decided, which its record may not show yet. */
+  private @Nullable Hold find(Key hold) {
+    Close close = unheard.find(hold);
+    return close == null
+        ? store.find(hold)
+        : Hold.closed(close.units(), close.status(), site.nowSecond());
+  }
+
+  /** The rights that have left for the steward, of holds that callers must still see as open. */
+  public long announcedUnits(Key account) {
+    return unheard.freedUnits(account);
+  }
+
+  /**
+   * Answers a redemption whose ID an announced capture will charge, and tells whether it was one.
+   */
+  public boolean replayCapture(long ticket, Redeem request) {
+    Close close =
+        store.openHolds() == 0 ? null : unheard.find(RequestId.holdKeyOf(request.id().key()));
+    if (close == null || close.charge() == null) {
+      return false;
+    }
+    boolean isSame = close.charge().units() == request.units();
+    unheard.answer(close.hold(), ticket, isSame ? request.yes(site.self, true) : No.ID_REUSED);
+    return true;
   }
 
   /** How long the ledger may go without an entry, for all that the timers need. */
@@ -83,10 +131,11 @@ public final class Holds {
 
   /** Decides a new hold, now or once it has its rights. */
   public void reserve(long ticket, Redeem request) {
-    if (unheard.has(request.id().key())) {
-      // An ID is not new again while answers about its last hold wait, however long that takes.
-      Answer replay = store.replay(request);
-      unheard.answer(request.id().key(), ticket, replay != null ? replay : No.UNDECIDED);
+    Close close = unheard.find(request.id().key());
+    if (close != null) {
+      Answer replay = new Answer.Yes(close.units(), site.self, true, close.status());
+      unheard.answer(
+          close.hold(), ticket, close.units() == request.units() ? replay : No.ID_REUSED);
       return;
     }
     boolean isAtLimit =
@@ -107,11 +156,12 @@ public final class Holds {
    * uncharged, since a capture that its caller has given up may still be on its way.
    */
   public boolean mayCapture(@Nullable Key redemption) {
-    Hold hold =
-        redemption == null || store.openHolds() == 0
-            ? null
-            : store.find(RequestId.holdKeyOf(redemption));
-    return hold != null && hold.status().isOpen();
+    if (redemption == null || store.openHolds() == 0) {
+      return false;
+    }
+    Key key = RequestId.holdKeyOf(redemption);
+    Hold hold = store.find(key);
+    return unheard.has(key) || (hold != null && hold.status().isOpen());
   }
 
   public void decide(long ticket, HoldCall call) {
@@ -122,7 +172,7 @@ public final class Holds {
     if (call.site() != site.self) {
       return site.topology.roster().isFenced(call.site()) ? No.HOLD_AT_FENCED : No.UNDECIDED;
     }
-    Hold hold = store.find(call.hold());
+    Hold hold = find(call.hold());
     if (hold == null) {
       return redemptions.ruleOutEarlierAttempts(call.account(), call.hold())
           ? No.NO_SUCH_HOLD
@@ -133,7 +183,7 @@ public final class Holds {
     }
     return switch (call.action()) {
       case CAPTURE -> capture(call, hold);
-      case RELEASE -> close(call, hold, HoldStatus.RELEASED, null);
+      case RELEASE -> closeBy(call, hold, HoldStatus.RELEASED, null);
       case EXTEND -> extend(call, hold);
       case READ -> hold.yes(site.self, false);
     };
@@ -183,15 +233,18 @@ public final class Holds {
     }
     // A minted ID that has expired since its hold was made is charged all the same.
     boolean isPaid = earlier instanceof Answer.Yes;
-    return close(call, hold, new HoldStatus(State.CAPTURED, call.amount()), isPaid ? null : charge);
+    return closeBy(
+        call, hold, new HoldStatus(State.CAPTURED, call.amount()), isPaid ? null : charge);
   }
 
-  private Answer close(HoldCall call, Hold hold, HoldStatus status, @Nullable Redeem charge) {
-    if (unheard.isFull() && holdings.isDeclared(call.account(), hold.units())) {
+  private Answer closeBy(HoldCall call, Hold hold, HoldStatus status, @Nullable Redeem charge) {
+    var close = new Close(call.account(), call.hold(), hold.units(), status, charge);
+    if (unheard.isFull() && mustAnnounce(close)) {
       return No.OVERLOADED;
     }
     store.cancelTimer(hold);
-    return close(call.account(), call.hold(), hold.units(), status, charge).yes(site.self, false);
+    close(close);
+    return new Answer.Yes(hold.units(), site.self, false, status);
   }
 
   private Answer extend(HoldCall call, Hold hold) {

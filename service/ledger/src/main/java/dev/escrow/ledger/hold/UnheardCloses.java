@@ -5,16 +5,21 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.holder.Announcements;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.proto.UnheardClosesState;
 import dev.escrow.ledger.state.Component;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The closed holds that their stewards may still count. Every answer about such a hold waits here
- * until the steward has replied, or is cut off or fenced.
+ * The closes that have been {@linkplain Announcements announced}, and have yet to take effect.
+ * Their freed rights have left for the steward. Their records, their charges and every answer about
+ * them wait until the steward has replied, or is cut off or fenced.
  */
 public final class UnheardCloses implements Component {
   private static final int MAX_CLOSES = 100_000;
@@ -22,82 +27,101 @@ public final class UnheardCloses implements Component {
   /** Far more than retries need. */
   private static final int MAX_ANSWERS_PER_HOLD = 16;
 
-  private record Close(int steward, Map<Long, Answer> byTicket) {}
+  private record Waiting(Close close, Map<Long, Answer> byTicket) {}
 
   private final LedgerContext site;
-  private final Map<Key, Close> byHold = new LinkedHashMap<>();
+  private final Announcements<Waiting> byHold;
+  private final Map<Key, Long> freedByAccount = new HashMap<>();
 
   public UnheardCloses(LedgerContext site) {
     this.site = site;
+    byHold = new Announcements<>(site);
   }
 
   boolean isFull() {
-    return byHold.size() >= MAX_CLOSES;
+    return byHold.all().size() >= MAX_CLOSES;
   }
 
-  boolean has(Key hold) {
-    return !byHold.isEmpty() && byHold.containsKey(hold);
+  public boolean has(Key hold) {
+    return byHold.find(hold) != null;
   }
 
-  void add(Key account, Key hold) {
-    byHold.computeIfAbsent(
-        hold, _ -> new Close(site.topology.stewardOf(account), new LinkedHashMap<>()));
+  @Nullable Close find(Key hold) {
+    Waiting waiting = byHold.find(hold);
+    return waiting == null ? null : waiting.close;
+  }
+
+  /** The rights that the account's closes have sent to the steward. */
+  long freedUnits(Key account) {
+    return freedByAccount.getOrDefault(account, 0L);
+  }
+
+  void add(Close close) {
+    add(close, site.topology.stewardOf(close.account()));
+  }
+
+  private void add(Close close, int steward) {
+    byHold.add(close.hold(), steward, new Waiting(close, new LinkedHashMap<>()));
+    addFreed(close.account(), close.freedUnits());
+  }
+
+  private void addFreed(Key account, long units) {
+    freedByAccount.merge(account, units, Long::sum);
+    freedByAccount.remove(account, 0L);
   }
 
   /** Gives the answer now, unless it would show a close that is unheard. */
   void answer(Key hold, long ticket, Answer answer) {
-    Close close = byHold.isEmpty() ? null : byHold.get(hold);
-    if (close == null) {
+    Waiting waiting = byHold.find(hold);
+    if (waiting == null) {
       site.answer(ticket, answer);
-    } else if (close.byTicket.size() < MAX_ANSWERS_PER_HOLD) {
-      close.byTicket.put(ticket, answer);
+    } else if (waiting.byTicket.size() < MAX_ANSWERS_PER_HOLD) {
+      waiting.byTicket.put(ticket, answer);
     } else {
       site.answer(ticket, Answer.No.UNDECIDED);
     }
   }
 
-  public void onHeard(Key hold) {
-    Close close = byHold.remove(hold);
-    if (close != null) {
-      close.byTicket.forEach(site::answer);
-    }
+  void onHeard(Key hold, Consumer<Close> apply) {
+    byHold.onHeard(hold, waiting -> finish(waiting, apply));
   }
 
-  /** A steward that is out of reach says no {@code insufficient} until it has caught up. */
-  void releaseForMissingStewards() {
-    int missing = site.missingSites();
-    if (missing == 0 || byHold.isEmpty()) {
-      return;
-    }
-    byHold.entrySet().stream()
-        .filter(each -> (missing >> each.getValue().steward & 1) != 0)
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::onHeard);
+  void endForMissingStewards(Consumer<Close> apply) {
+    byHold.endForMissingStewards(waiting -> finish(waiting, apply));
+  }
+
+  private void finish(Waiting waiting, Consumer<Close> apply) {
+    addFreed(waiting.close.account(), -waiting.close.freedUnits());
+    apply.accept(waiting.close);
+    waiting.byTicket.forEach(site::answer);
   }
 
   @Override
   public UnheardClosesState save() {
     var state = UnheardClosesState.newBuilder();
-    byHold.forEach(
-        (hold, close) -> {
-          var saved = state.addClosesBuilder().setHold(hold.toProto()).setSteward(close.steward);
-          close.byTicket.forEach(
+    for (Announcements.Sent<Waiting> sent : byHold.all()) {
+      var saved = sent.waiting().close.toProto().setSteward(sent.steward());
+      sent.waiting()
+          .byTicket
+          .forEach(
               (ticket, answer) ->
                   saved.addTickets(ticket).addAnswers(Encoder.pack(answer::encode)));
-        });
+      state.addCloses(saved);
+    }
     return state.build();
   }
 
   @Override
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     for (UnheardClosesState.Close saved : UnheardClosesState.parseFrom(bytes).getClosesList()) {
-      var close = new Close(saved.getSteward(), new LinkedHashMap<>());
+      Close close = Close.of(saved);
+      add(close, saved.getSteward());
       for (int i = 0; i < saved.getTicketsCount(); i++) {
-        close.byTicket.put(
-            saved.getTickets(i), Answer.decode(new Decoder(saved.getAnswers(i).toByteArray())));
+        answer(
+            close.hold(),
+            saved.getTickets(i),
+            Answer.decode(new Decoder(saved.getAnswers(i).toByteArray())));
       }
-      byHold.put(Key.of(saved.getHold()), close);
     }
   }
 }

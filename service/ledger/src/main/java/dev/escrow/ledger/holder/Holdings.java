@@ -88,8 +88,14 @@ public final class Holdings implements Component {
   /** How much of RESERVED the steward has been told that it may count. It is never more. */
   private static final int DECLARED = 14;
 
+  /**
+   * The part of RESERVED that announced captures will charge to own IDs. It is never declared,
+   * since such a charge may be a duplicate.
+   */
+  private static final int CAPTURING = 15;
+
   /** The first of the {@link UnsettledColumns}. */
-  private static final int UNSETTLED = 15;
+  private static final int UNSETTLED = 16;
 
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
@@ -270,65 +276,100 @@ public final class Holdings implements Component {
   /** Whether closing a hold of so many units would leave less reserved than the steward counts. */
   public boolean isDeclared(Key account, long units) {
     Row row = table.findOrBlank(account);
-    return row.get(RESERVED) - units < row.get(DECLARED);
+    return declarable(row) - units < row.get(DECLARED);
+  }
+
+  private static long declarable(Row row) {
+    return row.get(RESERVED) - row.get(CAPTURING);
   }
 
   /**
-   * Frees a hold's rights, and spends some of them on its capture if there is one.
-   *
-   * <p>If the steward counts the hold, nobody may see the close before the steward does, or it
-   * could refuse a request by both the hold and spending that followed the close. So the freed
-   * rights go to the steward behind the news. A steward that is cut off refuses nothing until it
-   * has caught up.
-   *
-   * @return whether the close must not be told to a caller before the steward has replied
+   * Whether units that are freed here must be {@linkplain #announce announced}. A steward at this
+   * site hears of them in the same entry. One that is cut off refuses nothing until it has caught
+   * up.
    */
-  public boolean closeHold(Key account, Key hold, long units, Request.@Nullable Redeem capture) {
+  public boolean mustAnnounce(Key account) {
+    int steward = site.topology.stewardOf(account);
+    return steward != site.self && !deferrals.applyTo(steward);
+  }
+
+  /**
+   * Reports freed rights, asks for a {@code Heard} with that key, and sends the rights after the
+   * report. If they were spent here first, that would show a caller that they had been freed.
+   */
+  private void announce(Key account, Key announcement, long freed) {
+    int steward = site.topology.stewardOf(account);
+    site.noteGivenBack(account, freed);
+    site.send(steward, takeReport(account, open(account), announcement));
+    if (freed > 0) {
+      site.transfer(steward, new Offer(account, debitForPool(account, freed), 0), freed);
+    }
+  }
+
+  /** Frees a hold's rights, and spends some of them on its capture if there is one. */
+  public void closeHold(Key account, long units, Request.@Nullable Redeem capture) {
     Row row = open(account);
-    check(row.get(RESERVED) >= units, "a hold frees only what was reserved");
     boolean wasDeclared = isDeclared(account, units);
+    long freed = units - (capture == null ? 0 : capture.units());
+    unreserve(account, row, freed);
+    endHold(row, capture);
+    if (wasDeclared && !defer(account)) {
+      site.noteGivenBack(account, freed);
+      report(account, row);
+    } else if (row.get(SPENT_LATELY) < 0 && !defer(account)) {
+      site.noteGivenBack(account, Math.min(freed, -row.get(SPENT_LATELY)));
+      understated.add(account);
+    }
+  }
+
+  /** The first half of {@link #closeHold}. The units of the capture stay reserved. */
+  public void announceClose(Key account, Key hold, long freed, Request.@Nullable Redeem capture) {
+    Row row = open(account);
+    unreserve(account, row, freed);
+    row.add(CAPTURING, ownIdUnits(capture));
+    row.set(DECLARED, Math.min(row.get(DECLARED), declarable(row)));
+    announce(account, hold, freed);
+  }
+
+  /** The second half, once the steward has heard the announcement or is out of reach. */
+  public void finishClose(Key account, Request.@Nullable Redeem capture) {
+    Row row = open(account);
+    row.add(CAPTURING, -ownIdUnits(capture));
+    endHold(row, capture);
+  }
+
+  private static long ownIdUnits(Request.@Nullable Redeem capture) {
+    return capture == null || capture.id().minted() ? 0 : capture.units();
+  }
+
+  private void unreserve(Key account, Row row, long units) {
     if (has(row, COUNTED_WITH_HOLDS)) {
       lower(row, COUNTED_WITH_HOLDS);
       site.noteGivenBack(account, row.get(RESERVED)); // This covers the other open holds too.
     }
     row.add(RESERVED, -units);
-    row.add(OPEN_HOLDS, -1);
     row.add(HELD, units);
+    row.add(SPENT_LATELY, -units);
+  }
+
+  private void endHold(Row row, Request.@Nullable Redeem capture) {
     if (capture != null) {
+      row.add(RESERVED, -capture.units());
+      row.add(HELD, capture.units());
       charge(row, capture);
     }
-    long freed = units - (capture == null ? 0 : capture.units());
-    row.add(SPENT_LATELY, -freed);
+    check(declarable(row) >= 0, "a hold frees only what was reserved");
+    row.add(OPEN_HOLDS, -1);
+    row.set(DECLARED, Math.min(row.get(DECLARED), declarable(row)));
     raise(row, UNREPORTED);
     site.leaveTrace();
     sweep.schedule();
-    if (wasDeclared) {
-      row.set(DECLARED, row.get(RESERVED));
-      return !defer(account) && announceClose(account, hold, freed);
-    }
-    if (row.get(SPENT_LATELY) < 0 && !defer(account)) {
-      site.noteGivenBack(account, Math.min(freed, -row.get(SPENT_LATELY)));
-      understated.add(account);
-    }
-    return false;
   }
 
-  /** Returns whether the steward will reply. One at this site hears in this very entry. */
-  private boolean announceClose(Key account, Key hold, long freed) {
-    int steward = site.topology.stewardOf(account);
-    boolean isElsewhere = steward != site.self;
-    site.noteGivenBack(account, freed);
-    site.send(steward, takeReport(account, open(account), isElsewhere ? hold : null));
-    if (isElsewhere && freed > 0) {
-      site.transfer(steward, new Offer(account, debitForPool(account, freed), 0), freed);
-    }
-    return isElsewhere;
-  }
-
-  /** Lets the steward count all that is reserved here, from the next report on. */
+  /** Lets the steward count what is reserved here, from the next report on. */
   private static void declare(Row row) {
-    if (row.get(DECLARED) < row.get(RESERVED)) {
-      row.set(DECLARED, row.get(RESERVED));
+    if (row.get(DECLARED) < declarable(row)) {
+      row.set(DECLARED, declarable(row));
       raise(row, UNREPORTED);
     }
   }
@@ -524,7 +565,7 @@ public final class Holdings implements Component {
     return takeReport(account, row, null);
   }
 
-  private Report takeReport(Key account, Row row, @Nullable Key closedHold) {
+  private Report takeReport(Key account, Row row, @Nullable Key announcement) {
     Totals totals = totalsIn(account, row);
     var report =
         new Report(
@@ -536,7 +577,7 @@ public final class Holdings implements Component {
             has(row, BOUGHT),
             row.get(RESERVED),
             row.get(DECLARED),
-            closedHold);
+            announcement);
     row.set(SPENT_LATELY, 0);
     row.set(REQUESTS, 0);
     lower(row, UNREPORTED | BOUGHT);

@@ -114,11 +114,13 @@ public final class OwnIds {
     return best == null ? null : Answer.replay(best, units);
   }
 
-  /** Stores and lists a charge by this site, and returns its position. */
+  /**
+   * Stores and lists this site's charge of an ID that does not replay, and returns its position. It
+   * reads nothing, since an announced capture is charged in an entry that has looked up no ID.
+   */
   long charge(Request.Redeem request) {
     long position = site.chargeStreams.append(request);
-    Key id = request.id().key();
-    add(id, new Charge(request.units(), site.self, second(), position), chargesOf(id));
+    put(request.id().key(), new Charge(request.units(), site.self, second(), position));
     return position;
   }
 

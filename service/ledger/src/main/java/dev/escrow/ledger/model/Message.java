@@ -71,7 +71,8 @@ public sealed interface Message {
    * @param bought whether it has sold under a minted ID since then
    * @param reserved its rights that are in open holds. They count as sent away in {@code received}
    * @param declared the part of those that the steward may count as unavailable
-   * @param closed a hold whose close has just lowered that, and waits for {@link Heard}
+   * @param announcement the key of the {@link Heard} that the holder waits for, if it is freeing
+   *     units
    */
   record Report(
       Key account,
@@ -82,7 +83,7 @@ public sealed interface Message {
       boolean bought,
       long reserved,
       long declared,
-      @Nullable Key closed)
+      @Nullable Key announcement)
       implements About, Leisurely {
     private static final int RECEIVED = 1;
 
@@ -93,16 +94,16 @@ public sealed interface Message {
     private static final int FLAG_BITS = 3;
 
     public void encode(Encoder out) {
-      boolean hasMore = fromFenced != 0 || reserved != 0 || closed != null;
+      boolean hasMore = fromFenced != 0 || reserved != 0 || announcement != null;
       int flags = (received == 0 ? 0 : RECEIVED) | (hasMore ? MORE : 0) | (bought ? BOUGHT : 0);
       totals.encode(out.count(requests << FLAG_BITS | flags));
       if (received != 0) {
         out.anySigned(received);
       }
       if (hasMore) {
-        out.anySigned(fromFenced).count(reserved).count(declared).flag(closed != null);
-        if (closed != null) {
-          closed.encode(out);
+        out.anySigned(fromFenced).count(reserved).count(declared).flag(announcement != null);
+        if (announcement != null) {
+          announcement.encode(out);
         }
       }
     }

@@ -302,6 +302,10 @@ public final class Book {
     return get(DECLARED, holder);
   }
 
+  long declaredAt(int holders) {
+    return sum(holders & members(), this::declared);
+  }
+
   /** The members that have more in holds than they have declared, a bit each. */
   int undeclaredAt() {
     return (int) sum(members(), at -> inHolds(at) > declared(at) ? 1L << at : 0);
@@ -309,7 +313,7 @@ public final class Book {
 
   /** The remainder, less the members' declared holds. */
   public long available() {
-    return remainder() - sum(members(), this::declared);
+    return remainder() - declaredAt(~0);
   }
 
   /** What is available, and all that duplicates could add to it. Claims are yet to be taken off. */

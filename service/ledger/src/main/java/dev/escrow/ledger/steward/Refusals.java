@@ -127,7 +127,7 @@ public final class Refusals implements Component {
         && site.reconfiguration.isComplete(site.topology.slotOf(book.account))) {
       var proof = new InsufficiencyProof(site, book, claims.grants);
       for (int asker = 0; asker < book.sites(); asker++) {
-        claims.noteCeiling(line, asker, proof.ceilingFor(asker));
+        claims.noteCeiling(line, asker, proof.ceilingFor(asker) + doubtfulHolds(book));
       }
     }
   }
@@ -173,7 +173,7 @@ public final class Refusals implements Component {
       NavigableSet<Claim> largestFirst,
       BooleanSupplier hasTime) {
     int asker = batch.site();
-    long ceiling = Math.min(pastCeiling, proof.ceilingFor(asker));
+    long ceiling = Math.min(pastCeiling, proof.ceilingFor(asker) + doubtfulHolds(book));
     if (largestFirst.isEmpty() || largestFirst.first().units <= ceiling) {
       return;
     }
@@ -208,6 +208,14 @@ public final class Refusals implements Component {
       won.copiedTo |= 1 << loser;
       site.send(loser, new GrantCopy(won.site(), won.asker.ticket()));
     }
+  }
+
+  /**
+   * The declared holds that may have closed unheard. A member that has lost this steward closes its
+   * holds at once, even if it has passed a barrier. It is silent here long before it does so.
+   */
+  private long doubtfulHolds(Book book) {
+    return book.declaredAt(site.view.notUp() | catchingUp());
   }
 
   /** The sites in reach whose rights the books may understate. */

@@ -75,8 +75,8 @@ public final class Steward implements Component {
 
   public void onReport(int from, Report report) {
     books.onReport(from, report);
-    if (report.closed() != null) {
-      site.send(from, new Heard(report.closed()));
+    if (report.announcement() != null) {
+      site.send(from, new Heard(report.announcement()));
     }
     if (report.reserved() > report.declared() && claims.lines.containsKey(report.account())) {
       claims.barrierWaits.askForDeclarations(books.read(report.account()));
@@ -170,11 +170,13 @@ public final class Steward implements Component {
     reviewAllBut(_ -> false);
   }
 
-  /** A {@code cut_off} may have waited for this. */
+  /** A refusal may have waited for this. */
   public void onPong(int from) {
     refusals.onPong(from);
-    if (site.partitioned()) {
-      changed.addAll(claims.lines.keySet());
+    for (Key account : claims.lines.keySet()) {
+      if (site.partitioned() || books.read(account).declared(from) > 0) {
+        changed.add(account);
+      }
     }
   }
 

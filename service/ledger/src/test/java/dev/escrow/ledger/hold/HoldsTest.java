@@ -10,7 +10,7 @@ import static dev.escrow.ledger.model.Request.HoldCall.Action.READ;
 import static dev.escrow.ledger.model.Request.HoldCall.Action.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.ledger.EvenSplit;
+import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer;
@@ -26,7 +26,6 @@ import dev.escrow.ledger.model.Request.HoldCall;
 import dev.escrow.ledger.model.Request.HoldCall.Action;
 import dev.escrow.ledger.model.Request.Redeem;
 import dev.escrow.ledger.model.RequestId;
-import dev.escrow.ledger.steward.Book;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,12 +43,6 @@ class HoldsTest {
   private static final Key ACME = Sites.key("acme");
   private static final RequestId JOB = own("job");
   private static final long DAY_MILLIS = 86_400_000;
-
-  /** Rights stay where they are bought. */
-  private static final class NoLoans extends EvenSplit {
-    @Override
-    public void place(Book book) {}
-  }
 
   private final Sites sites = new Sites(3, 50, new NoLoans());
 

@@ -6,6 +6,7 @@ import java.util.List;
 final class HoldBugs {
   private static final TestClass HOLD_ORACLE = new TestClass("ledger/HoldOracleTest");
   private static final TestClass HOLDS = new TestClass("ledger/hold/HoldsTest");
+  private static final TestClass CLOSES = new TestClass("ledger/hold/ClosesAndRefusalsTest");
 
   static final List<Bug> ALL =
       List.of(
@@ -13,36 +14,64 @@ final class HoldBugs {
               "close-unheard",
               "A caller is told of a close while the steward still counts the hold",
               "ledger/hold/Holds",
-              "unheard.add(account, hold);",
-              "",
+              "unheard.add(close);",
+              "finish(close);",
               HOLD_ORACLE),
+          new Bug(
+              "close-shown-locally",
+              "A local balance shows a close of which the steward has not heard",
+              "ledger/hold/Holds",
+              "return unheard.freedUnits(account);",
+              "return 0;",
+              CLOSES),
+          new Bug(
+              "redemption-beside-capture",
+              "An ID is redeemed while its announced capture waits, and is charged again",
+              "ledger/hold/Holds",
+              "close == null || close.charge() == null",
+              "true",
+              HOLD_ORACLE),
+          new Bug(
+              "pass-outlives-silence",
+              "A steward refuses by the holds of a site that it no longer hears",
+              "ledger/steward/Refusals",
+              "site.view.notUp() | catchingUp()",
+              "catchingUp()",
+              CLOSES),
+          new Bug(
+              "pass-outlives-heal",
+              "After a heal, a steward refuses by holds that closed in the cut",
+              "ledger/steward/Refusals",
+              "site.view.notUp() | catchingUp()",
+              "site.view.notUp()",
+              CLOSES),
           new Bug(
               "undeclared-holds-count",
               "A refusal counts holds whose closes will not wait for the steward",
               "ledger/holder/Holdings",
-              "row.get(DECLARED), closedHold",
-              "row.get(RESERVED), closedHold",
+              "row.get(DECLARED), announcement",
+              "row.get(RESERVED), announcement",
               HOLD_ORACLE),
           new Bug(
               "freed-rights-stay",
               "A site spends what a close has freed before the steward has heard of it",
               "ledger/holder/Holdings",
-              "isElsewhere && freed > 0",
-              "false",
+              "if (freed > 0)",
+              "if (false)",
               HOLDS),
           new Bug(
               "ceiling-omits-holds",
               "Rights in holds count as available, so nothing is refused for want of them",
               "ledger/steward/Book",
-              "remainder() - sum(members(), this::declared)",
+              "remainder() - declaredAt(~0)",
               "remainder()",
               HOLD_ORACLE),
           new Bug(
               "fenced-holds-count",
               "A fenced site's holds come off the ceiling as well as the remainder",
               "ledger/steward/Book",
-              "sum(members(), this::declared)",
-              "sum(members() | site.topology.roster().fenced(), this::declared)",
+              "sum(holders & members(), this::declared)",
+              "sum(holders & (members() | site.topology.roster().fenced()), this::declared)",
               HOLD_ORACLE),
           new Bug(
               "hold-compared",
@@ -83,8 +112,8 @@ final class HoldBugs {
               "timer-outlives-hold",
               "A hold that was closed times out too",
               "ledger/hold/Holds",
-              "store.cancelTimer(hold); return close",
-              "return close",
+              "store.cancelTimer(hold); close(close);",
+              "close(close);",
               HOLD_ORACLE),
           new Bug(
               "timeout-rounded-down",

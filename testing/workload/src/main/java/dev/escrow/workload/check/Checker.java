@@ -58,12 +58,12 @@ public final class Checker {
     attempt.previous = request.latest;
     request.latest = attempt;
     if (request.isAboutHold()) {
-      enoughRights.holding(request.account);
+      enoughRights.sentAboutHold(attempt);
     } else {
       books.ask(request, attempt.call().units());
     }
     if (request.isPurchase()) {
-      enoughRights.buying(attempt, nowNanos);
+      enoughRights.gaining(attempt, nowNanos);
     } else if (attempt.isWrite() && request.hold == null) {
       races.sent(attempt);
     }
@@ -78,6 +78,7 @@ public final class Checker {
     attempt.endedNanos = nowNanos;
     if (attempt.request.isAboutHold()) {
       holdAnswers.ended(attempt);
+      enoughRights.endedAboutHold(attempt);
       if (attempt.request.hold == null && !attempt.isYes() && attempt.mayCount()) {
         races.undecided(attempt);
       }
@@ -183,7 +184,7 @@ public final class Checker {
   private void written(Attempt attempt) {
     boolean purchase = attempt.request.isPurchase();
     if (purchase) {
-      enoughRights.buying(attempt, attempt.endedNanos);
+      enoughRights.gaining(attempt, attempt.endedNanos);
     }
     if (attempt.reply instanceof Reply.Yes yes) {
       lost.decided(attempt);

@@ -4,15 +4,14 @@ import dev.escrow.api.Reply;
 import dev.escrow.workload.model.Workload;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds {@code cut_off} from a site that had enough local rights.
  *
  * <p>A client cannot see rights, but a site that hears no other site gains none, except by a
- * purchase made there. So whatever it spends or says that it holds after a refusal, it held when it
- * refused.
+ * purchase made there or the close of one of its holds. Until then, whatever it spends, reserves or
+ * says that it has free after a refusal, it had when it refused.
  */
 final class EnoughRights {
   /** One account at one site that hears no other. */
@@ -32,7 +31,7 @@ final class EnoughRights {
   private Long2ObjectMap<Watch> watches = new Long2ObjectOpenHashMap<>();
 
   /** A site gains rights unseen whenever a hold times out. */
-  private final BitSet accountsWithHolds = new BitSet();
+  private final OpenHolds openHolds = new OpenHolds();
 
   private long shapeNanos = Stretch.NEVER;
 
@@ -43,17 +42,39 @@ final class EnoughRights {
     this.verdicts = verdicts;
   }
 
-  /** A purchase is being sent, or has just ended. */
-  void buying(Attempt purchase, long nowNanos) {
-    if (isAlone(purchase, nowNanos)) {
-      Watch watch = watches.computeIfAbsent(key(purchase), key -> new Watch());
+  /** A call that can add to the free rights is being sent, or has just ended. */
+  void gaining(Attempt call, long nowNanos) {
+    if (isAlone(call, nowNanos)) {
+      Watch watch = watches.computeIfAbsent(key(call), key -> new Watch());
       watch.refusal = null;
-      watch.buyingUntilNanos = Math.max(watch.buyingUntilNanos, purchase.sentNanos + timeoutNanos);
+      watch.buyingUntilNanos = Math.max(watch.buyingUntilNanos, call.sentNanos + timeoutNanos);
     }
   }
 
-  void holding(int account) {
-    accountsWithHolds.set(account);
+  void sentAboutHold(Attempt attempt) {
+    if (attempt.request.hold != null) {
+      gaining(attempt, attempt.sentNanos);
+    } else if (attempt.previous == null) {
+      openHolds.add(placeOf(attempt.request), attempt.request, attempt.sentNanos);
+    }
+  }
+
+  void endedAboutHold(Attempt attempt) {
+    Request hold = attempt.request.hold;
+    if (hold != null) {
+      gaining(attempt, attempt.endedNanos);
+      if (attempt.isFinal()) {
+        openHolds.remove(placeOf(hold), hold);
+      }
+    } else if (attempt.isRefusal()) {
+      openHolds.remove(placeOf(attempt.request), attempt.request);
+    } else if (attempt.isYes()) {
+      charged(attempt, attempt.call().units());
+    }
+  }
+
+  private long placeOf(Request hold) {
+    return (long) hold.account * sites + hold.mintedAt;
   }
 
   void refused(Attempt refusal) {
@@ -85,13 +106,13 @@ final class EnoughRights {
   }
 
   void read(Attempt read, Reply.LocalBalance balance) {
-    reveal(read, balance.held(), false);
+    reveal(read, balance.held() - balance.reserved(), false);
   }
 
   private void reveal(Attempt attempt, long units, boolean spent) {
     Watch watch = isAlone(attempt, attempt.endedNanos) ? watches.get(key(attempt)) : null;
     if (watch == null
-        || accountsWithHolds.get(attempt.request.account)
+        || openHolds.mayHaveTimedOut(key(attempt), attempt.endedNanos)
         || watch.refusal == null
         || !watch.refusal.endedBefore(attempt)) {
       return;

@@ -22,6 +22,9 @@ public class Request {
   /** For a capture or a release, the request that made its hold. */
   @Nullable Request hold;
 
+  /** For a hold: whether it is known to have closed, or to have been refused. */
+  boolean isOver;
+
   @Nullable Attempt latest;
 
   /** The largest amount that it is known to count for. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
 import dev.escrow.workload.Examples;
 import dev.escrow.workload.faults.FaultSchedule;
@@ -62,6 +63,10 @@ final class History {
 
   Id redeemMinted(int site, long units) {
     return new Id(site, Call.redeem("acme", "minted", units));
+  }
+
+  Id hold(int site, long units, long seconds) {
+    return new Id(site, Call.hold("acme", "held", units, seconds));
   }
 
   Id buy(long units) {
@@ -132,6 +137,12 @@ final class History {
       request = new Request(0, 0, mintedAt, call);
     }
 
+    Id release() {
+      var release = new Id(request.mintedAt, Call.release("acme", "site", request.call.id()));
+      release.request.closes(request);
+      return release;
+    }
+
     Try at(int site, long sentMs) {
       return at(site, sentMs, request.call.units());
     }
@@ -183,6 +194,10 @@ final class History {
 
     Id yes(long waitMs) {
       return ends(waitMs, new Reply.Yes(attempt.call().units(), "site", false));
+    }
+
+    Id leaves(HoldState state) {
+      return ends(5, new Reply.Hold("site", attempt.call().units(), state, 0, false));
     }
 
     Id replayed(long waitMs) {

@@ -11,6 +11,7 @@ import static dev.escrow.workload.check.History.during;
 import static dev.escrow.workload.check.History.isolate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.HoldState;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Fault.Links;
 import dev.escrow.workload.model.Fault.Nodes;
@@ -272,6 +273,28 @@ class WrongRefusalTest {
     h.redeem(3).at(FAR, 13_000).yes(5);
     h.redeem(2).at(FAR, 14_000).yes(5);
     h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffAndThenReservingAsMuch() {
+    var h = new History(isolate(FAR));
+    h.hold(FAR, 9, 60).at(FAR, 9_000).leaves(HoldState.OPEN);
+    h.redeem(5).at(FAR, 12_000).gets(CUT_OFF, 5);
+    h.hold(FAR, 5, 60).at(FAR, 13_000).leaves(HoldState.OPEN);
+    h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void cutOffAndThenSpendingWhatAHoldHasFreed() {
+    var h = new History(isolate(FAR));
+    History.Id hold = h.hold(FAR, 5, 60).at(FAR, 9_000).leaves(HoldState.OPEN);
+    h.hold(FAR, 5, 6).at(FAR, 9_000).leaves(HoldState.OPEN);
+    h.redeem(5).at(FAR, 12_000).gets(CUT_OFF, 5);
+    hold.release().at(FAR, 12_500).leaves(HoldState.RELEASED);
+    h.redeem(5).at(FAR, 13_000).yes(5);
+    h.redeem(5).at(FAR, 14_900).gets(CUT_OFF, 5);
+    h.redeem(5).at(FAR, 16_000).yes(5);
+    h.passes();
   }
 
   @Test
