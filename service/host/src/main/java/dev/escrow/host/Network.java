@@ -1,6 +1,7 @@
 package dev.escrow.host;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,13 @@ public interface Network {
   void send(NodeId to, Channel channel, byte[] message);
 
   void listen(Channel channel, Receiver receiver);
+
+  /**
+   * Tells the listener, on the loop, when a node of this site seems to have exited: its connections
+   * have closed, and it has refused a new one. This is only a hint, on which no answer may rest. A
+   * firewall can give it for a running node, and a hang or a loss of power gives none.
+   */
+  void onPeerExit(Consumer<NodeId> listener);
 
   /**
    * Lets these nodes tell a busy loop from a process that is dead, frozen or out of reach. Whenever

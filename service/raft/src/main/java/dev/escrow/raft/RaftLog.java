@@ -216,6 +216,7 @@ public final class RaftLog implements ReplicatedLog {
       host.network().listen(channel, (from, message) -> receiveNote(from, channel, message));
     }
     peers.onPulse(elections::feltPulse);
+    peers.onExit(this::peerExited);
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
     load(recovery::begin);
   }
@@ -549,6 +550,15 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
+  private void peerExited(int node) {
+    if (!loading && node == following.leader()) {
+      LOG.info("{} has lost its connections to its leader, node {}", host.self(), node);
+      following.forgetLeader();
+      elections.leaderExited();
+      settle();
+    }
+  }
+
   private void followAsRelay(Message.Relayed relayed) {
     if (!loading) {
       follow(relayed.leader(), peers.self(), relayed.append());
@@ -556,7 +566,7 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   private void follow(int from, int courier, Append append) {
-    if (!recovery.mayFollow(from, append.term())) {
+    if (!recovery.mayFollow(from, append.term()) || elections.hasJustExited(from)) {
       return;
     }
     if (append.term() < replica.term()) {

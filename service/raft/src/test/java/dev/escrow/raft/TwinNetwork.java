@@ -4,6 +4,7 @@ import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,11 @@ record TwinNetwork(Network wires, Set<Integer> twins) implements Network {
     wires.listen(
         channel,
         (from, message) -> receiver.receive(new NodeId(0, from.number() % Site.TWIN), message));
+  }
+
+  @Override
+  public void onPeerExit(Consumer<NodeId> listener) {
+    wires.onPeerExit(peer -> listener.accept(new NodeId(0, peer.number() % Site.TWIN)));
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Incarnation implements Loop, Network {
   private final List<Task> frozen = new ArrayList<>();
   private final Pulse pulse = new Pulse(Channel.PULSE, PULSE_NANOS);
   private final Pulse busyBeacon = new Pulse(Channel.BEACON, BUSY_BEACON_NANOS);
+  private Consumer<NodeId> exitListener = _ -> {};
   private boolean paused;
   private boolean ended;
 
@@ -130,6 +132,15 @@ final class Incarnation implements Loop, Network {
   }
 
   @Override
+  public void onPeerExit(Consumer<NodeId> listener) {
+    exitListener = listener;
+  }
+
+  void noticeExit(long delayNanos, NodeId peer) {
+    receive(delayNanos, taskOf(() -> exitListener.accept(peer)));
+  }
+
+  @Override
   public void pulseWhileBusy(List<NodeId> nodes) {
     pulse.renew(nodes.isEmpty() ? List.of() : List.of(nodes), new byte[0]);
   }
@@ -216,6 +227,10 @@ final class Incarnation implements Loop, Network {
             if (receiver != null && !lost.getAsBoolean()) receiver.receive(from, message);
           }
         };
+    receive(delayNanos, task);
+  }
+
+  private void receive(long delayNanos, Task task) {
     if (processor.charges()) {
       world.schedule(delayNanos, () -> processor.onceReceived(task::happen));
     } else {
@@ -251,6 +266,7 @@ final class Incarnation implements Loop, Network {
     processor.end();
     frozen.clear();
     Arrays.fill(receivers, null);
+    exitListener = _ -> {};
   }
 
   private abstract class Task extends Event {

@@ -122,6 +122,15 @@ final class Link {
     }
   }
 
+  /** The close follows the sender's last message, and the refused redial takes a round trip. */
+  void close() {
+    Incarnation receiver = to.process();
+    if (receiver == null || cut) return;
+    long tripNanos = oneWayNanos + addedNanos;
+    long lastMessageNanos = lastArrivalNanos[Channel.LOG.ordinal()] - world.nanos();
+    receiver.noticeExit(Math.max(tripNanos, lastMessageNanos) + 2 * tripNanos, from.id());
+  }
+
   private void sendDatagram(Incarnation receiver, Channel channel, byte[] message) {
     if (message.length > Network.MAX_DATAGRAM_BYTES) return;
     int bytes = message.length + DATAGRAM_HEADER_BYTES;

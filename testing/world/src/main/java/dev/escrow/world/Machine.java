@@ -54,8 +54,17 @@ public final class Machine {
     world.wires().send(this, to, channel, message, 1);
   }
 
-  /** Ends the process, if any. Its unsynced writes stay, but are still unsynced. */
+  /**
+   * Ends the process, if any, and closes its connections. Its unsynced writes stay, but are still
+   * unsynced.
+   */
   public void kill() {
+    if (process != null) world.wires().closeConnections(this);
+    killSilently();
+  }
+
+  /** The same, but its peers learn nothing, as if it had hung until they gave it up. */
+  public void killSilently() {
     if (process != null) process.end();
     process = null;
   }
@@ -65,7 +74,7 @@ public final class Machine {
    * unsynced.
    */
   public void losePower() {
-    kill();
+    killSilently();
     bootMemory = new byte[0];
     disk.losePower();
   }

@@ -127,6 +127,18 @@ public final class Wires {
     link.send(channel, message);
   }
 
+  /** The machine's peers in its site are told that it has exited, unless they are cut from it. */
+  public void closeConnections(Machine exited) {
+    for (Link link : linksBySender.get(exited.index()).values()) {
+      if (link.runs((from, to) -> from.site() == to.site() && !isCut(to, from))) link.close();
+    }
+  }
+
+  private boolean isCut(NodeId from, NodeId to) {
+    return impairments.stream()
+        .anyMatch(it -> it.kind() instanceof Impairment.Cut && it.directions().test(from, to));
+  }
+
   @SuppressWarnings("ReferenceEquality") // Two faults that are alike are still two faults.
   private Fault impair(BiPredicate<NodeId, NodeId> directions, Impairment.Kind kind) {
     var impairment = new Impairment(directions, kind);

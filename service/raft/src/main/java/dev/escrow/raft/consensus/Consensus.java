@@ -27,6 +27,7 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
@@ -45,9 +46,6 @@ public final class Consensus {
   public static final long MISMATCH = -1;
   public static final int MAX_UNCOMMITTED = 1024;
 
-  /** A node that heard its leader this recently will not vote for another. */
-  private static final long LOYALTY_NANOS = 150_000_000;
-
   /** MicroRaft's heap holds committed entries up to this number. */
   private static final int RECENT_ENTRIES = 4096;
 
@@ -65,6 +63,7 @@ public final class Consensus {
   private final Loop loop;
   private final long recentBytes;
   private RaftPorts ports;
+  private LoyaltyClock clock;
   private RaftNodeImpl raft;
   private Position nextMarker = Position.ORIGIN;
   private long bytesSinceMarker;
@@ -81,6 +80,7 @@ public final class Consensus {
   /** Starts again as a follower, after the replica has changed behind MicroRaft's back. */
   public void rebuild() {
     ports = new RaftPorts(self, replica);
+    clock = new LoyaltyClock(loop);
     raft =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -91,7 +91,7 @@ public final class Consensus {
                 .setTransport(ports)
                 .setStore(ports)
                 .setStateMachine(ports)
-                .setClock(RaftPorts.clock(loop, LOYALTY_NANOS))
+                .setClock(clock.withZone(ZoneOffset.UTC))
                 .setRandom(new Random(0))
                 .build();
     check(!raft.start().isCompletedExceptionally(), "MicroRaft starts");
@@ -123,6 +123,14 @@ public final class Consensus {
             : ((VoteResponse) response).isGranted();
     return new Vote(
         voteRequest.poll(), response.getTerm(), voteRequest.run(), granted, ownRun, replica.runs());
+  }
+
+  /**
+   * Lets this node vote at once, though it has just heard a leader. Loyalty only spares a site
+   * needless elections: it is no lease, since every answer waits for a commit.
+   */
+  public void endLoyalty() {
+    clock.endLoyalty();
   }
 
   /** Gives up any lead or candidacy, and moves to the term. */

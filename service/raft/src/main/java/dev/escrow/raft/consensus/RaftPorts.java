@@ -1,6 +1,5 @@
 package dev.escrow.raft.consensus;
 
-import dev.escrow.host.Loop;
 import dev.escrow.raft.election.Elections;
 import dev.escrow.raft.model.Content;
 import dev.escrow.raft.model.HardState;
@@ -17,10 +16,6 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.transport.Transport;
-import java.time.Clock;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -46,24 +41,6 @@ final class RaftPorts
     this.self = self;
     this.replica = replica;
     droppedIndex = replica.committed().index();
-  }
-
-  /** A clock on which a second passes in the given time. MicroRaft's timeouts are whole seconds. */
-  static Clock clock(Loop loop, long secondNanos) {
-    long startNanos = loop.nanos() - secondNanos;
-    InstantSource source =
-        new InstantSource() {
-          @Override
-          public long millis() {
-            return (loop.nanos() - startNanos) / (secondNanos / 1000);
-          }
-
-          @Override
-          public Instant instant() {
-            return Instant.ofEpochMilli(millis());
-          }
-        };
-    return source.withZone(ZoneOffset.UTC);
   }
 
   /** MicroRaft's log holds only entries after this one. */

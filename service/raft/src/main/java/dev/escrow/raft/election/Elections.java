@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When this node stands for election, and which requests for votes reach {@link Consensus}.
@@ -32,6 +33,8 @@ import java.util.random.RandomGenerator;
  * work says so, and each such mistake makes the site wait over twice as long for the next (as the
  * eventually perfect detector of Chandra and Toueg does, 1996). Deaths, however many, cost no
  * patience.
+ *
+ * <p>A leader whose process has exited is not waited for at all: see {@link #leaderExited}.
  */
 public final class Elections {
   public static final int SILENCE_TICKS = 10;
@@ -62,6 +65,11 @@ public final class Elections {
 
   private static final int WAIT_PER_COLD_TICK = 10;
 
+  /** For this long after a leader's exit, relays may still be passing on its last entries. */
+  private static final int STRAGGLING_TICKS = 4;
+
+  private record EarlyPoll(int candidate, RequestVote request, long tick) {}
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private final Peers peers;
@@ -83,6 +91,12 @@ public final class Elections {
   private long ticks;
   private long heardTick;
   private long loyalUntilTick;
+
+  /** When the node that it expects to lead exited, if that has not been heard since. */
+  private long exitedTick = NEVER;
+
+  /** The last straw poll received. Its candidate may have been the first to learn of an exit. */
+  private @Nullable EarlyPoll earlyPoll;
 
   /** When its own straw poll began, unless it has given way to another's since. */
   private long polledTick = NEVER;
@@ -144,18 +158,46 @@ public final class Elections {
   /** Whether the node that it expects to lead is owed more time because of those. */
   private boolean forbears() {
     return mistakes > 0
+        && exitedTick == NEVER
         && ticks - heardTick < SILENCE_TICKS + MISTAKE_TICKS * ((1 << mistakes) - 1);
   }
 
   public void feltPulse(int node) {
-    if (node == leader && ticks - heardTick < LONGEST_BUSY_TICKS) {
+    if (node == leader && exitedTick == NEVER && ticks - heardTick < LONGEST_BUSY_TICKS) {
       patienceTicks = Math.max(patienceTicks, SILENCE_TICKS + jitterTicks);
       loyalUntilTick = ticks + LOYAL_TICKS;
     }
   }
 
+  /**
+   * The leader's process seems to have exited. All its followers learn that together, so they stand
+   * in turns, a tick apart, beginning at once with the member that is listed after it. A false
+   * alarm deposes nobody unless a majority has it, since the others refuse the straw poll.
+   */
+  public void leaderExited() {
+    exitedTick = ticks;
+    loyalUntilTick = ticks;
+    consensus.endLoyalty();
+    List<Integer> members = replica.members().nodes();
+    int turn =
+        Math.floorMod(members.indexOf(peers.self()) - members.indexOf(leader) - 1, members.size());
+    patienceTicks = Math.min(patienceTicks, syncer.shortOfDisk() ? SILENCE_TICKS : turn + 1);
+    if (earlyPoll != null && ticks - earlyPoll.tick() < RETRY_TICKS) {
+      consider(earlyPoll.candidate(), earlyPoll.request());
+    }
+    if (patienceTicks <= 1 && mayStand()) {
+      poll();
+    }
+  }
+
+  /** Whether entries from this node must be ignored, since they would pass for a sign of life. */
+  public boolean hasJustExited(int node) {
+    return node == leader && ticks - exitedTick < STRAGGLING_TICKS;
+  }
+
   private void expect(int node) {
     leader = node;
+    exitedTick = NEVER;
     heardTick = ticks;
   }
 
@@ -171,13 +213,16 @@ public final class Elections {
     } else if (holdsBack()) {
       heldBackTicks++;
     } else if (--patienceTicks <= 0) {
-      awaitOutcome();
-      polledTick = ticks;
-      backers.clear();
-      consensus.campaign();
-      peers.sendAll(
-          replica.members().nodes(), consensus.voteRequest(Poll.PRE_VOTE, recovery.run()));
+      poll();
     }
+  }
+
+  private void poll() {
+    awaitOutcome();
+    polledTick = ticks;
+    backers.clear();
+    consensus.campaign();
+    peers.sendAll(replica.members().nodes(), consensus.voteRequest(Poll.PRE_VOTE, recovery.run()));
   }
 
   /**
@@ -205,6 +250,9 @@ public final class Elections {
               recovery.run(),
               replica.runs()));
       return;
+    }
+    if (voteRequest.poll() == Poll.PRE_VOTE) {
+      earlyPoll = new EarlyPoll(candidate, voteRequest, ticks);
     }
     if (!recovery.mayVoteFor(voteRequest.last()) || ignores(candidate, voteRequest)) {
       return;

@@ -107,6 +107,11 @@ public final class Following {
     }
   }
 
+  /** The leader has exited, so calls should wait for the next. */
+  public void forgetLeader() {
+    leader = NOBODY;
+  }
+
   /** Tells a leader of an earlier term that it is deposed. */
   public void rebuff(int sender) {
     peers.send(

@@ -46,6 +46,11 @@ public final class Peers {
             });
   }
 
+  /** See {@link dev.escrow.host.Network#onPeerExit}. */
+  public void onExit(IntConsumer listener) {
+    host.network().onPeerExit(peer -> listener.accept(peer.number()));
+  }
+
   public void pulseWhileBusy(List<Integer> nodes) {
     host.network()
         .pulseWhileBusy(nodes.stream().filter(node -> node != self()).map(this::id).toList());

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * retries. So the kernel is told to give a silent connection up, and the link then dials afresh
  * every {@link #REDIAL_NANOS} without waiting for earlier attempts. The first to get through wins.
  *
+ * <p>When the last connection on which the peer had greeted this node closes, the link dials again
+ * at once. If that attempt ends without a greeting, the peer has probably exited. A refusal is not
+ * required, since a proxy or a dying process may accept the connection first.
+ *
  * <p>Two machines may run as one peer, and only the log can tell which of them counts. So while
  * both are connected, both get every message.
  */
@@ -50,6 +54,7 @@ final class PeerConnection {
   private final Dialer dialer;
   private final Loop loop;
   private final Consumer<Channel> onIntroduced;
+  private final Runnable onRedialFailed;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final List<Channel> attempts = new ArrayList<>();
 
@@ -60,13 +65,23 @@ final class PeerConnection {
   private @Nullable Channel outlet;
   private boolean eager;
   private boolean introduced;
+
+  /** Whether the peer's last connection has closed, and no later attempt has had an outcome. */
+  private boolean justLost;
+
   private long waitingBytes;
   private long dialedNanos;
   private boolean flushComing;
   private boolean tickComing;
 
   PeerConnection(
-      NodeId to, boolean bulk, Dialer dialer, Loop loop, Consumer<Channel> onIntroduced) {
+      NodeId to,
+      boolean bulk,
+      Dialer dialer,
+      Loop loop,
+      Consumer<Channel> onIntroduced,
+      Runnable onRedialFailed) {
+    this.onRedialFailed = onRedialFailed;
     this.onIntroduced = onIntroduced;
     this.to = to;
     this.bulk = bulk;
@@ -118,6 +133,7 @@ final class PeerConnection {
   void identify(Channel socket, long run) {
     if (socket.isActive()) {
       runs.put(socket, run);
+      justLost = false;
     }
   }
 
@@ -143,7 +159,7 @@ final class PeerConnection {
     if (!eager && waiting.isEmpty()) {
       return;
     }
-    long pauseNanos = waiting.isEmpty() ? IDLE_REDIAL_NANOS : REDIAL_NANOS;
+    long pauseNanos = waiting.isEmpty() && !justLost ? IDLE_REDIAL_NANOS : REDIAL_NANOS;
     if (connection == null && now - dialedNanos >= pauseNanos) {
       dialedNanos = now;
       Channel attempt = dialer.dial(to, socket -> connected(socket, now));
@@ -194,7 +210,12 @@ final class PeerConnection {
     if (socket.equals(outlet)) {
       outlet = introduced ? connection : twins().stream().findAny().orElse(null);
     }
-    runs.remove(socket);
+    if (runs.remove(socket) != null) {
+      justLost = runs.isEmpty();
+    } else if (justLost) {
+      justLost = false;
+      onRedialFailed.run();
+    }
     keepDialing();
   }
 

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
@@ -80,6 +81,7 @@ public final class PeerNetwork implements Network {
 
   private volatile Set<NodeId> members;
   private List<String> fenced = List.of();
+  private Consumer<NodeId> exitListener = _ -> {};
   private long droppedMessages;
   private long wanDatagramBytes;
 
@@ -164,6 +166,11 @@ public final class PeerNetwork implements Network {
   @Override
   public void listen(Channel channel, Receiver receiver) {
     receivers.put(channel, receiver);
+  }
+
+  @Override
+  public void onPeerExit(Consumer<NodeId> listener) {
+    exitListener = listener;
   }
 
   @Override
@@ -265,7 +272,18 @@ public final class PeerNetwork implements Network {
         lane,
         key ->
             new PeerConnection(
-                key.peer(), key.bulk(), dialer, loop, socket -> introduced(key, socket)));
+                key.peer(),
+                key.bulk(),
+                dialer,
+                loop,
+                socket -> introduced(key, socket),
+                () -> redialFailed(key)));
+  }
+
+  private void redialFailed(Lane lane) {
+    if (!lane.bulk() && lane.peer().site() == self.site()) {
+      exitListener.accept(lane.peer());
+    }
   }
 
   private void introduced(Lane lane, io.netty.channel.Channel socket) {

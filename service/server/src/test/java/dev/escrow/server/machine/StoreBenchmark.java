@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -194,6 +195,9 @@ final class StoreBenchmark {
 
     @Override
     public void listen(Channel channel, Receiver receiver) {}
+
+    @Override
+    public void onPeerExit(Consumer<NodeId> listener) {}
 
     @Override
     public void pulseWhileBusy(List<NodeId> nodes) {}

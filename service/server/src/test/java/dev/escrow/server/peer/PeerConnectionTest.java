@@ -39,7 +39,7 @@ class PeerConnectionTest {
               loop,
               new Complaints(),
               (_, _) -> {});
-      var link = new PeerConnection(PEER, /* bulk= */ false, dialer, loop, _ -> {});
+      var link = new PeerConnection(PEER, /* bulk= */ false, dialer, loop, _ -> {}, () -> {});
       peer.setSoTimeout(1);
 
       for (int round = 0; round < 1_000; round++) {

@@ -101,6 +101,28 @@ class PeerNetworkTest {
         .isEqualTo(2 * Frames.HEADER_BYTES + Hello.BYTES + "grant".length());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerOfTheSameSiteThatClosesItsPortIsReportedAsExited(boolean secured) {
+    Peer watcher = new Peer(file, IAD_1, secured ? tls(IAD_1) : null);
+    Peer near = new Peer(file, IAD_0, secured ? tls(IAD_0) : null);
+    Peer far = new Peer(file, FRA_0, secured ? tls(FRA_0) : null);
+    near.sendUntilHeard(watcher, Channel.LOG);
+    far.sendUntilHeard(watcher, Channel.SITES);
+    List<NodeId> exited = new CopyOnWriteArrayList<>();
+    watcher.loop.call(
+        () -> {
+          watcher.network.onPeerExit(exited::add);
+          return true;
+        });
+
+    far.loop.close();
+    near.loop.close();
+
+    await("the exit", () -> !exited.isEmpty());
+    assertThat(exited).containsOnly(IAD_0);
+  }
+
   @Test
   void sealedDatagramsCrossSites() {
     Peer receiver = new Peer(file, IAD_0, tls(IAD_0));
