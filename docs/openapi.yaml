@@ -449,6 +449,67 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
 
+  /v1/events:
+    get:
+      operationId: events
+      summary: Read this site's feed of events, in order.
+      description: >-
+        Takes the role `read`, for all accounts. With `Prefer: wait=SECONDS` it waits up to 60 s
+        for an event. docs/billing.md says what each type of event changes.
+      parameters:
+        - {name: after, in: query, description: Only later events are read. By default reading starts at the oldest that is kept., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: limit, in: query, description: The most events to return., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: account, in: query, description: Only this account's events are returned., schema: {type: string}}
+      responses:
+        "200":
+          description: A page of events.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, next, more, through]
+                additionalProperties: false
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  next: {type: integer, format: int64, description: The `after` of the next page.}
+                  more: {type: boolean, description: Whether to read on at once.}
+                  through: {type: string, format: date-time, description: Every earlier event is numbered `next` or less.}
+        "410":
+          description: "`expired`: the site no longer keeps those events. `oldest` is the least `after` that works."
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts:
+    get:
+      operationId: accounts
+      summary: List the accounts that this site has heard of.
+      description: Takes the role `read`, for all accounts. Each account is listed by at least one site.
+      parameters:
+        - $ref: "#/components/parameters/From"
+      responses:
+        "200":
+          description: A page of up to 1,000 accounts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accounts]
+                additionalProperties: false
+                properties:
+                  accounts: {type: array, items: {type: string}}
+                  next: {type: integer, format: int64, description: The `from` of the next page. The last page has none.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/losses:
     get:
       operationId: losses
@@ -788,6 +849,20 @@ components:
               units: {type: integer, minimum: 1, maximum: 9007199254740991}
 
   schemas:
+    Event:
+      type: object
+      required: [site, seq, time, type, account, units]
+      additionalProperties: false
+      properties:
+        site: {type: string}
+        seq: {type: integer, format: int64, description: It counts the site's events from 1.}
+        time: {type: string, format: date-time}
+        type: {type: string, enum: [purchase, redemption, duplicate, refund, withdrawal, credit, write_off, hold_timed_out]}
+        account: {type: string}
+        id: {type: string, description: "The caller's request ID. A purchase, a redemption and a withdrawal always have one."}
+        ref: {type: string, description: "It is the same at all sites for one request, and for its refunds and duplicates."}
+        units: {type: integer, format: int64}
+        refunded: {type: integer, format: int64, description: "Of a duplicate: this site's refunds that count elsewhere."}
     Id: {type: string, pattern: "^[!-~]{1,255}$"}
     MintedId:
       type: string
@@ -846,6 +921,7 @@ components:
         detail: {type: string}
         state: {type: string, enum: [captured, released, timed_out], description: "Only with `closed`: how the hold was closed."}
         within_s: {type: integer, description: "Only with a lookup's `not_found`: how many seconds back the answer holds for a caller's own ID."}
+        oldest: {type: integer, description: "Only with the feed's `expired`: the least `after` that works."}
 
   responses:
     Receipt:

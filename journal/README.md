@@ -29,6 +29,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Keeping books from cumulative totals](cumulative-totals.md) | Stands |
 | [`insufficient` waits for a read barrier](read-barriers.md) | Stands |
 | [Holds need no message of their own](holds.md) | Stands |
+| [The feed is one more spool](feed.md) | Stands |
 | [Freed units are announced before anything shows them](announcing-freed-units.md) | Stands |
 | [Gathering rights within 500 ms](gathering-rights.md) | Stands |
 | [Refusing the loser of a race](racers.md) | Partly superseded by [cumulative-totals](cumulative-totals.md) and [read-barriers](read-barriers.md) |

@@ -269,6 +269,7 @@ final class InitCommand implements Callable<Void> {
         stewardsOf(file),
         roundTrips(sites),
         file.topology().founders(),
+        file.feedBytes(),
         sites);
   }
 
@@ -283,7 +284,13 @@ final class InitCommand implements Callable<Void> {
           sites.set(site, sites.get(site).withSharedNames(List.of(hosts.split(",", -1))));
         });
     return new ClusterFile(
-        file.secret(), file.retentionS(), file.stewards(), file.rttMs(), file.founders(), sites);
+        file.secret(),
+        file.retentionS(),
+        file.stewards(),
+        file.rttMs(),
+        file.founders(),
+        file.feedBytes(),
+        sites);
   }
 
   /** Written out, so that the round trips can be corrected later without moving the stewards. */

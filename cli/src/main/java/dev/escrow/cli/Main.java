@@ -40,6 +40,8 @@ public final class Main {
           HoldCommands.Extend.class,
           HoldCommands.Show.class,
           BalanceCommand.class,
+          EventsCommand.class,
+          AccountsCommand.class,
           StatusCommand.class,
           AuditCommand.class,
           FenceCommand.class,

@@ -2,6 +2,8 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.escrow.api.Code;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import picocli.CommandLine.Option;
 
@@ -54,6 +56,16 @@ final class Output {
 
   void print(Object data, String text) {
     System.out.println(json ? JSON.valueToTree(data) : text);
+  }
+
+  /** Returns the exit code. */
+  int printFailure(FeedReply.Failure failure) {
+    ObjectNode data = toJson(failure.problem());
+    if (failure.problem().code() == Code.EXPIRED) {
+      data.put("oldest", failure.oldest());
+    }
+    printProblem(data, toText(failure.problem()));
+    return Exit.of(failure.problem());
   }
 
   /** As text it goes to standard error, but a script finds every JSON result in one place. */

@@ -2,8 +2,12 @@ package dev.escrow.client;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedMessages;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.ListAccountsRequest;
 import dev.escrow.api.v1.StatusResponse;
 import dev.escrow.client.core.AttemptListener;
 import dev.escrow.client.core.Dispatcher;
@@ -67,6 +71,7 @@ public final class EscrowClient implements AutoCloseable {
   private final GrpcConnector connector;
   private final Dispatcher dispatcher;
   private final Retrier retrier;
+  private final FeedCalls feed;
 
   private EscrowClient(Builder settings) {
     site = settings.site;
@@ -81,6 +86,7 @@ public final class EscrowClient implements AutoCloseable {
                 () -> new Dispatcher(site, nodeCount, connector, thread, random), thread)
             .join();
     inbox = new Inbox(thread, settings.maxUnfinished, dispatcher::batchGapNanos);
+    feed = new FeedCalls(connector, addresses, idRandom.nextInt(nodeCount));
     retrier = new Retrier(dispatcher, thread, random);
     lookups = new ClientThread("escrow-names-" + site);
     lookups.execute(this::followNames);
@@ -166,16 +172,49 @@ public final class EscrowClient implements AutoCloseable {
     return call(Call.localBalance(account));
   }
 
+  /**
+   * Reads a page of this site's events, and gives {@link FeedReply.Events} or a failure. It blocks,
+   * and takes a token with the role {@code read} for all accounts.
+   */
+  public FeedReply events(EventQuery query) {
+    refuseCallbacks();
+    String problem = query.problem();
+    if (problem != null) {
+      return new FeedReply.Failure(Code.INVALID, problem);
+    }
+    var request = FeedMessages.toMessage(query);
+    return feed.call(
+        stub -> FeedMessages.toReply(stub.listEvents(request)),
+        nanosOf(timeout),
+        query.waitSeconds());
+  }
+
+  /**
+   * Reads a page of the accounts that this site has heard of, as {@link #events} does, and gives
+   * {@link FeedReply.Accounts} or a failure.
+   *
+   * @param from 0, or the {@link FeedReply.Accounts#next} of the page before
+   */
+  public FeedReply accounts(long from) {
+    refuseCallbacks();
+    var request = ListAccountsRequest.newBuilder().setFrom(from).build();
+    return feed.call(stub -> FeedMessages.toReply(stub.listAccounts(request)), nanosOf(timeout), 0);
+  }
+
   public Reply call(Call call) {
     return call(call, timeout);
   }
 
   /** Waits through interrupts, for no longer than the timeout, so that no outcome is dropped. */
   public Reply call(Call call, Duration timeout) {
+    refuseCallbacks();
+    return callAsync(call, timeout).join();
+  }
+
+  private void refuseCallbacks() {
     if (thread.isCurrent()) {
       throw new IllegalStateException("a callback must not block: use callAsync");
     }
-    return callAsync(call, timeout).join();
   }
 
   public CompletableFuture<Reply> callAsync(Call call) {
@@ -244,6 +283,7 @@ public final class EscrowClient implements AutoCloseable {
    */
   @Override
   public void close() {
+    feed.close();
     var closed = new CompletableFuture<Boolean>();
     Runnable stop =
         () -> {

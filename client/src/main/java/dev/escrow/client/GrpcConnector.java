@@ -15,6 +15,7 @@ import dev.escrow.client.core.Connector;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -22,6 +23,7 @@ import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -83,7 +85,7 @@ final class GrpcConnector implements Connector {
     ManagedChannel channel = channel(addresses.authority(node), addresses.authority(node));
     var status = new CompletableFuture<StatusResponse>();
     EscrowGrpc.newStub(channel)
-        .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers(tokens.header())))
+        .withInterceptors(authorization())
         .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
         .status(
             StatusRequest.getDefaultInstance(),
@@ -105,6 +107,16 @@ final class GrpcConnector implements Connector {
               }
             });
     return status;
+  }
+
+  /** Adds the present token to unary calls. */
+  ClientInterceptor authorization() {
+    return MetadataUtils.newAttachHeadersInterceptor(headers(tokens.header()));
+  }
+
+  ManagedChannel channelTo(int node) {
+    String authority = addresses.authority(node);
+    return channel(Objects.requireNonNullElse(addresses.dialled(node), authority), authority);
   }
 
   private ManagedChannel channel(String address, String authority) {

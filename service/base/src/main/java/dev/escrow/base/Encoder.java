@@ -110,9 +110,14 @@ public final class Encoder {
     return size;
   }
 
+  /** Returns what has been written so far. */
+  public byte[] copy() {
+    return Arrays.copyOf(bytes, size);
+  }
+
   /** Returns what was written, and starts again. */
   public byte[] take() {
-    byte[] written = Arrays.copyOf(bytes, size);
+    byte[] written = copy();
     size = 0;
     return written;
   }

@@ -13,6 +13,8 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Objections;
 import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.dedup.IndexInput;
+import dev.escrow.ledger.feed.AccountNames;
+import dev.escrow.ledger.feed.EventFeed;
 import dev.escrow.ledger.hold.HoldLimits;
 import dev.escrow.ledger.hold.HoldStore;
 import dev.escrow.ledger.hold.Holds;
@@ -35,6 +37,7 @@ import dev.escrow.ledger.membership.Recount;
 import dev.escrow.ledger.membership.Restating;
 import dev.escrow.ledger.membership.Settlement;
 import dev.escrow.ledger.membership.TotalsSweep;
+import dev.escrow.ledger.membership.WriteOffEvents;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Confirmation;
@@ -47,7 +50,6 @@ import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.View;
 import dev.escrow.ledger.proto.SiteProto;
-import dev.escrow.ledger.purchase.AccountNames;
 import dev.escrow.ledger.purchase.Headroom;
 import dev.escrow.ledger.purchase.PurchaseList;
 import dev.escrow.ledger.purchase.Purchases;
@@ -68,6 +70,7 @@ import dev.escrow.ledger.state.Snapshots;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.steward.BarrierWaits;
+import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.CheckedSpending;
 import dev.escrow.ledger.steward.Claims;
@@ -125,6 +128,7 @@ public final class Ledger {
   private final Settlement settlement;
   private final Handover handover;
   private final Losses losses;
+  private final WriteOffEvents writeOffEvents;
   private final Suspensions suspensions;
   private final Quorum quorum;
   private final Membership membership;
@@ -161,11 +165,14 @@ public final class Ledger {
     Table bookRows = new Table();
     AccountAliases aliases = new AccountAliases(this::topology, self, this::holdings, bookRows);
     Streams streams = new Streams(this::topology, self, storage, aliases, this::headerFor);
+    var names = new AccountNames(storage, bookRows, Book.NAMED);
+    var feed = new EventFeed(storage, names);
     site =
         new LedgerContext(
-            topology, self, streams, observer, digest, storage, () -> holdings().table);
+            topology, self, streams, observer, digest, storage, feed, () -> holdings().table);
     components.add("site", new OwnState());
     components.add("streams", streams);
+    components.add("feed", feed);
     components.add("reconfiguration", site.reconfiguration);
     components.add("listings", site.listings);
     quorum = components.add("quorum", new Quorum(site));
@@ -183,7 +190,6 @@ public final class Ledger {
     books = components.add("books", new Books(site, bookRows, placement, checked, voids));
     holdings =
         components.add("holdings", new Holdings(site, placement, redemptionIds, books, deferrals));
-    AccountNames names = new AccountNames(Spools.NAMES.on(storage));
     saleCopies = components.add("sale copies", new SaleCopies(site, deferrals, storage));
     purchaseList =
         components.add(
@@ -217,6 +223,7 @@ public final class Ledger {
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
     losses = new Losses(site, holdings, books, names, handover, recount);
+    writeOffEvents = components.add("write-off events", new WriteOffEvents(site, books, losses));
     purchases =
         new Purchases(
             site,
@@ -316,6 +323,7 @@ public final class Ledger {
     }
     site.wallClock.advance(entry.wallMillis());
     site.disks = entry.disks();
+    site.feed.advance(entry.wallMillis(), entry.feedBytes());
     redemptionIds.advance(entry.disksFull());
     purchaseIds.advance(entry.disksFull());
     View view = viewOf(entry.view());
@@ -365,6 +373,7 @@ public final class Ledger {
     redemptions.endEntry();
     saleCopies.flush();
     recount.advance();
+    writeOffEvents.advance();
     settlement.advance();
     handover.advance();
     totalsSweep.advance(handover.hasSentTotals());

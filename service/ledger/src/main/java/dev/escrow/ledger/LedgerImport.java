@@ -3,15 +3,20 @@ package dev.escrow.ledger;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.feed.EventFeed;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Quorum;
+import dev.escrow.ledger.membership.WriteOffEvents;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.RequestId;
@@ -28,12 +33,10 @@ import dev.escrow.ledger.proto.RequestIdsState;
 import dev.escrow.ledger.proto.SiteExport;
 import dev.escrow.ledger.proto.SiteProto;
 import dev.escrow.ledger.proto.SuspensionsState;
-import dev.escrow.ledger.purchase.AccountNames;
 import dev.escrow.ledger.purchase.Headroom;
 import dev.escrow.ledger.purchase.PurchaseList;
 import dev.escrow.ledger.state.DigestedStorage;
 import dev.escrow.ledger.state.LedgerStorage;
-import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Placement;
 import java.util.Collections;
@@ -46,13 +49,14 @@ import java.util.stream.IntStream;
  *
  * <p>Each steward's totals take all of its accounts' purchases and spending, and each holder's
  * rights become a loan from the pool. Callers' own IDs become generation 0, which is settled. The
- * lanes start empty, and the ledger's clock goes on from where it stood.
+ * lanes start empty, and the ledger's clock goes on from where it stood. Each steward's feed opens
+ * with a credit of what remains in each of its accounts.
  */
 public final class LedgerImport {
   private final Ledger ledger;
   private final LedgerContext site;
   private final LedgerStorage storage;
-  private final AccountNames names;
+  private final WriteOffEvents writeOffEvents;
   private final Holdings holdings;
   private final RequestIds redemptionIds;
   private final PurchaseList purchaseList;
@@ -67,7 +71,7 @@ public final class LedgerImport {
     ledger = new Ledger(topologyOf(old), old.getSelf(), placement, emptyShelf, new Observer() {});
     site = ledger.site;
     storage = new DigestedStorage(emptyShelf, site.digest);
-    names = new AccountNames(Spools.NAMES.on(storage));
+    writeOffEvents = (WriteOffEvents) ledger.components.named("write-off events");
     holdings = (Holdings) ledger.components.named("holdings");
     redemptionIds = (RequestIds) ledger.components.named("redemption IDs");
     purchaseList = (PurchaseList) ledger.components.named("purchase list");
@@ -104,6 +108,7 @@ public final class LedgerImport {
             .clearDepartedNodes()
             .addAllDepartedNodes(old.getDepartedNodesList()));
     load("wall clock", site.wallClock.save().toBuilder().setWallMillis(old.getWallMillis()));
+    site.feed.advance(old.getWallMillis(), Entry.WHOLE_FEED);
   }
 
   /** Every member starts with the same configuration and with complete books. */
@@ -181,12 +186,13 @@ public final class LedgerImport {
     long sold = figures.getPurchased() - lost;
     var totals = new Totals(sold, sold - remainder, 0, Position.START, List.of());
     Book book = ledger.books.open(account);
-    names.learn(book, old.getName());
+    site.feed.names.learn(account, old.getName());
     book.learn(steward, totals);
     if (lost > 0) {
       // A write-off is what the fenced sites sold and kept, and only their sum matters.
       int fenced = Integer.numberOfTrailingZeros(site.topology.roster().fenced());
       book.learnSold(fenced, lost);
+      writeOffEvents.importWriteOff(account, lost);
     }
     book.row.set(Book.CREDITED, figures.getCredited());
     if (steward == site.self) {
@@ -195,6 +201,10 @@ public final class LedgerImport {
       book.row.set(Book.POOL, remainder);
       old.getHoldingsList().forEach(each -> book.takeBack(each.getSite(), -each.getHeld()));
       holdings.importTotals(account, totals);
+      if (remainder > 0) {
+        site.feed.add(
+            EventType.CREDIT, Label.of(old.getName(), EventFeed.OPENING_BALANCE), remainder);
+      }
     }
     for (ExportRow.Holding each : old.getHoldingsList()) {
       if (each.getSite() == site.self) {

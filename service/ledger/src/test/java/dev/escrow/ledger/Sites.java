@@ -588,7 +588,8 @@ public final class Sites {
             null,
             Map.of(),
             reports,
-            confirmations);
+            confirmations,
+            Entry.WHOLE_FEED);
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
   }
 }

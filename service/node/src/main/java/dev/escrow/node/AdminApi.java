@@ -1,5 +1,7 @@
 package dev.escrow.node;
 
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.model.Loss;
 import java.util.List;
@@ -9,8 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operator may ask of a node about a lost site or node, on its loop. Any of it can be
- * repeated.
+ * What an operator or a billing system may ask of a node, on its loop. Any of it can be repeated.
  */
 public interface AdminApi {
   /**
@@ -69,6 +70,12 @@ public interface AdminApi {
   void catchUp(Consumer<Boolean> done);
 
   Survey writtenOff(long from);
+
+  /** Reads the site's feed. The reply may come on any thread. */
+  void events(EventQuery query, Consumer<FeedReply> done);
+
+  /** Lists the accounts that the site has heard of. The reply may come on any thread. */
+  void accounts(long from, Consumer<FeedReply> done);
 
   /** About what a fence of that site would write off, or null if it is no member. */
   @Nullable Survey lastHeldAt(String site, long from);

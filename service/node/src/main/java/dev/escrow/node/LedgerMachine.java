@@ -47,6 +47,11 @@ final class LedgerMachine implements StateMachine {
   private final LeaderNews news;
   private Ledger ledger;
 
+  /**
+   * How much of the feed the latest checkpoint no longer holds. The rest takes room on the disk.
+   */
+  private long freedFeedBytes;
+
   LedgerMachine(
       Node node,
       Loop loop,
@@ -105,7 +110,14 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public void checkpoint(String folder, boolean inFull, Runnable done) {
-    store.checkpoint(folder, inFull ? ledger.image() : ledger.nextImage(), done);
+    long trimmedBytes = ledger.site.feed.trimmedBytes();
+    store.checkpoint(
+        folder,
+        inFull ? ledger.image() : ledger.nextImage(),
+        () -> {
+          freedFeedBytes = trimmedBytes;
+          done.run();
+        });
   }
 
   @Override
@@ -120,8 +132,19 @@ final class LedgerMachine implements StateMachine {
 
   @Override
   public byte[] summary() {
-    return new ReplicaSummary(ledger.digest(), node.cluster().topology().retentionSeconds())
-        .encode();
+    long retentionSeconds = node.cluster().topology().retentionSeconds();
+    long feedBytes = Math.clamp(roomForFeedBytes(), 0, node.cluster().feedBytes());
+    return new ReplicaSummary(ledger.digest(), retentionSeconds, feedBytes).encode();
+  }
+
+  /**
+   * The feed gives way a margin before its site would turn callers away. If there is little room,
+   * it takes half.
+   */
+  private long roomForFeedBytes() {
+    long onDiskBytes = ledger.site.feed.appendedBytes() - freedFeedBytes;
+    long roomBytes = onDiskBytes + node.log().bytesUntilLow();
+    return Math.max(roomBytes - node.log().marginBytes(), roomBytes / 2);
   }
 
   @Override
@@ -160,6 +183,7 @@ final class LedgerMachine implements StateMachine {
     Iterator<byte[]> image = store.restore(folder);
     ledger = emptyLedger.get();
     ledger.load(image);
+    freedFeedBytes = ledger.site.feed.trimmedBytes();
     seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
     translator.learnSites(ledger.topology().sites());
     recent.forgetAll(loop.nanos());

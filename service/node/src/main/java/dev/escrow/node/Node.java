@@ -23,6 +23,7 @@ import dev.escrow.node.config.Timing;
 import dev.escrow.node.dedup.IndexHost;
 import dev.escrow.node.detector.LinkStateTable;
 import dev.escrow.node.detector.Reachability;
+import dev.escrow.node.feed.FeedReader;
 import dev.escrow.node.front.Forwarding;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
@@ -86,6 +87,7 @@ public final class Node {
   private final CallRouter router;
   private final CallIntake intake;
   private final StatusReporter reporter;
+  private final FeedReader feed;
   private final Counters counters = new Counters();
   private final SeenEntries seen = new SeenEntries();
 
@@ -176,6 +178,14 @@ public final class Node {
             this::ledger,
             slot -> store.index(slot, () -> bytesKeptFromIndex(slot)),
             () -> counters.malformedMessages++);
+    feed =
+        new FeedReader(
+            loop,
+            store,
+            () -> ledger().site.feed,
+            done -> orders().catchUp(done),
+            translator.name(site),
+            translator);
     ledNanos = loop.nanos() - Timing.SITE_DOWN_NANOS;
   }
 
@@ -252,9 +262,9 @@ public final class Node {
     return translator.prepare(call);
   }
 
-  /** What only an operator may ask. */
+  /** What only an operator or a billing system may ask. */
   public AdminApi orders() {
-    return new NodeOrders(this, log, loop, translator, barriers);
+    return new NodeOrders(this, log, loop, translator, barriers, feed);
   }
 
   /** For any thread. */

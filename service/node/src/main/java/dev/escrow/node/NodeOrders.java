@@ -1,12 +1,15 @@
 package dev.escrow.node;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.feed.FeedReader;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
@@ -20,7 +23,13 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts an operator's orders through the log, and answers questions from this node's replica. */
-record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator, Barriers barriers)
+record NodeOrders(
+    Node node,
+    ReplicatedLog log,
+    Loop loop,
+    Translator translator,
+    Barriers barriers,
+    FeedReader feed)
     implements AdminApi {
   private static final long PATIENCE_NANOS = Millis.toNanos(2_000);
 
@@ -83,6 +92,16 @@ record NodeOrders(Node node, ReplicatedLog log, Loop loop, Translator translator
   @Override
   public void catchUp(Consumer<Boolean> done) {
     submit(new Submission.Valid(barriers.open(PATIENCE_NANOS, done)), _ -> {});
+  }
+
+  @Override
+  public void events(EventQuery query, Consumer<FeedReply> done) {
+    feed.events(query, done);
+  }
+
+  @Override
+  public void accounts(long from, Consumer<FeedReply> done) {
+    feed.accounts(from, done);
   }
 
   @Override

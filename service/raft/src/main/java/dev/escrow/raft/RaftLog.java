@@ -243,6 +243,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long bytesUntilLow() {
+    return syncer.bytesUntilLow();
+  }
+
+  @Override
   public DiskSpace majoritySpace() {
     return leadership == null ? DiskSpace.AMPLE : leadership.majoritySpace();
   }

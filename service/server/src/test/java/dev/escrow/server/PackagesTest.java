@@ -20,13 +20,14 @@ class PackagesTest {
   private static final List<String> ORDER =
       Stream.of(
               module("server", "grpc http ingress migrate peer security machine config"),
-              module("node", "front leader lookup status wan dedup detector wire request config"),
+              module(
+                  "node", "feed front leader lookup status wan dedup detector wire request config"),
               module("store", "dedup ids lsm spool file"),
               module("raft", "replication election consensus recovery snapshot wal wire model"),
               module(
                   "ledger",
                   "placement read membership purchase hold holder ids steward context channel dedup"
-                      + " state model"),
+                      + " feed state model"),
               List.of("host", "base"))
           .flatMap(List::stream)
           .toList();

@@ -3,6 +3,8 @@ package dev.escrow.server;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
@@ -183,6 +185,16 @@ public final class ScriptedNode implements Backend, AdminApi {
   @Override
   public void catchUp(Consumer<Boolean> done) {
     done.accept(true);
+  }
+
+  @Override
+  public void events(EventQuery query, Consumer<FeedReply> done) {
+    accounts(0, done);
+  }
+
+  @Override
+  public void accounts(long from, Consumer<FeedReply> done) {
+    done.accept(new FeedReply.Failure(Code.UNAVAILABLE, "a scripted node has no feed"));
   }
 
   @Override

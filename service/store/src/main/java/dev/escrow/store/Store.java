@@ -7,6 +7,7 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Snapshot;
+import dev.escrow.ledger.state.Spools;
 import dev.escrow.store.dedup.DiskIndexStorage;
 import dev.escrow.store.dedup.RecordRun;
 import dev.escrow.store.file.FrameFile;
@@ -25,6 +26,7 @@ import dev.escrow.store.lsm.Search;
 import dev.escrow.store.lsm.Slice;
 import dev.escrow.store.lsm.WorkListener;
 import dev.escrow.store.spool.SpillingSpool;
+import dev.escrow.store.spool.SpoolRead;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -168,6 +170,11 @@ public final class Store {
   /** The storage and its parts stay valid across a restore. */
   public LedgerStorage storage() {
     return storage;
+  }
+
+  /** See {@link SpillingSpool#beginRead}. */
+  public SpoolRead beginRead(Spools spool, long[] numbers) {
+    return spoolNumbered(spool.number()).beginRead(numbers);
   }
 
   /**

@@ -41,6 +41,7 @@ public final class Simulation {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   private static final int WATCHED_PER_GROUP = 32;
+  private static final int SUMMED_PER_GROUP = 2_000;
 
   private final Scenario scenario;
   private final Workload workload;
@@ -49,6 +50,7 @@ public final class Simulation {
   private final Histories histories;
   private final RightsConserved conservation;
   private final RefusalsFounded refusals;
+  private final FeedsAddUp feeds;
   private final Insights insights;
   private final SimulatedCluster cluster;
   private final Timeline timeline;
@@ -78,6 +80,8 @@ public final class Simulation {
     conservation = new RightsConserved(histories);
     insights = new Insights(workload, layout, histories, world.wires(), timeline);
     refusals = new RefusalsFounded(world, histories);
+    feeds = new FeedsAddUp(world, histories);
+    histories.addReader(feeds);
     histories.addReader(conservation);
     histories.addReader(refusals);
     histories.addReader(insights);
@@ -299,6 +303,7 @@ public final class Simulation {
     } else {
       insights.answered(attempt, world.nanos() - sentNanos, reply);
       if (fenceAudit != null) fenceAudit.answered(attempt, reply);
+      feeds.answered(attempt.call(), sentNanos, reply);
       driver.answered(attempt, reply, world.nanos());
     }
     if (fenceRefusals != null) fenceRefusals.ended(attempt, world.nanos() - sentNanos);
@@ -314,6 +319,8 @@ public final class Simulation {
         conservation.watch(translator.account(name), name);
         refusals.watch(translator.account(name));
       }
+      int summed = Math.min(SUMMED_PER_GROUP, workload.groups().get(group).count());
+      for (int i = 0; i < summed; i++) feeds.watch(accounts.name(accounts.firstOf(group) + i));
     }
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
@@ -53,6 +55,9 @@ final class LoneSite {
   private final Map<Integer, Running> running = new TreeMap<>();
   private final Map<Integer, Long> retentionByNode = new TreeMap<>();
   private Cluster file;
+
+  /** What the cluster file says from the next start or hand-out. */
+  long feedBytes = Cluster.DEFAULT_FEED_BYTES;
 
   LoneSite(long seed, int size, Store.Settings store) {
     this(seed, size, store, Topology.DEFAULT_RETENTION_SECONDS);
@@ -157,7 +162,12 @@ final class LoneSite {
   private Cluster fileOf(int number) {
     long seconds = retentionByNode.getOrDefault(number, file.topology().retentionSeconds());
     return new Cluster(
-        topology(seconds), file.secret(), file.listedCounts(), file.members(), file.returned());
+        topology(seconds),
+        file.secret(),
+        file.listedCounts(),
+        file.members(),
+        file.returned(),
+        feedBytes);
   }
 
   /** A node that is paused reads the file when it wakes, as it then stands. */
@@ -219,6 +229,13 @@ final class LoneSite {
 
   Reply ask(int at, Call call) {
     CompletableFuture<Reply> reply = send(at, call);
+    assertThat(world.runUntil(reply::isDone, Duration.ofSeconds(5))).as("an answer").isTrue();
+    return reply.join();
+  }
+
+  FeedReply events(int at, EventQuery query) {
+    var reply = new CompletableFuture<FeedReply>();
+    machine(at).execute(() -> run(at).node().orders().events(query, reply::complete));
     assertThat(world.runUntil(reply::isDone, Duration.ofSeconds(5))).as("an answer").isTrue();
     return reply.join();
   }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param departures news for {@link Ledger#departedFrom}, by site
  * @param indexReports what this site's duplicate indexes have found
  * @param confirmations whether the callers of stale redemptions still wait
+ * @param feedBytes how much of its feed the site is to keep
  */
 public record Entry(
     long elapsedMillis,
@@ -49,7 +50,10 @@ public record Entry(
     @Nullable Digest agreedDigest,
     Map<Integer, Long> departures,
     List<IndexReport> indexReports,
-    List<Confirmation> confirmations) {
+    List<Confirmation> confirmations,
+    long feedBytes) {
+  /** The {@link #feedBytes} of an entry that trims nothing. */
+  public static final long WHOLE_FEED = Long.MAX_VALUE;
 
   /** The levels of free space that the ledger tells apart. */
   public enum Disks {
@@ -62,7 +66,7 @@ public record Entry(
     private static final Disks[] ALL = values();
   }
 
-  /** An entry without confirmations. */
+  /** An entry that has no confirmations, and leaves the feed whole. */
   public Entry(
       long elapsedMillis,
       long wallMillis,
@@ -91,7 +95,8 @@ public record Entry(
         agreedDigest,
         departures,
         indexReports,
-        List.of());
+        List.of(),
+        WHOLE_FEED);
   }
 
   /**
@@ -141,7 +146,7 @@ public record Entry(
     }
     out.all(departures.entrySet(), news -> out.count(news.getKey()).bits(news.getValue()));
     out.all(indexReports, report -> report.encode(out));
-    return out.all(confirmations, confirmation -> confirmation.encode(out));
+    return out.all(confirmations, confirmation -> confirmation.encode(out)).count(feedBytes);
   }
 
   public static Entry decode(Decoder in) {
@@ -160,7 +165,8 @@ public record Entry(
         in.flag() ? Digest.decode(in) : null,
         decodeDepartures(in),
         in.all(() -> IndexReport.decode(in)),
-        in.all(() -> Confirmation.decode(in)));
+        in.all(() -> Confirmation.decode(in)),
+        in.count());
   }
 
   /** Consecutive requests for one account, such as a job array's, name it only once. */

@@ -1,6 +1,7 @@
 package dev.escrow.ledger.context;
 
 import dev.escrow.ledger.channel.Streams;
+import dev.escrow.ledger.feed.EventFeed;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
@@ -34,6 +35,7 @@ public final class LedgerContext {
   public final Generations generations;
   public final ChargeStreams chargeStreams;
   public final RunningDigest digest;
+  public final EventFeed feed;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   public long nowMillis;
@@ -57,7 +59,9 @@ public final class LedgerContext {
       Observer observer,
       RunningDigest digest,
       LedgerStorage storage,
+      EventFeed feed,
       Supplier<Table> accounts) {
+    this.feed = feed;
     this.digest = digest;
     this.topology = topology;
     this.self = self;

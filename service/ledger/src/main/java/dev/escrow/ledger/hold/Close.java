@@ -5,6 +5,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.Redeem;
 import dev.escrow.ledger.proto.UnheardClosesState;
@@ -15,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param units how many the hold has reserved
  * @param charge the redemption that a capture makes, unless its ID is paid for already
+ * @param label what the feed shows of a hold that has timed out
  */
-record Close(Key account, Key hold, long units, HoldStatus status, @Nullable Redeem charge) {
+record Close(
+    Key account, Key hold, long units, HoldStatus status, @Nullable Redeem charge, Label label) {
+  Close(Key account, Key hold, long units, HoldStatus status, @Nullable Redeem charge) {
+    this(account, hold, units, status, charge, Label.NONE);
+  }
+
   long freedUnits() {
     return units - (charge == null ? 0 : charge.units());
   }
@@ -31,6 +38,7 @@ record Close(Key account, Key hold, long units, HoldStatus status, @Nullable Red
         .setAccount(account.toProto())
         .setHold(hold.toProto())
         .setUnits(units)
+        .setLabel(Encoder.pack(label::encode))
         .setState(status.state().ordinal())
         .setCaptured(status.captured())
         .setCharge(charge == null ? ByteString.EMPTY : Encoder.pack(charge::encode));
@@ -43,6 +51,7 @@ record Close(Key account, Key hold, long units, HoldStatus status, @Nullable Red
         Key.of(saved.getHold()),
         saved.getUnits(),
         new HoldStatus(HoldStatus.State.ALL.get(saved.getState()), saved.getCaptured()),
-        charge.isEmpty() ? null : (Redeem) Request.decode(new Decoder(charge.toByteArray())));
+        charge.isEmpty() ? null : (Redeem) Request.decode(new Decoder(charge.toByteArray())),
+        Label.decode(new Decoder(saved.getLabel().toByteArray())));
   }
 }

@@ -78,7 +78,8 @@ public final class HoldStore implements HoldIds, Component {
             request.account(),
             request.id().key(),
             request.units(),
-            deadlineAfter(request.holdSeconds())));
+            deadlineAfter(request.holdSeconds()),
+            request.id().label()));
   }
 
   /** It is rounded up, since a hold must never time out early. */

@@ -2,6 +2,7 @@ package dev.escrow.ledger.hold;
 
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.Redemptions;
 import dev.escrow.ledger.ids.RequestIds;
@@ -63,7 +64,14 @@ public final class Holds {
   }
 
   private void timeOut(Timer timer) {
-    close(new Close(timer.account(), timer.hold(), timer.units(), HoldStatus.TIMED_OUT, null));
+    close(
+        new Close(
+            timer.account(),
+            timer.hold(),
+            timer.units(),
+            HoldStatus.TIMED_OUT,
+            null,
+            timer.label()));
   }
 
   private void close(Close close) {
@@ -92,6 +100,9 @@ public final class Holds {
   }
 
   private void record(Close close) {
+    if (close.status().state() == State.TIMED_OUT) {
+      site.feed.add(EventType.HOLD_TIMED_OUT, close.label(), close.units());
+    }
     site.observer.holdClosed(close.account(), close.hold(), close.status());
     store.close(close.hold(), close.units(), close.status());
   }
@@ -255,7 +266,9 @@ public final class Holds {
         return shortage;
       }
       store.cancelTimer(hold);
-      store.set(new Timer(call.account(), call.hold(), hold.units(), deadline));
+      store.set(
+          new Timer(
+              call.account(), call.hold(), hold.units(), deadline, call.redemption().label()));
     }
     return hold.yes(site.self, false);
   }

@@ -3,17 +3,19 @@ package dev.escrow.ledger.hold;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 
 /** All that is needed to time a hold out, so that no timeout has to read the hold's record. */
-record Timer(Key account, Key hold, long units, long deadlineSecond) {
+record Timer(Key account, Key hold, long units, long deadlineSecond, Label label) {
   byte[] encode(Encoder out) {
     account.encode(out);
     hold.encode(out);
-    return out.count(units).count(deadlineSecond).take();
+    label.encode(out.count(units).count(deadlineSecond));
+    return out.take();
   }
 
   static Timer decode(byte[] bytes) {
     var in = new Decoder(bytes);
-    return new Timer(Key.decode(in), Key.decode(in), in.count(), in.count());
+    return new Timer(Key.decode(in), Key.decode(in), in.count(), in.count(), Label.decode(in));
   }
 }

@@ -8,6 +8,7 @@ import dev.escrow.ledger.LedgerImport;
 import dev.escrow.ledger.context.Deferrals;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Sweep;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
@@ -269,7 +270,11 @@ public final class Holdings implements Component {
       row.add(RESERVED, request.units());
       row.add(OPEN_HOLDS, 1);
     } else {
+      if (row.get(SPENT) == 0) {
+        site.feed.learnName(request.account(), request.id().label());
+      }
       row.add(SPENT, request.units());
+      site.feed.add(EventType.REDEMPTION, request.id().label(), request.units());
     }
   }
 
@@ -452,6 +457,7 @@ public final class Holdings implements Component {
       row.set(RETURNED, after.returned());
       unsettled.write(charge.account(), row, UNSETTLED, after.unsettled());
       site.observer.returned(charge, units);
+      site.feed.add(EventType.DUPLICATE, charge.account(), charge.id(), units, 0);
       site.noteGivenBack(charge.account(), units);
     }
     report(charge.account());

@@ -1,13 +1,13 @@
 package dev.escrow.ledger.membership;
 
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.feed.AccountNames;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Units;
-import dev.escrow.ledger.purchase.AccountNames;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Books;
 import java.util.List;

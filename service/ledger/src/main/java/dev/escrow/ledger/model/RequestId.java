@@ -7,9 +7,14 @@ import dev.escrow.base.Encoder;
  * A request's identity: the fingerprint of its account, kind and ID.
  *
  * @param mintedFor the site that a minted ID names, or {@link #OWN} for a caller's own
+ * @param label what the feed shows of the request
  */
-public record RequestId(Key key, int mintedFor, long mintedMillis) {
+public record RequestId(Key key, int mintedFor, long mintedMillis, Label label) {
   public static final int OWN = -1;
+
+  public RequestId(Key key, int mintedFor, long mintedMillis) {
+    this(key, mintedFor, mintedMillis, Label.NONE);
+  }
 
   public static RequestId own(Key key) {
     return new RequestId(key, OWN, 0);
@@ -20,7 +25,7 @@ public record RequestId(Key key, int mintedFor, long mintedMillis) {
    * last bit, so that they lie in the same range of any index.
    */
   public RequestId ofHold() {
-    return new RequestId(holdKeyOf(key), mintedFor, mintedMillis);
+    return new RequestId(holdKeyOf(key), mintedFor, mintedMillis, label);
   }
 
   public static Key holdKeyOf(Key key) {
@@ -37,11 +42,12 @@ public record RequestId(Key key, int mintedFor, long mintedMillis) {
     if (minted()) {
       out.count(mintedMillis);
     }
+    label.encode(out);
   }
 
   static RequestId decode(Decoder in) {
     Key key = Key.decode(in);
     int site = in.below(Topology.MAX_SITES + 1) - 1;
-    return new RequestId(key, site, site == OWN ? 0 : in.count());
+    return new RequestId(key, site, site == OWN ? 0 : in.count(), Label.decode(in));
   }
 }

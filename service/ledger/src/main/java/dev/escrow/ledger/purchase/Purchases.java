@@ -6,6 +6,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.ledger.context.Backpressure;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.holder.Asks;
 import dev.escrow.ledger.holder.GivenLeases;
 import dev.escrow.ledger.holder.Holdings;
@@ -200,6 +201,7 @@ public final class Purchases implements Component {
       holdings.addToPool(account, more, site.self);
       sales.onOwnSale(sale);
       endRefusals(credit, more);
+      site.feed.add(EventType.CREDIT, account, null, more, 0);
     }
     hold(credit, ticket, new Answer.Yes(sale.units(), site.self, more == 0));
     advance(credit, /* askAnother= */ true);
@@ -275,6 +277,7 @@ public final class Purchases implements Component {
     }
     sales.onOwnSale(sale);
     endRefusals(purchase, units);
+    site.feed.add(EventType.PURCHASE, request.id().label(), units);
     return new Answer.Yes(units, site.self, false);
   }
 

@@ -2,6 +2,7 @@ package dev.escrow.ledger.purchase;
 
 import dev.escrow.ledger.context.Deferrals;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.feed.AccountNames;
 import dev.escrow.ledger.ids.PurchaseIds;
 import dev.escrow.ledger.model.Message.Attest;
 import dev.escrow.ledger.model.Message.BookCopy;
@@ -51,7 +52,7 @@ public final class Sales {
 
   /** The report ahead of it has booked the purchase. */
   public void onBought(int from, Bought bought) {
-    names.learn(books.open(bought.account()), bought.name());
+    names.learn(bought.account(), bought.name());
     if (from != site.self) {
       site.send(from, new Heard(bought.id()));
     }
@@ -105,14 +106,14 @@ public final class Sales {
       }
     }
     learnCredits(book, copy.credited());
-    names.learn(book, copy.name());
+    names.learn(copy.account(), copy.name());
   }
 
   public void learn(Sale sale) {
     Book book = books.open(sale.account());
     book.learnSold(sale.seller(), sale.sold());
     learnCredits(book, sale.credited());
-    names.learn(book, sale.name());
+    names.learn(sale.account(), sale.name());
     if (sale.kind() == Sale.Kind.OWN_ID) {
       remember(sale);
     }

@@ -20,7 +20,8 @@ public enum Spools {
   /** One for each slot. */
   CHARGES(3),
   /** One for each delay. */
-  HOLD_TIMERS(5);
+  HOLD_TIMERS(5),
+  FEED(10);
 
   private static final int PER_NAME = 1000;
 
@@ -30,12 +31,17 @@ public enum Spools {
     this.range = range;
   }
 
+  /** The number of the name's first spool. */
+  public int number() {
+    return range * PER_NAME;
+  }
+
   public LedgerStorage.Spool on(LedgerStorage storage) {
     return on(storage, 0);
   }
 
   public LedgerStorage.Spool on(LedgerStorage storage, int index) {
     check(index >= 0 && index < PER_NAME, "a spool lies in its name's range");
-    return storage.spool(range * PER_NAME + index);
+    return storage.spool(number() + index);
   }
 }

@@ -11,6 +11,8 @@ import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.channel.Streams;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.feed.AccountNames;
+import dev.escrow.ledger.feed.EventFeed;
 import dev.escrow.ledger.hold.HoldStore;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
@@ -53,6 +55,7 @@ class OwnIdsTest {
           },
           new RunningDigest(),
           storage,
+          new EventFeed(storage, new AccountNames(storage, new Table(), 0)),
           () -> accounts);
   private final RequestIds ids = new RequestIds(site, storage, new HoldStore(site, storage));
 

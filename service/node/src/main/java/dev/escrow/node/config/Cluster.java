@@ -15,14 +15,27 @@ import java.util.stream.IntStream;
  * @param members the numbers of the nodes that each site is meant to have, in order
  * @param returned for each site, the numbers of the nodes that it has taken back, once for each
  *     time
+ * @param feedBytes how much of its feed each site keeps, if its disks have room
  */
 public record Cluster(
     Topology topology,
     String secret,
     List<Integer> listedCounts,
     List<List<Integer>> members,
-    List<List<Integer>> returned) {
+    List<List<Integer>> returned,
+    long feedBytes) {
   public static final int MAX_NODES_PER_SITE = 64;
+  public static final long DEFAULT_FEED_BYTES = 8L << 30;
+
+  /** A cluster whose feeds have the default size. */
+  public Cluster(
+      Topology topology,
+      String secret,
+      List<Integer> listedCounts,
+      List<List<Integer>> members,
+      List<List<Integer>> returned) {
+    this(topology, secret, listedCounts, members, returned, DEFAULT_FEED_BYTES);
+  }
 
   /** A cluster that has taken no node back. */
   public Cluster(

@@ -483,7 +483,8 @@ public final class Leader {
             replicas.takeAgreedDigest(),
             links.departuresUnknownTo(ledger),
             ready.reports(),
-            stale.takeConfirmations(now));
+            stale.takeConfirmations(now),
+            replicas.feedBytes());
     proposedView = view();
     wasAway = false;
     ledgerClockNanos += Millis.toNanos(elapsedMillis);

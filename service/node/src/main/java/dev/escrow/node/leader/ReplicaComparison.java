@@ -1,11 +1,13 @@
 package dev.escrow.node.leader;
 
 import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.Digest;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *       whose files have no such figure begins with the longest, which drops no ID early.
  *   <li>A digest that a majority has goes into the next entry. Any replica that has another halts
  *       at that entry, this one included.
+ *   <li>The feed keeps as many bytes as a majority can keep.
  * </ul>
  */
 public final class ReplicaComparison {
@@ -34,6 +37,7 @@ public final class ReplicaComparison {
   private long comparedNanos;
 
   private long retentionSeconds;
+  private long feedBytes;
   private boolean retentionChanged;
   private boolean timingIsProposed;
 
@@ -67,6 +71,18 @@ public final class ReplicaComparison {
     members = byMember.size();
     summaries = byMember.stream().map(ReplicaSummary::decode).flatMap(Optional::stream).toList();
     comparedNanos = nowNanos;
+    feedBytes =
+        summaries.stream()
+            .map(ReplicaSummary::feedBytes)
+            .sorted(Comparator.reverseOrder())
+            .skip(members / 2)
+            .findFirst()
+            .orElse(Entry.WHOLE_FEED);
+  }
+
+  /** See {@link Entry#feedBytes}. */
+  long feedBytes() {
+    return feedBytes;
   }
 
   private List<Long> retentionFigures() {

@@ -10,12 +10,13 @@ import java.util.Optional;
  * What each node tells its leader, so that the leader can find out what a majority has.
  *
  * @param retentionSeconds according to the node's own cluster file
+ * @param feedBytes how much of the feed that file and the node's disk allow
  */
-public record ReplicaSummary(Digest digest, long retentionSeconds) {
+public record ReplicaSummary(Digest digest, long retentionSeconds, long feedBytes) {
   public byte[] encode() {
     var out = new Encoder();
     digest.encode(out);
-    return out.count(retentionSeconds).take();
+    return out.count(retentionSeconds).count(feedBytes).take();
   }
 
   /** A node that has said nothing, or nothing readable, has no summary. */
@@ -25,7 +26,7 @@ public record ReplicaSummary(Digest digest, long retentionSeconds) {
     }
     try {
       var in = new Decoder(bytes);
-      return Optional.of(new ReplicaSummary(Digest.decode(in), in.count()));
+      return Optional.of(new ReplicaSummary(Digest.decode(in), in.count(), in.count()));
     } catch (MalformedException _) {
       return Optional.empty();
     }

@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.HoldCall;
 import dev.escrow.ledger.model.RequestId;
@@ -146,14 +147,19 @@ public final class Translator {
         : new Submission.Valid(new Request.Reconcile(purchase.account(), purchase.id(), block));
   }
 
+  /** The fingerprint of the ID of a call of that kind. */
+  public Key requestKey(Call.Kind kind, Key account, String id) {
+    return kind == Call.Kind.PURCHASE
+        ? fingerprints.purchase(account, id)
+        : fingerprints.redemption(account, id);
+  }
+
   private RequestId id(Key account, Call call, @Nullable MintedId minted) {
-    Key key =
-        call.kind() == Call.Kind.PURCHASE
-            ? fingerprints.purchase(account, call.id())
-            : fingerprints.redemption(account, call.id());
+    Key key = requestKey(call.kind(), account, call.id());
+    Label label = call.writes() ? Label.of(call.account(), call.id()) : Label.NONE;
     return minted == null
-        ? RequestId.own(key)
-        : new RequestId(key, sites.indexOf(minted.site()), minted.millis());
+        ? new RequestId(key, RequestId.OWN, 0, label)
+        : new RequestId(key, sites.indexOf(minted.site()), minted.millis(), label);
   }
 
   public Reply reply(Answer answer, int here, Roster roster) {

@@ -33,6 +33,11 @@ public interface ReplicatedLog {
   /** The distance between two levels of {@link DiskSpace} on this node's disk. */
   long marginBytes();
 
+  /**
+   * How much more this node's disk can take before it is {@link DiskSpace#LOW}. It may be negative.
+   */
+  long bytesUntilLow();
+
   /** How long a sync of this node's log takes now. */
   long syncNanos();
 

@@ -120,6 +120,10 @@ public final class Syncer {
     return marginBytes;
   }
 
+  public long bytesUntilLow() {
+    return spareBytes - (DiskSpace.MARGINS - 1) * marginBytes;
+  }
+
   /** How many of the margins of {@link DiskSpace} are free beyond the reserve. */
   public long freeMargins() {
     return writeFailed ? 0 : spareBytes / marginBytes;

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param stewards names of sites; by default the most central ones
  * @param rttMs the usual round trip between each two sites, in the order of {@code sites}
  * @param founders how many of the sites were there at the start; by default all of them
+ * @param feedBytes how much of its feed of events each site keeps; 8 GiB by default
  */
 public record ClusterFile(
     String secret,
@@ -36,8 +37,8 @@ public record ClusterFile(
     @Nullable List<String> stewards,
     int @Nullable [][] rttMs,
     @Nullable Integer founders,
+    @Nullable Long feedBytes,
     List<Site> sites) {
-
   private static final long MAX_RETENTION_SECONDS = 366 * 24 * 60 * 60;
 
   /**
@@ -160,6 +161,17 @@ public record ClusterFile(
       int @Nullable [][] rttMs,
       @Nullable Integer founders,
       List<Site> sites) {
+    this(secret, retentionS, stewards, rttMs, founders, null, sites);
+  }
+
+  public ClusterFile(
+      String secret,
+      @Nullable Long retentionS,
+      @Nullable List<String> stewards,
+      int @Nullable [][] rttMs,
+      @Nullable Integer founders,
+      @Nullable Long feedBytes,
+      List<Site> sites) {
     require(!required(secret, "secret").isBlank(), "the secret is empty");
     sites = List.copyOf(required(sites, "sites"));
     int size = sites.size();
@@ -189,7 +201,9 @@ public record ClusterFile(
     }
     require(
         founders == null || (founders >= 1 && founders <= size), "founders is from 1 to " + size);
+    require(feedBytes == null || feedBytes >= 1, "feed_bytes is at least 1");
     this.founders = founders;
+    this.feedBytes = feedBytes;
     this.secret = secret;
     this.retentionS = retentionS;
     this.stewards = stewards;
@@ -217,7 +231,8 @@ public record ClusterFile(
         secret,
         listedCounts,
         sites.stream().map(Site::members).toList(),
-        sites.stream().map(Site::returns).toList());
+        sites.stream().map(Site::returns).toList(),
+        requireNonNullElse(feedBytes, Cluster.DEFAULT_FEED_BYTES));
   }
 
   public Topology topology() {

@@ -54,6 +54,7 @@ public final class GrpcListener {
             .sslContext(tls == null ? null : tls.grpc())
             .addTransportFilter(credentials)
             .addService(ServerInterceptors.intercept(service, credentials))
+            .addService(ServerInterceptors.intercept(new FeedService(ingress), credentials))
             .addService(
                 ServerInterceptors.intercept(
                     ProtoReflectionServiceV1.newInstance(), new ReflectionLimit(), credentials))

@@ -45,6 +45,16 @@ final class Problems {
         out -> out.writeNumberField("within_s", withinSeconds));
   }
 
+  /** The feed's {@code expired}, with the least {@code after} that works. */
+  static FullHttpResponse eventsGone(Reply.Problem problem, long oldest) {
+    return response(
+        HttpResponseStatus.GONE,
+        Code.EXPIRED.text(),
+        "The events are no longer kept",
+        problem,
+        out -> out.writeNumberField("oldest", oldest));
+  }
+
   /** Its code is not {@code not_found}, which would tell a caller that nothing was charged. */
   static FullHttpResponse noSuchPath() {
     return invalid(HttpResponseStatus.NOT_FOUND, "no_such_path", "there is no such path");

@@ -267,7 +267,7 @@ final class Responses {
     return response(HttpResponseStatus.OK, contentType, body);
   }
 
-  private static FullHttpResponse json(Members members) {
+  static FullHttpResponse json(Members members) {
     return ok(HttpHeaderValues.APPLICATION_JSON, object(members));
   }
 

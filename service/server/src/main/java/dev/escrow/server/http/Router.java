@@ -115,6 +115,11 @@ final class Router {
     }
     Access access = request.access;
     return switch (collection) {
+      case "events" ->
+          feed(
+              request,
+              () -> FeedRoutes.events(request.target.parameters(), request.head.headers()));
+      case "accounts" -> feed(request, () -> FeedRoutes.accounts(request.target.parameters()));
       case "losses" -> survey(null, request);
       case "status" -> get(request.head, status(access));
       case "cluster" -> get(request.head, watch(access, () -> Responses.cluster(ingress.view())));
@@ -165,8 +170,15 @@ final class Router {
         });
   }
 
+  private static Route feed(Request request, Reader errand) {
+    return get(request.head, readUnless(request.access.objectionToWatching(), errand));
+  }
+
   private static Route forAdmin(Request request, Reader errand) {
-    Reply.Problem objection = request.access.objectionToOrders();
+    return readUnless(request.access.objectionToOrders(), errand);
+  }
+
+  private static Route readUnless(Reply.@Nullable Problem objection, Reader errand) {
     try {
       return objection == null ? errand.read() : problem(objection);
     } catch (InvalidRequestException mistake) {

@@ -42,7 +42,7 @@ record Target(String path, List<String> segments, @Nullable String query) {
   }
 
   /** A broken escape gives the empty string, which is neither an account nor an ID. */
-  private static String decoded(String segment) {
+  static String decoded(String segment) {
     try {
       return segment.indexOf('%') < 0
           ? segment

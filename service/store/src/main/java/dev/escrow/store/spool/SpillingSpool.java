@@ -100,7 +100,10 @@ public final class SpillingSpool implements LedgerStorage.Spool {
     tailBytes += weight(record);
     end++;
     maybeSpill();
-    if (tailBytes >= maxTailBytes() && !workspace.diskRefuses()) {
+    // A record that is larger than the allowance does not show that the disk has fallen behind.
+    boolean isFarAhead =
+        tailBytes >= Math.max(maxTailBytes(), (long) MAX_ALLOWANCES * weight(record));
+    if (isFarAhead && !workspace.diskRefuses()) {
       spillInHaste();
     }
   }
@@ -121,6 +124,20 @@ public final class SpillingSpool implements LedgerStorage.Spool {
       return read(number);
     }
     return justSpilled.holds(number) ? justSpilled.get(number) : cache.readWithoutWaiting(number);
+  }
+
+  /** Prepares to read these records off the loop. Their numbers must ascend. */
+  public SpoolRead beginRead(long[] numbers) {
+    var read = new SpoolRead();
+    for (long number : numbers) {
+      Span span = spanIfOnDisk(number);
+      if (span == null) {
+        read.add(read(number));
+      } else {
+        read.add(span, number);
+      }
+    }
+    return read;
   }
 
   @Override

@@ -176,7 +176,7 @@ final class SpoolCache {
   }
 
   /** The block that holds the record, and those that follow it in the span, up to so many. */
-  private static List<Block> readBlocks(FrameFile file, Span span, long number, int most) {
+  static List<Block> readBlocks(FrameFile file, Span span, long number, int most) {
     var index = new Decoder(file.read(span.indexPosition()));
     List<Block> blocks = new ArrayList<>();
     for (long first = span.start(); first < span.end() && blocks.size() < most; ) {

@@ -14,6 +14,7 @@ final class Bugs {
               LookupBugs.ALL,
               RightsBugs.ALL,
               HoldBugs.ALL,
+              FeedBugs.ALL,
               ReplicationBugs.ALL)
           .flatMap(List::stream)
           .toList();

@@ -1,0 +1,71 @@
+package dev.escrow.api;
+
+import java.time.Instant;
+import java.util.Locale;
+
+/**
+ * One change that a site has made to an account.
+ *
+ * @param seq counts the site's events from 1
+ * @param time by the site's wall clock
+ * @param id the caller's request ID, or empty. A purchase, a redemption and a withdrawal have one
+ * @param ref the same at all sites for one request, and for its refunds and duplicates. It is empty
+ *     if the event is about no request
+ * @param refunded of a {@link Type#DUPLICATE}, this site's refunds that count elsewhere
+ */
+public record Event(
+    String site,
+    long seq,
+    Instant time,
+    Type type,
+    String account,
+    String id,
+    String ref,
+    long units,
+    long refunded) {
+  /** What an event records. */
+  public enum Type {
+    PURCHASE(1),
+    /** A redemption, or the capture of a hold. */
+    REDEMPTION(-1),
+    /** Units of this site's charge have come back, because another site's charge covers them. */
+    DUPLICATE(1),
+    /** The units are the rise in the redemption's refunded total. */
+    REFUND(1),
+    WITHDRAWAL(-1),
+    /** An operator's credit after a fence, or the opening balance of a migrated account. */
+    CREDIT(1),
+    /** Units that were lost with a fenced site. */
+    WRITE_OFF(-1),
+    HOLD_TIMED_OUT(0),
+    /** Only in an archive: it stands for events that were lost, and its units may be negative. */
+    ADJUSTMENT(1);
+
+    private final int sign;
+    private final String text = name().toLowerCase(Locale.ROOT);
+
+    Type(int sign) {
+      this.sign = sign;
+    }
+
+    /** Whether its units are added to what remains (1), taken off (-1) or neither (0). */
+    public int sign() {
+      return sign;
+    }
+
+    /** Its name in JSON and gRPC. */
+    public String text() {
+      return text;
+    }
+
+    /** The type that has this {@link #text}. */
+    public static Type ofText(String text) {
+      return valueOf(text.toUpperCase(Locale.ROOT));
+    }
+  }
+
+  /** What the event adds to the account's remaining units. */
+  public long change() {
+    return type.sign * units - refunded;
+  }
+}

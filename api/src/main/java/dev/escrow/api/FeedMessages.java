@@ -1,0 +1,123 @@
+package dev.escrow.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.Timestamp;
+import dev.escrow.api.v1.FeedEvent;
+import dev.escrow.api.v1.ListAccountsResponse;
+import dev.escrow.api.v1.ListEventsRequest;
+import dev.escrow.api.v1.ListEventsResponse;
+import io.grpc.Metadata;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Converts between the feed's types and the messages of feed.proto. */
+public final class FeedMessages {
+  private static final Metadata.Key<String> OLDEST =
+      Metadata.Key.of("escrow-oldest", Metadata.ASCII_STRING_MARSHALLER);
+
+  private FeedMessages() {}
+
+  /** The query must be valid. */
+  public static ListEventsRequest toMessage(EventQuery query) {
+    var request =
+        ListEventsRequest.newBuilder()
+            .setLimit((int) query.limit())
+            .setAccount(requireNonNullElse(query.account(), ""))
+            .setWaitSeconds(query.waitSeconds());
+    query.after().ifPresent(request::setAfter);
+    return request.build();
+  }
+
+  public static ListEventsResponse toMessage(FeedReply.Events page) {
+    var response =
+        ListEventsResponse.newBuilder()
+            .setNext(page.next())
+            .setMore(page.more())
+            .setThrough(toTimestamp(page.through()));
+    for (Event event : page.events()) {
+      response.addEvents(
+          FeedEvent.newBuilder()
+              .setSite(event.site())
+              .setSeq(event.seq())
+              .setTime(toTimestamp(event.time()))
+              .setType(event.type().text())
+              .setAccount(event.account())
+              .setId(event.id())
+              .setRef(event.ref())
+              .setUnits(event.units())
+              .setRefunded(event.refunded()));
+    }
+    return response.build();
+  }
+
+  public static ListAccountsResponse toMessage(FeedReply.Accounts page) {
+    var response = ListAccountsResponse.newBuilder().addAllAccounts(page.accounts());
+    page.next().ifPresent(response::setNext);
+    return response.build();
+  }
+
+  public static EventQuery toQuery(ListEventsRequest request) {
+    return new EventQuery(
+        request.hasAfter() ? OptionalLong.of(request.getAfter()) : OptionalLong.empty(),
+        request.getLimit() == 0 ? EventQuery.DEFAULT_LIMIT : request.getLimit(),
+        request.getAccount().isEmpty() ? null : request.getAccount(),
+        Duration.ofSeconds(Integer.toUnsignedLong(request.getWaitSeconds())));
+  }
+
+  public static FeedReply toReply(ListEventsResponse response) {
+    return new FeedReply.Events(
+        response.getEventsList().stream().map(FeedMessages::toEvent).toList(),
+        response.getNext(),
+        response.getMore(),
+        toInstant(response.getThrough()));
+  }
+
+  public static FeedReply toReply(ListAccountsResponse response) {
+    return new FeedReply.Accounts(
+        List.copyOf(response.getAccountsList()),
+        response.hasNext() ? OptionalLong.of(response.getNext()) : OptionalLong.empty());
+  }
+
+  public static StatusRuntimeException toError(FeedReply.Failure failure) {
+    StatusRuntimeException error = Messages.toError(failure.problem());
+    if (failure.problem().code() == Code.EXPIRED) {
+      requireNonNull(error.getTrailers()).put(OLDEST, Long.toString(failure.oldest()));
+    }
+    return error;
+  }
+
+  public static FeedReply.Failure toFailure(StatusRuntimeException error) {
+    String oldest = error.getTrailers() == null ? null : error.getTrailers().get(OLDEST);
+    return new FeedReply.Failure(
+        Messages.toProblem(error), oldest == null ? 0 : Long.parseLong(oldest));
+  }
+
+  private static Event toEvent(FeedEvent event) {
+    return new Event(
+        event.getSite(),
+        event.getSeq(),
+        toInstant(event.getTime()),
+        Event.Type.ofText(event.getType()),
+        event.getAccount(),
+        event.getId(),
+        event.getRef(),
+        event.getUnits(),
+        event.getRefunded());
+  }
+
+  private static Timestamp toTimestamp(Instant time) {
+    return Timestamp.newBuilder()
+        .setSeconds(time.getEpochSecond())
+        .setNanos(time.getNano())
+        .build();
+  }
+
+  private static Instant toInstant(Timestamp time) {
+    return Instant.ofEpochSecond(time.getSeconds(), time.getNanos());
+  }
+}

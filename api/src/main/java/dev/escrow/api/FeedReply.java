@@ -1,0 +1,38 @@
+package dev.escrow.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** What a read of a site's events or accounts gets back. */
+public sealed interface FeedReply {
+  /**
+   * A page of events, in order.
+   *
+   * @param next the {@link EventQuery#after} of the next page
+   * @param more whether to read on at once. A query for one account can get an empty page that says
+   *     so
+   * @param through every event of the site from before this time is numbered {@code next} or less
+   */
+  record Events(List<Event> events, long next, boolean more, Instant through)
+      implements FeedReply {}
+
+  /**
+   * A page of the accounts that a site has heard of.
+   *
+   * @param next where the next page starts, unless this is the last
+   */
+  record Accounts(List<String> accounts, OptionalLong next) implements FeedReply {}
+
+  /**
+   * A read that was refused or got no answer.
+   *
+   * @param oldest if the code is {@link Code#EXPIRED}, the least {@link EventQuery#after} that
+   *     works
+   */
+  record Failure(Reply.Problem problem, long oldest) implements FeedReply {
+    public Failure(Code code, String detail) {
+      this(new Reply.Problem(code, detail), 0);
+    }
+  }
+}

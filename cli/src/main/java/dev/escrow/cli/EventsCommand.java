@@ -1,0 +1,83 @@
+package dev.escrow.cli;
+
+import dev.escrow.api.Event;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.server.http.EventJson;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "events",
+    description = "Print a site's events, one a line.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      Exit.YES + ":all were printed",
+      Exit.BAD_INPUT + ":bad input or token",
+      Exit.NO + ":the site no longer keeps those events",
+      Exit.UNDECIDED + ":no answer"
+    },
+    footer = {"", "Example: ./escrow events --site fra --account acme --follow"})
+final class EventsCommand implements Callable<Integer> {
+  private static final Duration FOLLOWING_PATIENCE = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--after",
+      paramLabel = "SEQ",
+      description = "Start after this event (default: at the oldest that is kept).")
+  @Nullable Long after;
+
+  @Option(names = "--account", paramLabel = "ACCOUNT", description = "Only this account's events.")
+  @Nullable String account;
+
+  @Option(names = "--follow", description = "Go on printing events as they happen.")
+  boolean follow;
+
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+  @Mixin Output output = new Output();
+
+  @Override
+  public Integer call() throws IOException {
+    var query =
+        new EventQuery(
+            after == null ? OptionalLong.empty() : OptionalLong.of(after),
+            EventQuery.MAX_LIMIT,
+            account,
+            follow ? FOLLOWING_PATIENCE : Duration.ZERO);
+    try (EscrowClient client = cluster.connect(cluster.site())) {
+      while (true) {
+        FeedReply reply = client.events(query);
+        if (!(reply instanceof FeedReply.Events page)) {
+          return output.printFailure((FeedReply.Failure) reply);
+        }
+        page.events()
+            .forEach(
+                event -> System.out.println(output.json ? EventJson.line(event) : describe(event)));
+        if (!(follow || page.more()) || System.out.checkError()) {
+          return Exit.YES;
+        }
+        query = query.withAfter(page.next());
+      }
+    }
+  }
+
+  static String describe(Event event) {
+    return "%s  %s %-6d %-14s %s %+d  %s"
+        .formatted(
+            EventJson.text(event.time()),
+            event.site(),
+            event.seq(),
+            event.type().text(),
+            event.account(),
+            event.change(),
+            event.id().isEmpty() ? event.ref() : event.id())
+        .stripTrailing();
+  }
+}

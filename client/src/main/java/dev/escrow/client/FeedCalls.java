@@ -1,0 +1,97 @@
+package dev.escrow.client;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.FeedMessages;
+import dev.escrow.api.FeedReply;
+import dev.escrow.api.v1.FeedGrpc;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the feed on a connection of its own, so that no redemption waits behind a page. It keeps to
+ * one node, and moves to the next when that gives no answer. Thread-safe.
+ */
+final class FeedCalls {
+  /** A full page of the longest accounts and IDs takes a little over 4 MiB. */
+  private static final int MAX_PAGE_BYTES = 8 << 20;
+
+  /** A node that has lost its leader says so after two seconds. */
+  private static final long ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final GrpcConnector connector;
+  private final NodeAddresses addresses;
+  private int node;
+  private @Nullable ManagedChannel channel;
+  private boolean isClosed;
+
+  FeedCalls(GrpcConnector connector, NodeAddresses addresses, int firstNode) {
+    this.connector = connector;
+    this.addresses = addresses;
+    node = firstNode;
+  }
+
+  /**
+   * Blocks until there is an answer, the time is up or the thread is interrupted.
+   *
+   * @param waitSeconds how long the node has been asked to wait, which each attempt gets in
+   *     addition
+   */
+  FeedReply call(
+      Function<FeedGrpc.FeedBlockingStub, FeedReply> read, long timeoutNanos, int waitSeconds) {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    for (ManagedChannel used; (used = channel()) != null; ) {
+      long attemptNanos =
+          Math.min(ATTEMPT_NANOS, deadlineNanos - System.nanoTime())
+              + TimeUnit.SECONDS.toNanos(waitSeconds);
+      try {
+        return read.apply(
+            FeedGrpc.newBlockingStub(used)
+                .withInterceptors(connector.authorization())
+                .withMaxInboundMessageSize(MAX_PAGE_BYTES)
+                .withDeadlineAfter(attemptNanos, TimeUnit.NANOSECONDS));
+      } catch (StatusRuntimeException error) {
+        FeedReply.Failure failure = FeedMessages.toFailure(error);
+        Code code = failure.problem().code();
+        if ((code != Code.UNAVAILABLE && code != Code.OVERLOADED)
+            || Thread.currentThread().isInterrupted()) {
+          return failure;
+        }
+        leave(used);
+        if (deadlineNanos - System.nanoTime() <= 2 * PAUSE_NANOS) {
+          return failure;
+        }
+        LockSupport.parkNanos(PAUSE_NANOS);
+      }
+    }
+    return new FeedReply.Failure(Code.UNAVAILABLE, "the client was closed");
+  }
+
+  private synchronized @Nullable ManagedChannel channel() {
+    if (channel == null && !isClosed) {
+      channel = connector.channelTo(node);
+    }
+    return channel;
+  }
+
+  private synchronized void leave(ManagedChannel failed) {
+    if (failed.equals(channel)) {
+      failed.shutdown();
+      channel = null;
+      node = (node + 1) % addresses.count();
+    }
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    if (channel != null) {
+      channel.shutdownNow();
+      channel = null;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+# The feed is one more spool
+
+Status: current.
+
+A provider could not bill from the service, because nothing recorded what each account had been charged for. The ledger knew only fingerprints.
+The feed had to be the same at every replica, commit with each change, stay within a limit, and cost a redemption at most 5%.
+
+## Where the events lie
+
+| Option | What it needs |
+|---|---|
+| Segments of its own beside the log | Its own syncing, a rule that the log is trimmed only behind it, a way to send it to an emptied node, checksums, scrubbing, and an index by number |
+| Keep the log, and derive events when they are read | A replay of the ledger from a checkpoint for each reader, since an entry does not say what was decided |
+| **A spool of the ledger's storage** | A way to read a spool off the loop, which is 60 lines |
+
+A spool is already part of the replicated state. Checkpoints link its files, a node that catches up downloads them, the scrubber reads them, and the replicas' digest covers each record.
+
+A record is a block of exactly 64 events, and the unfinished block is part of the ledger's snapshot. So an event's number gives its record's, and there is no index.
+
+## Text
+
+Only the node that takes a call knows its account and ID. It packs both into a `Label`, which every replica copies without looking at it.
+A UUID, a TypeID or hex digits at the end of a text are packed into their bits.
+
+- **`ref` is not stored.** It is the request's fingerprint, which the reader computes again from the label. That saves 12 bytes of each event.
+- **Each event repeats its account's name.** A number in its place would save about 6 bytes. But it would cost every replica a lookup for each redemption, and each reader a random read or a cache of two million names.
+- **A duplicate comes as a message with keys only.** Its event has the position of the account's name in the spool of names, and the reader fetches that in a second turn.
+  Rights can reach a site before the copy of their sale does, so a site also learns the name from its first charge.
+
+## Short disks
+
+Each node tells its leader how large a feed its file and its disk allow, and each entry states what a majority allows.
+A trimmed file stays until the next checkpoint, so a node counts the feed from its latest checkpoint's start. Otherwise each trim would free nothing and call for another.
+
+The first rule left half a margin between the feed and the level at which a site refuses new IDs. In `FeedTest` that site did turn callers away. The feed now leaves a whole margin.
+
+## A migrated cluster
+
+The steward's feed opens with one event for each account that has units left. It is a `credit`, because an invoice run would bill a `purchase` a second time.
+An empty feed was the other choice, but then no statement would add up until an archiver had adjusted every account.
+
+## An idle site
+
+An idle log can go 20 minutes without an entry, and a follower may be behind. So a read that reaches the feed's end first sends a barrier through the log.
+That gives it every acknowledged event and a fresh `through`, for one small entry. A full page needs no barrier.

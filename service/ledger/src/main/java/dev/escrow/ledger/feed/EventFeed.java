@@ -1,0 +1,165 @@
+package dev.escrow.ledger.feed;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
+import dev.escrow.ledger.proto.FeedState;
+import dev.escrow.ledger.proto.FeedState.Mark;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.state.LedgerStorage;
+import dev.escrow.ledger.state.Spools;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This site's newest events, numbered from 1. Full {@linkplain EventBlock blocks} lie in a spool,
+ * so the store writes, checks and checkpoints them like any other. See journal/feed.md.
+ */
+public final class EventFeed implements Component {
+  /** The ID of the credit with which a migrated account's events begin. */
+  public static final String OPENING_BALANCE = "opening-balance";
+
+  /** Two leaders' clocks that are each an hour off differ by this much. */
+  private static final long MOST_SETBACK_MILLIS = 2 * 60 * 60 * 1000;
+
+  /** The feed is trimmed in steps of about this share of its size. */
+  private static final int STEPS = 128;
+
+  public final AccountNames names;
+  private final LedgerStorage.Spool blocks;
+  private final EventBlock open = new EventBlock();
+
+  /** The places at which the feed can be trimmed, oldest first. */
+  private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+  private long lastSeq;
+  private long millis;
+  private long appendedBytes;
+  private long trimmedBytes;
+
+  public EventFeed(LedgerStorage storage, AccountNames names) {
+    blocks = Spools.FEED.on(storage);
+    this.names = names;
+  }
+
+  /**
+   * Begins an entry. The feed's time waits for a clock that has gone back, so that a reader knows
+   * when it has all the events before a time. It follows only a clock that corrects a gross error.
+   */
+  public void advance(long wallMillis, long mostBytes) {
+    if (wallMillis > millis || millis - wallMillis > MOST_SETBACK_MILLIS) {
+      millis = wallMillis;
+    }
+    while (marks.size() > 1 && appendedBytes - trimmedBytes > mostBytes) {
+      Mark oldest = marks.removeFirst();
+      blocks.trim(oldest.getBlocks());
+      trimmedBytes = oldest.getBytes();
+    }
+  }
+
+  /** Adds the event of a caller's request. */
+  public void add(EventType type, Label label, long units) {
+    add(type, new StoredEvent.Labelled(label), units, 0);
+  }
+
+  /** Adds an event for which there is no request at hand. See {@link #learnName}. */
+  public void add(EventType type, Key account, @Nullable Key request, long units, long refunded) {
+    add(type, new StoredEvent.Keyed(names.positionOf(account), request), units, refunded);
+  }
+
+  private void add(EventType type, StoredEvent.Subject subject, long units, long refunded) {
+    open.add(millis, type, subject, units, refunded);
+    if (++lastSeq % EventBlock.EVENTS == 0) {
+      seal();
+    }
+  }
+
+  /**
+   * Sees to it that later events can name the account by its key alone. Rights can reach a site
+   * before the copy of their sale, which would bring the name.
+   */
+  public void learnName(Key account, Label label) {
+    if (names.positionOf(account) == AccountNames.UNKNOWN) {
+      names.learn(account, label.unpack().account());
+    }
+  }
+
+  private void seal() {
+    byte[] block = open.take();
+    blocks.append(block);
+    appendedBytes += block.length;
+    long stepBytes = (appendedBytes - trimmedBytes) / STEPS;
+    if (marks.isEmpty() || appendedBytes - marks.getLast().getBytes() >= stepBytes) {
+      marks.add(Mark.newBuilder().setBlocks(blocks.end()).setBytes(appendedBytes).build());
+    }
+  }
+
+  /** The number of the newest event, or 0 if there is none. */
+  public long lastSeq() {
+    return lastSeq;
+  }
+
+  /** The number of the newest event that is no longer kept, or 0 if all are. */
+  public long lastTrimmedSeq() {
+    return blocks.start() * EventBlock.EVENTS;
+  }
+
+  /** No later event will have an earlier time than this. */
+  public long millis() {
+    return millis;
+  }
+
+  /** A copy of the block that is not yet full, which follows the last in the spool. */
+  public byte[] openBlock() {
+    return open.copy();
+  }
+
+  /**
+   * The kept events after that one. It may make the loop wait for the disk, so only tests use it.
+   */
+  public List<StoredEvent> eventsAfter(long seq) {
+    return LongStream.rangeClosed(EventBlock.numberOf(seq + 1), blocks.end())
+        .mapToObj(n -> EventBlock.decode(n, n == blocks.end() ? open.copy() : blocks.read(n)))
+        .flatMap(List::stream)
+        .filter(event -> event.seq() > seq)
+        .toList();
+  }
+
+  /** The size of all the full blocks that there have ever been. */
+  public long appendedBytes() {
+    return appendedBytes;
+  }
+
+  /** The part of that which is no longer kept. */
+  public long trimmedBytes() {
+    return trimmedBytes;
+  }
+
+  @Override
+  public FeedState save() {
+    return FeedState.newBuilder()
+        .setLastSeq(lastSeq)
+        .setMillis(millis)
+        .setOpenBlock(ByteString.copyFrom(open.copy()))
+        .setAppendedBytes(appendedBytes)
+        .setTrimmedBytes(trimmedBytes)
+        .addAllMarks(marks)
+        .build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    var state = FeedState.parseFrom(saved);
+    lastSeq = state.getLastSeq();
+    millis = state.getMillis();
+    for (StoredEvent each : EventBlock.decode(blocks.end(), state.getOpenBlock().toByteArray())) {
+      open.add(each.millis(), each.type(), each.subject(), each.units(), each.refunded());
+    }
+    appendedBytes = state.getAppendedBytes();
+    trimmedBytes = state.getTrimmedBytes();
+    marks.addAll(state.getMarksList());
+  }
+}

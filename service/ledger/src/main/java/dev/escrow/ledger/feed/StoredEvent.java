@@ -1,0 +1,26 @@
+package dev.escrow.ledger.feed;
+
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event as the feed keeps it.
+ *
+ * @param refunded of a duplicate, the refunds that count elsewhere
+ */
+public record StoredEvent(
+    long seq, long millis, EventType type, Subject subject, long units, long refunded) {
+  /** The account and the request that an event is about. */
+  public sealed interface Subject {}
+
+  /** The subject of an event that follows from a caller's request. */
+  public record Labelled(Label label) implements Subject {}
+
+  /**
+   * The subject of an event that follows from another site's message, which carries no text.
+   *
+   * @param namePosition the account's place among the {@link AccountNames}
+   */
+  public record Keyed(long namePosition, @Nullable Key request) implements Subject {}
+}

@@ -1,0 +1,62 @@
+package dev.escrow.ledger.model;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.base.PackedText;
+import java.util.Arrays;
+
+/**
+ * A request's account and ID as its caller wrote them. The ledger decides nothing by a label, and
+ * only copies it into the feed. So the node that takes a call packs it, and only a reader unpacks
+ * it.
+ */
+public final class Label {
+  /** The label of a request that can lead to no event. */
+  public static final Label NONE = new Label(new byte[0]);
+
+  private final byte[] packed;
+
+  /** Both are empty for {@link #NONE}. */
+  public record Texts(String account, String id) {}
+
+  private Label(byte[] packed) {
+    this.packed = packed;
+  }
+
+  public static Label of(String account, String id) {
+    var out = new Encoder();
+    PackedText.encode(account, out);
+    PackedText.encode(id, out);
+    return new Label(out.take());
+  }
+
+  public Texts unpack() {
+    var in = new Decoder(packed);
+    return in.hasMore()
+        ? new Texts(PackedText.decode(in), PackedText.decode(in))
+        : new Texts("", "");
+  }
+
+  public void encode(Encoder out) {
+    out.blob(packed);
+  }
+
+  public static Label decode(Decoder in) {
+    return new Label(in.blob());
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Label that && Arrays.equals(packed, that.packed);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(packed);
+  }
+
+  @Override
+  public String toString() {
+    return unpack().toString();
+  }
+}

@@ -1,0 +1,305 @@
+package dev.escrow.node.feed;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.Event;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
+import dev.escrow.api.FeedReply.Failure;
+import dev.escrow.api.Reply;
+import dev.escrow.base.MalformedException;
+import dev.escrow.host.Loop;
+import dev.escrow.ledger.feed.AccountNames;
+import dev.escrow.ledger.feed.AccountNames.Name;
+import dev.escrow.ledger.feed.EventBlock;
+import dev.escrow.ledger.feed.EventFeed;
+import dev.escrow.ledger.feed.StoredEvent;
+import dev.escrow.ledger.state.Spools;
+import dev.escrow.node.config.Millis;
+import dev.escrow.node.request.Translator;
+import dev.escrow.store.Store;
+import dev.escrow.store.spool.SpoolRead;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers reads of the feed and of the list of accounts. It is called on the loop. It hands over
+ * each page off the loop, so that the receiver may take its time to encode it.
+ */
+public final class FeedReader {
+  private static final int MOST_OPEN_READS = 256;
+  private static final int ACCOUNTS_PER_PAGE = 1_000;
+
+  /** How many events one turn searches for those of one account. */
+  private static final int EVENTS_PER_SEARCH = 20_000;
+
+  private static final long POLL_NANOS = Millis.toNanos(20);
+
+  private static final FeedReply BEHIND =
+      new Failure(Code.UNAVAILABLE, "this node may be behind its site; ask another");
+  private static final FeedReply DAMAGED =
+      new Failure(Code.UNAVAILABLE, "this node cannot read its copy; ask another");
+
+  private final Loop loop;
+  private final Store store;
+  private final Supplier<EventFeed> feed;
+  private final Consumer<Consumer<Boolean>> catchUp;
+  private final EventTexts texts;
+  private final ReadQueue queue;
+  private final AtomicInteger openReads = new AtomicInteger();
+
+  /**
+   * @param catchUp has the site commit an entry, and tells whether this node has applied it in time
+   */
+  public FeedReader(
+      Loop loop,
+      Store store,
+      Supplier<EventFeed> feed,
+      Consumer<Consumer<Boolean>> catchUp,
+      String site,
+      Translator translator) {
+    this.loop = loop;
+    this.store = store;
+    this.feed = feed;
+    this.catchUp = catchUp;
+    texts = new EventTexts(site, translator);
+    queue = new ReadQueue(loop);
+  }
+
+  public void events(EventQuery query, Consumer<FeedReply> done) {
+    admit(query.problem(), done, answer -> new EventRead(query, answer).begin());
+  }
+
+  public void accounts(long from, Consumer<FeedReply> done) {
+    admit(
+        from < 0 ? "from must be a whole number from 0" : null,
+        done,
+        answer ->
+            catchUp.accept(
+                isCurrent -> {
+                  if (isCurrent) {
+                    queue.add(() -> prepareAccounts(from, answer));
+                  } else {
+                    answer.accept(BEHIND);
+                  }
+                }));
+  }
+
+  private void admit(
+      @Nullable String problem, Consumer<FeedReply> done, Consumer<Consumer<FeedReply>> read) {
+    if (problem != null) {
+      done.accept(new Failure(Code.INVALID, problem));
+    } else if (openReads.get() >= MOST_OPEN_READS) {
+      done.accept(
+          new Failure(
+              Code.OVERLOADED, "this node has " + MOST_OPEN_READS + " reads of its feed open"));
+    } else {
+      openReads.incrementAndGet();
+      read.accept(
+          reply -> {
+            openReads.decrementAndGet();
+            done.accept(reply);
+          });
+    }
+  }
+
+  private ReadQueue.Work prepareAccounts(long from, Consumer<FeedReply> answer) {
+    long size = feed.get().names.size();
+    long[] positions = LongStream.range(from, size).limit(ACCOUNTS_PER_PAGE).toArray();
+    long end = from + positions.length;
+    return read(
+        Spools.NAMES,
+        positions,
+        answer,
+        records -> {
+          List<String> names = records.stream().map(each -> Name.decode(each).text()).toList();
+          answer.accept(
+              new FeedReply.Accounts(
+                  names, end < size ? OptionalLong.of(end) : OptionalLong.empty()));
+          return ReadQueue::end;
+        });
+  }
+
+  /** Damage is left to the store's scrubber, which stops a node only when it can be spared. */
+  private ReadQueue.Work read(
+      Spools spool,
+      long[] numbers,
+      Consumer<FeedReply> answer,
+      Function<List<byte[]>, Runnable> use) {
+    SpoolRead read = store.beginRead(spool, numbers);
+    return () -> {
+      try {
+        return use.apply(read.finish());
+      } catch (MalformedException _) {
+        return () -> answer.accept(DAMAGED);
+      }
+    };
+  }
+
+  /** The events that one turn has read, with the fields of their {@link FeedReply.Events}. */
+  private record Excerpt(List<StoredEvent> events, long next, boolean more, long throughMillis) {}
+
+  /** One query, from its arrival to its answer. */
+  private final class EventRead {
+    private final Consumer<FeedReply> answer;
+    private final long deadlineNanos;
+    private EventQuery query;
+    private boolean isCurrent = true;
+
+    EventRead(EventQuery query, Consumer<FeedReply> answer) {
+      this.query = query;
+      this.answer = answer;
+      deadlineNanos = loop.nanos() + TimeUnit.SECONDS.toNanos(query.waitSeconds());
+    }
+
+    private long after() {
+      return query.after().orElse(feed.get().lastTrimmedSeq());
+    }
+
+    private long eventsPerTurn() {
+      return query.account() == null ? query.limit() : EVENTS_PER_SEARCH;
+    }
+
+    /**
+     * A page that reaches the feed's end must have all that the site has acknowledged. The entry
+     * that shows this also advances the time of an idle feed.
+     */
+    void begin() {
+      if (feed.get().lastSeq() - after() > eventsPerTurn()) {
+        queue.add(this::prepareEvents);
+        return;
+      }
+      catchUp.accept(
+          caughtUp -> {
+            isCurrent = caughtUp;
+            queue.add(this::prepareEvents);
+          });
+    }
+
+    /**
+     * A node whose site has no majority still gives out what it has, which may be the last copy.
+     */
+    private @Nullable FeedReply objection() {
+      long oldest = feed.get().lastTrimmedSeq();
+      long last = feed.get().lastSeq();
+      if (after() < oldest) {
+        String detail = "this site no longer keeps its events up to number " + oldest;
+        return new Failure(new Reply.Problem(Code.EXPIRED, detail), oldest);
+      }
+      if (!isCurrent) {
+        return after() < last ? null : BEHIND;
+      }
+      return after() <= last
+          ? null
+          : new Failure(
+              Code.INVALID, "after is beyond this site's newest event, which is number " + last);
+    }
+
+    private ReadQueue.Work prepareEvents() {
+      FeedReply objection = objection();
+      if (objection != null) {
+        answer.accept(objection);
+        return () -> ReadQueue::end;
+      }
+      long after = after();
+      long last = feed.get().lastSeq();
+      long end = Math.min(last, after + eventsPerTurn());
+      long nowMillis = feed.get().millis();
+      byte[] openBlock = feed.get().openBlock();
+      long first = EventBlock.numberOf(after + 1);
+      long open = EventBlock.numberOf(last + 1);
+      long[] full =
+          LongStream.rangeClosed(first, Math.min(EventBlock.numberOf(end), open - 1)).toArray();
+      return read(
+          Spools.FEED,
+          full,
+          answer,
+          blocks -> {
+            List<StoredEvent> events = new ArrayList<>();
+            for (int i = 0; i < full.length; i++) {
+              events.addAll(EventBlock.decode(full[i], blocks.get(i)));
+            }
+            events.addAll(EventBlock.decode(open, openBlock));
+            events.removeIf(event -> event.seq() <= after || event.seq() > end);
+            long throughMillis = end < last ? events.getLast().millis() : nowMillis;
+            return name(new Excerpt(events, end, end < last || !isCurrent, throughMillis));
+          });
+    }
+
+    /** Runs off the loop. Events that lack their accounts' names need a second turn. */
+    private Runnable name(Excerpt excerpt) {
+      long[] positions =
+          excerpt.events.stream()
+              .mapToLong(
+                  event ->
+                      event.subject() instanceof StoredEvent.Keyed keyed
+                          ? keyed.namePosition()
+                          : AccountNames.UNKNOWN)
+              .filter(position -> position != AccountNames.UNKNOWN)
+              .sorted()
+              .distinct()
+              .toArray();
+      return positions.length == 0
+          ? finish(excerpt, Map.of())
+          : () -> queue.add(() -> prepareNames(excerpt, positions));
+    }
+
+    private ReadQueue.Work prepareNames(Excerpt excerpt, long[] positions) {
+      if (feed.get().lastSeq() < excerpt.next) {
+        answer.accept(BEHIND); // The replica has been restored since the first turn.
+        return () -> ReadQueue::end;
+      }
+      return read(
+          Spools.NAMES,
+          positions,
+          answer,
+          records -> {
+            Map<Long, String> names = new HashMap<>();
+            for (int i = 0; i < positions.length; i++) {
+              names.put(positions[i], Name.decode(records.get(i)).text());
+            }
+            return finish(excerpt, names);
+          });
+    }
+
+    /** Runs off the loop. */
+    private Runnable finish(Excerpt excerpt, Map<Long, String> names) {
+      List<Event> events =
+          excerpt.events.stream()
+              .map(event -> texts.of(event, names))
+              .filter(event -> query.account() == null || event.account().equals(query.account()))
+              .limit(query.limit())
+              .toList();
+      if (events.isEmpty() && loop.nanos() - deadlineNanos < 0) {
+        return () ->
+            loop.schedule(excerpt.more ? 0 : POLL_NANOS, () -> awaitEventAfter(excerpt.next));
+      }
+      boolean endsEarly = events.size() == query.limit() && events.getLast().seq() < excerpt.next;
+      answer.accept(
+          endsEarly
+              ? new FeedReply.Events(events, events.getLast().seq(), true, events.getLast().time())
+              : new FeedReply.Events(
+                  events, excerpt.next, excerpt.more, Instant.ofEpochMilli(excerpt.throughMillis)));
+      return ReadQueue::end;
+    }
+
+    private void awaitEventAfter(long seq) {
+      if (feed.get().lastSeq() > seq || loop.nanos() - deadlineNanos >= 0) {
+        query = query.withAfter(seq);
+        begin();
+      } else {
+        loop.schedule(POLL_NANOS, () -> awaitEventAfter(seq));
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.escrow.node.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.host.Loop;
+import dev.escrow.node.config.Millis;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Gives readers turns at one background thread. The other stays free for the store, whose writes
+ * must keep up with the redemptions.
+ */
+final class ReadQueue {
+  /** A turn that took longer than this was not working all the time. */
+  private static final long LONGEST_REST_NANOS = Millis.toNanos(100);
+
+  /** Runs on the loop at the start of a turn, and returns the work that is to be done off it. */
+  interface Job {
+    Work prepare();
+  }
+
+  /** Runs off the loop, and returns what is to follow on it. */
+  interface Work {
+    Runnable run();
+  }
+
+  private final Loop loop;
+  private final ArrayDeque<Job> jobs = new ArrayDeque<>();
+
+  ReadQueue(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** What follows the last turn of a read. */
+  static void end() {}
+
+  void add(Job job) {
+    jobs.add(job);
+    if (jobs.size() == 1) {
+      runFirst();
+    }
+  }
+
+  /** Each turn is followed by a rest of the same length, so readers get half a core at most. */
+  private void runFirst() {
+    Work work = jobs.getFirst().prepare();
+    var sequel = new AtomicReference<Runnable>();
+    var workedNanos = new AtomicLong();
+    loop.offload(
+        () -> {
+          long begunNanos = loop.nanos();
+          sequel.set(work.run());
+          workedNanos.set(loop.nanos() - begunNanos);
+        },
+        () -> {
+          requireNonNull(sequel.get()).run();
+          loop.schedule(Math.min(workedNanos.get(), LONGEST_REST_NANOS), this::endTurn);
+        });
+  }
+
+  private void endTurn() {
+    jobs.removeFirst();
+    if (!jobs.isEmpty()) {
+      runFirst();
+    }
+  }
+}

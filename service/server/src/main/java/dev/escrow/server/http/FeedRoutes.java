@@ -1,0 +1,79 @@
+package dev.escrow.server.http;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
+import dev.escrow.node.AdminApi;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The requests that read a site's events and list its accounts. */
+final class FeedRoutes {
+  private static final int BYTES_PER_EVENT = 200;
+  private static final int BYTES_PER_PAGE_OF_ACCOUNTS = 64 << 10;
+
+  private FeedRoutes() {}
+
+  static Router.Errand events(String queryText, HttpHeaders headers)
+      throws InvalidRequestException {
+    var parameters = new Parameters(queryText, "after", "limit", "account");
+    var query =
+        new EventQuery(
+            parameters.number("after"),
+            parameters.number("limit").orElse(EventQuery.DEFAULT_LIMIT),
+            parameters.text("account"),
+            Duration.ofNanos(RequestHeaders.waitNanos(headers.getAll("prefer"))));
+    int answerBytes = Math.clamp(query.limit(), 1, EventQuery.MAX_LIMIT) * BYTES_PER_EVENT;
+    return new Read((node, done) -> node.events(query, done), answerBytes);
+  }
+
+  static Router.Errand accounts(String queryText) throws InvalidRequestException {
+    long from = new Parameters(queryText, "from").number("from").orElse(0);
+    return new Read((node, done) -> node.accounts(from, done), BYTES_PER_PAGE_OF_ACCOUNTS);
+  }
+
+  /** A page is encoded on the thread that read it, and not on one that carries redemptions. */
+  private record Read(BiConsumer<AdminApi, Consumer<FeedReply>> read, int answerBytes)
+      implements Router.Errand {
+    @Override
+    public void run(AdminApi node, Consumer<Supplier<FullHttpResponse>> respond) {
+      read.accept(
+          node,
+          reply -> {
+            FullHttpResponse response = responseTo(reply);
+            respond.accept(() -> response);
+          });
+    }
+  }
+
+  private static FullHttpResponse responseTo(FeedReply reply) {
+    return switch (reply) {
+      case FeedReply.Failure(Reply.Problem problem, long oldest) ->
+          problem.code() == Code.EXPIRED
+              ? Problems.eventsGone(problem, oldest)
+              : Problems.of(problem);
+      case FeedReply.Events page ->
+          Responses.json(
+              out -> {
+                EventJson.writeAll(page.events(), out);
+                out.writeNumberField("next", page.next());
+                out.writeBooleanField("more", page.more());
+                out.writeStringField("through", EventJson.text(page.through()));
+              });
+      case FeedReply.Accounts page ->
+          Responses.json(
+              out -> {
+                out.writeFieldName("accounts");
+                out.writeArray(page.accounts().toArray(String[]::new), 0, page.accounts().size());
+                if (page.next().isPresent()) {
+                  out.writeNumberField("next", page.next().getAsLong());
+                }
+              });
+    };
+  }
+}

@@ -1,0 +1,83 @@
+package dev.escrow.simulator;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Event;
+import dev.escrow.api.Reply;
+import dev.escrow.ledger.feed.EventFeed;
+import dev.escrow.ledger.feed.StoredEvent;
+import dev.escrow.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * All sites' events add up to each complete balance that a client is given, unless a site has been
+ * fenced. A balance is passed over if its account had an event while it was being read.
+ */
+final class FeedsAddUp implements Histories.Reader {
+  private static final class Account {
+    long sum;
+    long lastEventNanos = Long.MIN_VALUE;
+  }
+
+  /** How far one site's feed and names have been read. */
+  private static final class Cursor {
+    final Map<Long, String> watchedNames = new HashMap<>();
+    long seq;
+    long names;
+  }
+
+  private final World world;
+  private final Histories histories;
+  private final List<Cursor> cursors;
+  private final Map<String, Account> watched = new HashMap<>();
+
+  FeedsAddUp(World world, Histories histories) {
+    this.world = world;
+    this.histories = histories;
+    cursors = Stream.generate(Cursor::new).limit(histories.siteCount()).toList();
+  }
+
+  void watch(String name) {
+    watched.put(name, new Account());
+  }
+
+  @Override
+  public void read(Chapter chapter) {
+    EventFeed feed = chapter.ledger().site.feed;
+    Cursor cursor = cursors.get(chapter.site());
+    for (; cursor.names < feed.names.size(); cursor.names++) {
+      String name = feed.names.get(cursor.names).text();
+      if (watched.containsKey(name)) cursor.watchedNames.put(cursor.names, name);
+    }
+    if (cursor.seq == feed.lastSeq()) return;
+    for (StoredEvent event : feed.eventsAfter(cursor.seq)) {
+      Account account =
+          watched.get(
+              switch (event.subject()) {
+                case StoredEvent.Labelled labelled -> labelled.label().unpack().account();
+                case StoredEvent.Keyed keyed ->
+                    cursor.watchedNames.getOrDefault(keyed.namePosition(), "");
+              });
+      if (account != null) {
+        account.sum +=
+            Event.Type.valueOf(event.type().name()).sign() * event.units() - event.refunded();
+        account.lastEventNanos = world.nanos();
+      }
+    }
+    cursor.seq = feed.lastSeq();
+  }
+
+  void answered(Call call, long sentNanos, Reply reply) {
+    if (!(reply instanceof Reply.Balance balance) || histories.fencedSites() != 0) return;
+    Account account = watched.get(call.account());
+    if (account != null
+        && account.lastEventNanos < sentNanos
+        && account.sum != balance.remaining()) {
+      throw new BrokenInvariantException(
+          "the feeds add up to %d for account %s, but %d remain"
+              .formatted(account.sum, call.account(), balance.remaining()));
+    }
+  }
+}
