@@ -11,7 +11,7 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.local.Rehearsal;
 import dev.escrow.node.Node;
-import dev.escrow.node.lookup.Ownership;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.server.Logging;
 import dev.escrow.server.NodeBackend;

@@ -3,7 +3,7 @@ package dev.escrow.cli;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
-import dev.escrow.node.lookup.Ownership;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;

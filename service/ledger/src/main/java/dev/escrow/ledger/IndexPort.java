@@ -109,8 +109,8 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   }
 
   @Override
-  public @Nullable RecountInput awaitedRecount(int slot) {
-    return recount.awaitsIndex(slot) ? recount : null;
+  public @Nullable RecountInput awaitedRecount(int slot, int ranges) {
+    return recount.awaitsIndex(slot, ranges) ? recount : null;
   }
 
   @Override

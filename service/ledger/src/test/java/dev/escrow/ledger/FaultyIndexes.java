@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import dev.escrow.ledger.dedup.ChargeSource;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Roster;
@@ -16,8 +17,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Two replicas of one slot's index at every site of an {@link OracleGame}. They lag, crash and lose
- * their disks, and their reports are lost, repeated and reordered.
+ * Two replicas of each slice of one slot's index at every site of an {@link OracleGame}. They lag,
+ * crash and lose their disks, and their reports are lost, repeated and reordered.
  */
 final class FaultyIndexes {
   static final int REPLICAS = 2;
@@ -37,9 +38,12 @@ final class FaultyIndexes {
     /** A new site's replicas start only once it knows the members' configuration. */
     boolean hasStarted;
 
-    Replica(int site, int number) {
+    Replica(int site, int number, int slices) {
       this.site = site;
-      node = new IndexNode(slot, number, REPLICAS, sites.ledger(site).indexInput());
+      node =
+          new IndexNode(
+              slot, number, member -> REPLICAS * slicesAt(member), sites.ledger(site).indexInput());
+      node.index.assign(Ranges.ofSlice(number / REPLICAS, slices));
     }
 
     boolean takeFrom(int other, int records) {
@@ -108,6 +112,7 @@ final class FaultyIndexes {
 
   private final Sites sites;
   private final int slot;
+  private final boolean sliced;
   private final SplittableRandom random;
   private final List<Replica> replicas = new ArrayList<>();
   private final List<List<IndexReport>> unlogged = new ArrayList<>();
@@ -120,7 +125,8 @@ final class FaultyIndexes {
 
   int evictions;
 
-  FaultyIndexes(Sites sites, int slot, SplittableRandom random) {
+  FaultyIndexes(Sites sites, int slot, SplittableRandom random, boolean sliced) {
+    this.sliced = sliced;
     this.sites = sites;
     this.slot = slot;
     this.random = random;
@@ -132,14 +138,27 @@ final class FaultyIndexes {
     for (int site = unlogged.size(); site < sites.count(); site++) {
       unlogged.add(new ArrayList<>());
       replayed.add(new HashSet<>());
-      for (int number = 0; number < REPLICAS; number++) {
-        replicas.add(new Replica(site, number));
+      for (int number = 0; number < REPLICAS * slicesAt(site); number++) {
+        replicas.add(new Replica(site, number, slicesAt(site)));
       }
     }
   }
 
+  /** Sites differ in size, so their slices overlap in every way. */
+  private int slicesAt(int site) {
+    return sliced ? 1 + (site + slot + 1) % 3 : 1;
+  }
+
   private List<Replica> at(int site) {
-    return replicas.subList(site * REPLICAS, (site + 1) * REPLICAS);
+    int first = REPLICAS * IntStream.range(0, site).map(this::slicesAt).sum();
+    return replicas.subList(first, first + REPLICAS * slicesAt(site));
+  }
+
+  /** That replica of each of the site's slices. */
+  private List<Replica> wholeCopy(int site, int number) {
+    return IntStream.range(0, slicesAt(site))
+        .mapToObj(slice -> at(site).get(slice * REPLICAS + number))
+        .toList();
   }
 
   private ChargeSource streamsOf(int site) {
@@ -167,12 +186,22 @@ final class FaultyIndexes {
   }
 
   List<ChargeRecord> storedAt(int site, int number) {
-    return at(site).get(number).node.storage.records();
+    return wholeCopy(site, number).stream()
+        .flatMap(it -> it.node.storage.records().stream())
+        .toList();
   }
 
-  /** One of the site's replicas does a part of its work. */
+  /** One replica of most of the site's slices does a part of its work. */
   void step(int site, IntPredicate reaches) {
-    Replica replica = at(site).get(random.nextInt(REPLICAS));
+    for (Replica replica : wholeCopy(site, random.nextInt(REPLICAS))) {
+      if (!sliced || random.nextInt(4) != 0) {
+        step(replica, reaches);
+      }
+    }
+  }
+
+  private void step(Replica replica, IntPredicate reaches) {
+    int site = replica.site;
     boolean thorough = random.nextBoolean();
     replica.hasStarted = true;
     replica.work(replica.node::step);
@@ -208,10 +237,12 @@ final class FaultyIndexes {
           moved |= replica.takeFrom(other, ALL);
         }
       }
-      IndexReport report = at(site).get(reporter).node.index.report();
-      if (report != null) {
-        sites.log(site, List.of(report));
-        moved = true;
+      for (Replica replica : wholeCopy(site, reporter)) {
+        IndexReport report = replica.node.index.report();
+        if (report != null) {
+          sites.log(site, List.of(report));
+          moved = true;
+        }
       }
     }
     return moved;

@@ -5,6 +5,7 @@ import dev.escrow.ledger.dedup.DuplicateIndex;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.MemoryIndexStorage;
 import dev.escrow.ledger.dedup.RecoveryRequest;
+import java.util.function.IntUnaryOperator;
 
 /** One replica of one slot's duplicate index, in memory and cranked by hand. */
 final class IndexNode {
@@ -13,15 +14,15 @@ final class IndexNode {
 
   private final int slot;
   private final int number;
-  private final int replicas;
+  private final IntUnaryOperator replicasAt;
   private IndexInput input;
   private boolean woken;
 
-  /** It has that number among so many replicas at each site. */
-  IndexNode(int slot, int number, int replicas, IndexInput input) {
+  /** It has that number among its site's replicas. */
+  IndexNode(int slot, int number, IntUnaryOperator replicasAt, IndexInput input) {
     this.slot = slot;
     this.number = number;
-    this.replicas = replicas;
+    this.replicasAt = replicasAt;
     this.input = input;
     index = new DuplicateIndex(slot, storage, input, () -> woken = true);
   }
@@ -41,7 +42,8 @@ final class IndexNode {
           .topology()
           .configuration()
           .ranking(slot)
-          .forEach(member -> index.expectSources(member, (1L << replicas) - 1));
+          .forEach(
+              member -> index.expectSources(member, (1L << replicasAt.applyAsInt(member)) - 1));
     }
   }
 

@@ -60,7 +60,7 @@ final class OracleGame {
 
   private int mintedIds;
 
-  OracleGame(long seed, Map<String, Integer> counts, boolean withHolds) {
+  OracleGame(long seed, Map<String, Integer> counts, boolean withHolds, boolean sliced) {
     this.withHolds = withHolds;
     random = new SplittableRandom(seed);
     placement = new Whimsy(random);
@@ -68,7 +68,7 @@ final class OracleGame {
     List<Integer> stewards = List.of(1, 0, 2).subList(0, 1 + pick(Math.min(3, founders)));
     sites = new Sites(founders, stewards, random.nextBoolean() ? 250 : 50, placement);
     account = new Key(random.nextLong(), random.nextLong());
-    indexes = new FaultyIndexes(sites, sites.topology.slotOf(account), random);
+    indexes = new FaultyIndexes(sites, sites.topology.slotOf(account), random, sliced);
     oracle = new Oracle(sites, account, indexes, counts);
     holdCallers = new HoldCallers(random, account, this::send);
     ids = 1 + pick(5);

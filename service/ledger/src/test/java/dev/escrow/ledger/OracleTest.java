@@ -35,16 +35,27 @@ class OracleTest {
             "games with three fences");
   }
 
-  /** Returns how often each kind of event happened. */
+  @Test
+  void noSuchGameGivesAWrongAnswerWhenTheIndexesAreSliced() {
+    assertThat(play(SEEDS / 2, /* withHolds= */ false, /* sliced= */ true))
+        .as("what the games must have covered")
+        .containsKeys("duplicates returned", "refusals after a fence", "games with evictions");
+  }
+
   static Map<String, Integer> play(boolean withHolds) {
+    return play(SEEDS, withHolds, /* sliced= */ false);
+  }
+
+  /** Returns how often each kind of event happened. */
+  private static Map<String, Integer> play(int games, boolean withHolds, boolean sliced) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
-    IntStream seeds = IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
+    IntStream seeds = IntStream.range(FIRST_SEED, FIRST_SEED + games);
     (FAIL_FAST ? seeds.takeWhile(_ -> failures.isEmpty()) : seeds.parallel())
         .forEach(
             seed -> {
               try {
-                new OracleGame(seed, counts, withHolds).play();
+                new OracleGame(seed, counts, withHolds, sliced).play();
               } catch (RuntimeException | AssertionError e) {
                 failures.put(seed, e);
               }

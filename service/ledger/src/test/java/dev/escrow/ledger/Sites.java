@@ -122,7 +122,7 @@ public final class Sites {
     ledgers.add(ledgerFor(site));
     indexes.add(
         IntStream.range(0, topology.slots())
-            .mapToObj(slot -> new IndexNode(slot, 0, 1, ledger(site).indexInput()))
+            .mapToObj(slot -> new IndexNode(slot, 0, _ -> 1, ledger(site).indexInput()))
             .toList());
   }
 

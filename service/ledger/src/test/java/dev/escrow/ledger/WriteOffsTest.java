@@ -7,6 +7,7 @@ import dev.escrow.base.Invariants;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Request;
@@ -298,7 +299,8 @@ class WriteOffsTest extends LossStories {
       sites.runIndexes(STEWARD);
     }
     assertThat(sites.ledger(STEWARD).site.comparisons.isRecovered(0)).isTrue();
-    assertThat(sites.ledger(STEWARD).indexInput().awaitedRecount(0)).isNotNull();
+    assertThat(sites.ledger(STEWARD).indexInput().awaitedRecount(0, ChargeRecord.ALL_RANGES))
+        .isNotNull();
     sites.runUntilSettled();
 
     assertThat(writtenOffAt(STEWARD)).isEqualTo(20);

@@ -55,7 +55,7 @@ class EncodingsTest {
     "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
     "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, fe0abe5f",
     "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, 86907161",
-    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 8422e66a",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, a31a8b40",
     "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",
     "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, Formats.VERSION, bf421848",
   })

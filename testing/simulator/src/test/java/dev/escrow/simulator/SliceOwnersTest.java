@@ -8,7 +8,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.placement.Layered;
 import dev.escrow.node.Node;
-import dev.escrow.node.lookup.Ownership;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.store.Store;

@@ -2,6 +2,7 @@ package dev.escrow.ledger.context;
 
 import com.google.protobuf.ByteString;
 import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
@@ -122,7 +123,7 @@ final class ChargeStream {
   }
 
   /** The batch ends early at a block that is not yet in memory. */
-  StreamBatch read(long after, int maxRecords, long generation) {
+  StreamBatch read(int ranges, long after, int maxRecords, long generation) {
     OptionalInt known = checksumAt(after);
     if (known.isEmpty()) {
       return new StreamBatch(
@@ -132,27 +133,29 @@ final class ChargeStream {
     int checksum = first == StreamMark.UNKNOWN ? forgotten.checksum() : first;
     List<ChargeRecord> records = new ArrayList<>();
     long through = Math.max(after, forgotten.position());
+    int left = maxRecords;
     for (Segment segment : segments) {
       through = Math.max(through, Position.of(segment.generation(), 0));
       while (through < segment.lastPosition) {
         long passed = Position.sequence(through);
         ChargeBlock block =
-            records.size() < maxRecords
-                ? blockIfInMemory(segment.firstBlock + passed / ChargeBlock.CAPACITY)
-                : null;
+            left > 0 ? blockIfInMemory(segment.firstBlock + passed / ChargeBlock.CAPACITY) : null;
         if (block == null) {
-          return new StreamBatch(payer, slot, after, through, records, first, checksum);
+          return new StreamBatch(payer, slot, ranges, after, through, records, first, checksum);
         }
         int index = (int) (passed % ChargeBlock.CAPACITY);
-        while (index < block.size() && records.size() < maxRecords) {
-          ChargeRecord record = recordOf(block, index++, ++through);
-          checksum = StreamMark.extend(checksum, record.id(), record.units());
-          records.add(record);
+        for (; index < block.size() && left > 0; index++, left--) {
+          Key id = block.id(index);
+          checksum = StreamMark.extend(checksum, id, block.units(index));
+          through++;
+          if (Ranges.contain(ranges, id)) {
+            records.add(recordOf(block, index, through));
+          }
         }
       }
     }
     return new StreamBatch(
-        payer, slot, after, Math.max(through, end(generation)), records, first, checksum);
+        payer, slot, ranges, after, Math.max(through, end(generation)), records, first, checksum);
   }
 
   /** See {@link ChargeSource#checksumAt}. */

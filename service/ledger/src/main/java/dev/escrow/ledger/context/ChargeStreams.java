@@ -71,8 +71,8 @@ public final class ChargeStreams implements ChargeSource, Component {
   }
 
   @Override
-  public StreamBatch read(int slot, long after, int maxRecords) {
-    return bySlot[slot].read(after, maxRecords, site.generations.current());
+  public StreamBatch read(int slot, int ranges, long after, int maxRecords) {
+    return bySlot[slot].read(ranges, after, maxRecords, site.generations.current());
   }
 
   @Override

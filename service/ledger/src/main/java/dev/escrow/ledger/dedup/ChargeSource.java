@@ -1,5 +1,6 @@
 package dev.escrow.ledger.dedup;
 
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Position;
 import java.util.OptionalInt;
 
@@ -16,7 +17,12 @@ public interface ChargeSource {
    * may therefore stop short of the {@link #end}, or be empty, while the rest is being read. The
    * caller should then ask again in a few milliseconds.
    */
-  StreamBatch read(int slot, long after, int maxRecords);
+  default StreamBatch read(int slot, long after, int maxRecords) {
+    return read(slot, ChargeRecord.ALL_RANGES, after, maxRecords);
+  }
+
+  /** The {@linkplain StreamBatch#part part} of such a batch that lies in these ranges. */
+  StreamBatch read(int slot, int ranges, long after, int maxRecords);
 
   /** What a reader's cursor says about this site's past. */
   enum Agreement {

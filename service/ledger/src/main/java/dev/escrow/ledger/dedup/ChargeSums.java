@@ -12,18 +12,21 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Adds up charges by generation, payer and account, in packed rows, since there can be millions of
- * sums. All charges must be added before the first sum is taken.
+ * Adds up charges by generation, payer, range and account, in packed rows, since there can be
+ * millions of sums. All charges must be added before the first sum is taken.
  */
 public final class ChargeSums {
   private static final int UNITS = 0;
   private static final int FIRST = 1;
   private static final int LAST = 2;
 
-  private record Part(long generation, int payer) {}
+  private record Part(long generation, int payer, int range) {}
 
   private final NavigableMap<Part, Table> parts =
-      new TreeMap<>(Comparator.comparingLong(Part::generation).thenComparingInt(Part::payer));
+      new TreeMap<>(
+          Comparator.comparingLong(Part::generation)
+              .thenComparingInt(Part::payer)
+              .thenComparingInt(Part::range));
 
   /** How many rows of the first part have been taken. */
   private int taken;
@@ -31,7 +34,9 @@ public final class ChargeSums {
   public void add(ChargeRecord charge) {
     Row row =
         parts
-            .computeIfAbsent(new Part(charge.generation(), charge.payer()), _ -> new Table())
+            .computeIfAbsent(
+                new Part(charge.generation(), charge.payer(), ChargeRecord.rangeOf(charge.id())),
+                _ -> new Table())
             .findOrAdd(charge.account());
     if (row.get(UNITS) == 0 || charge.position() < row.get(FIRST)) {
       row.set(FIRST, charge.position());
@@ -48,11 +53,12 @@ public final class ChargeSums {
   public List<Sum> take(int most) {
     List<Sum> sums = new ArrayList<>();
     while (sums.size() < most && !parts.isEmpty()) {
-      int payer = parts.firstKey().payer();
+      Part part = parts.firstKey();
       Table table = parts.firstEntry().getValue();
       Key account = table.key(taken++);
       Row row = table.findOrBlank(account);
-      sums.add(new Sum(account, payer, row.get(FIRST), row.get(LAST), row.get(UNITS)));
+      sums.add(
+          new Sum(account, part.payer, part.range, row.get(FIRST), row.get(LAST), row.get(UNITS)));
       if (taken == table.size()) {
         parts.pollFirstEntry();
         taken = 0;

@@ -8,12 +8,14 @@ import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Roster;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of one slot's duplicate index. It stores the payers' streams and, while its site is
- * the slot's steward, compares them and reports what it finds.
+ * One replica of some {@link Ranges} of one slot's duplicate index. It stores those ranges of the
+ * payers' streams and, while its site is the slot's steward, compares them and reports what it
+ * finds.
  *
  * <p>It has no clock and sends nothing. Its host calls {@link #advance} after each entry and each
  * wake-up, brings it other sites' batches, and carries each {@link #report} to the log. After a
@@ -21,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DuplicateIndex {
   private static final int OWN_RECORDS_PER_STEP = 4096;
+
+  /**
+   * How far the storage had got with ranges that it has since left. Their records are still there.
+   */
+  private record Progress(
+      int ranges, List<StreamMark> cursors, @Nullable Configuration recoveredUnder) {}
 
   private final int slot;
   private final IndexStorage storage;
@@ -30,6 +38,7 @@ public final class DuplicateIndex {
   private @Nullable Matcher matcher;
   private @Nullable Recounter recounter;
   private @Nullable Overflow overflow;
+  private @Nullable Progress earlier;
   private boolean hasOverflowed;
   private int rewinds;
 
@@ -46,7 +55,40 @@ public final class DuplicateIndex {
     storage.whenLost(this::startAgain);
   }
 
+  public int ranges() {
+    return storage.ranges();
+  }
+
+  /**
+   * Makes this a replica of these ranges. It must fetch them from the start unless it has them
+   * already, or is returning to those that it had before its last change.
+   */
+  public void assign(int ranges) {
+    if (ranges == ranges()) {
+      return;
+    }
+    List<StreamMark> cursors = IntStream.range(0, roster().size()).mapToObj(this::held).toList();
+    Progress left =
+        missing() == null ? new Progress(ranges(), cursors, storage.recoveredUnder()) : null;
+    storage.setRanges(ranges);
+    if (earlier != null && Ranges.include(earlier.ranges, ranges)) {
+      resume(earlier);
+    }
+    startAgain();
+    earlier = left;
+  }
+
+  private void resume(Progress progress) {
+    for (int payer = 0; payer < progress.cursors.size(); payer++) {
+      storage.advance(payer, progress.cursors.get(payer));
+    }
+    if (progress.recoveredUnder != null && storage.recoveredUnder() == null) {
+      storage.markRecovered(progress.recoveredUnder);
+    }
+  }
+
   private void startAgain() {
+    earlier = null;
     recovery = new Recovery(recovery.configuration(), storage);
     setMatcher(null);
     recounter = null;
@@ -74,8 +116,8 @@ public final class DuplicateIndex {
     if (lacksOwnRecords()) {
       // Without room, the cursor still follows the generations, or no record would ever expire.
       int most = takesRecords() ? OWN_RECORDS_PER_STEP : 0;
-      StreamBatch own = input.ownStreams().read(slot, cursor(input.self()), most);
-      if (accept(own) && !own.records().isEmpty() && lacksOwnRecords()) {
+      StreamBatch own = input.ownStreams().read(slot, ranges(), cursor(input.self()), most);
+      if (accept(own) && most > 0 && own.through() > own.after() && lacksOwnRecords()) {
         wake.run();
       }
     }
@@ -104,6 +146,7 @@ public final class DuplicateIndex {
     if (overflow != null && recovery.isFinished() && input.knowsAllPayers(slot)) {
       long generation = overflow.evictable(roster().members());
       if (generation > forgotten()) {
+        earlier = null;
         storage.evict(new Eviction(generation, recovery.configuration()));
       }
     }
@@ -120,7 +163,7 @@ public final class DuplicateIndex {
   }
 
   private void recount() {
-    RecountInput books = input.awaitedRecount(slot);
+    RecountInput books = input.awaitedRecount(slot, ranges());
     if (books == null) {
       recounter = null;
     } else if (recovery.isFinished()
@@ -218,15 +261,18 @@ public final class DuplicateIndex {
    * Stores a member's batch, which may overlap earlier ones. One that begins beyond the cursor, as
    * a stand-in reader's does, is stored without moving the cursor.
    *
-   * @return false if it was dropped: for lack of room, because its payer is not a member, or
-   *     because its payer has gone back in time. The cursor then keeps the proof of that
+   * @return false if it was dropped: for lack of room, because it lacks some of this replica's
+   *     ranges, because its payer is not a member, or because its payer has gone back in time. The
+   *     cursor then keeps the proof of that
    */
-  public boolean accept(StreamBatch batch) {
+  public boolean accept(StreamBatch offered) {
     followRoom();
+    StreamBatch batch = offered.part(ranges());
     int payer = batch.payer();
     if (!roster().has(payer)
+        || batch.ranges() != ranges()
         || !(batch.records().isEmpty() || takesRecords())
-        || (payer != input.self() && batch.contradicts(read(payer)))) {
+        || (payer != input.self() && offered.contradicts(read(payer)))) {
       return false;
     }
     if (hasOverflowed && batch.after() > cursor(payer)) {
@@ -311,16 +357,18 @@ public final class DuplicateIndex {
     if (!request.configuration().equals(recovery.configuration())) {
       return false;
     }
-    Positions cursors = missing() == null ? storage.cursors() : Positions.START;
+    boolean hasAll = missing() == null && Ranges.include(ranges(), request.ranges());
+    Positions cursors = hasAll ? storage.cursors() : Positions.START;
     Positions floors =
         Positions.byPayer(
             payer -> roster().isFenced(payer) ? request.held().of(payer) : Long.MAX_VALUE);
     Consumer<IndexStorage.Page> answer =
         page -> done.accept(new RecoveryPage(request, cursors, page.records(), page.next()));
     if (request.from() < 0) {
-      answer.accept(withReplayed(List.of(), floors, ~request.from(), records));
+      answer.accept(withReplayed(List.of(), request.ranges(), floors, ~request.from(), records));
     } else {
       storage.scan(
+          request.ranges(),
           floors,
           request.from(),
           records,
@@ -328,17 +376,20 @@ public final class DuplicateIndex {
               answer.accept(
                   page.next() < IndexStorage.SCAN_END
                       ? page
-                      : withReplayed(page.records(), floors, 0, records)));
+                      : withReplayed(page.records(), request.ranges(), floors, 0, records)));
     }
     return true;
   }
 
   /** The charges that this site has replayed follow the stored ones, at negative points. */
   private IndexStorage.Page withReplayed(
-      List<ChargeRecord> stored, Positions floors, long from, int records) {
+      List<ChargeRecord> stored, int ranges, Positions floors, long from, int records) {
     IndexStorage.Page replayed = input.replayedCharges(slot, floors, from, records - stored.size());
     return new IndexStorage.Page(
-        Stream.concat(stored.stream(), replayed.records().stream()).toList(),
+        Stream.concat(
+                stored.stream(),
+                replayed.records().stream().filter(charge -> Ranges.contain(ranges, charge.id())))
+            .toList(),
         replayed.next() < IndexStorage.SCAN_END ? ~replayed.next() : IndexStorage.SCAN_END);
   }
 

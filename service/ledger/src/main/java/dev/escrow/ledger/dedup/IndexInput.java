@@ -25,8 +25,8 @@ public interface IndexInput {
   /** The matches in the last entry that had any. A replica need not report these again. */
   List<IndexReport.Match> lastLoggedMatches();
 
-  /** It is null unless the ledger waits for the slot's {@link RecountPage}s. */
-  @Nullable RecountInput awaitedRecount(int slot);
+  /** It is null unless the ledger waits for {@link RecountPage}s of some of these ranges. */
+  @Nullable RecountInput awaitedRecount(int slot, int ranges);
 
   /** Whether this site is the slot's steward, and every fence and join is fully accounted for. */
   boolean knowsAllPayers(int slot);

@@ -32,7 +32,16 @@ public interface IndexStorage {
    */
   record Eviction(long generation, Configuration configuration) {}
 
-  /** Every record up to these positions is stored, forgotten or evicted. */
+  /** The {@link Ranges} that its cursors and marks speak of. At first those are all ranges. */
+  int ranges();
+
+  /**
+   * Changes the {@link #ranges}, and {@linkplain #rewind rewinds} if any of them is new. Records of
+   * other ranges stay until they are forgotten.
+   */
+  void setRanges(int ranges);
+
+  /** Every record of its ranges up to these positions is stored, forgotten or evicted. */
   Positions cursors();
 
   /** One of those, with the checksum that it was raised with. */
@@ -92,8 +101,8 @@ public interface IndexStorage {
   /** Finds every record of these IDs. */
   void find(List<Key> ids, Consumer<List<ChargeRecord>> done);
 
-  /** Finds some of the records beyond the floors, and aims for no more than so many. */
-  void scan(Positions floors, long from, int records, Consumer<Page> done);
+  /** Finds some of those ranges' records beyond the floors, and aims for no more than so many. */
+  void scan(int ranges, Positions floors, long from, int records, Consumer<Page> done);
 
   /**
    * Finds some of the IDs that have several records, of which one is beyond the floors. A page has

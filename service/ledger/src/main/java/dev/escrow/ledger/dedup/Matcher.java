@@ -19,7 +19,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +34,7 @@ final class Matcher {
   private static final int MAX_IDS_IN_LOOKUPS = 1 << 16;
 
   private final int slot;
+  private final int ranges;
   private final IndexStorage storage;
   private final Supplier<@Nullable Configuration> recoveredUnder;
   private final Runnable wake;
@@ -59,7 +59,8 @@ final class Matcher {
     this.input = input;
     this.recoveredUnder = recoveredUnder;
     this.wake = wake;
-    asks = new WatchedAsks(slot);
+    ranges = storage.ranges();
+    asks = new WatchedAsks(slot, ranges);
     scanFloors = scanFloors(slot, input);
   }
 
@@ -68,19 +69,14 @@ final class Matcher {
    * unsettled generation. Either set is therefore enough to scan. The first is the smaller after a
    * restart, and the second at a new steward.
    */
-  private static Positions scanFloors(int slot, IndexInput input) {
-    List<Watermarks> logged = logged(slot, input);
+  private Positions scanFloors(int slot, IndexInput input) {
+    List<Watermarks> logged =
+        Ranges.stream(ranges).mapToObj(range -> input.logged(slot, range)).toList();
     Positions covered =
         Positions.byPayer(
             payer -> logged.stream().mapToLong(marks -> marks.covered(payer)).min().orElseThrow());
     Positions settled = Positions.byPayer(_ -> Position.of(input.settled(slot) + 1, 0));
     return covered.reach(settled, input.topology().roster().members()) ? covered : settled;
-  }
-
-  private static List<Watermarks> logged(int slot, IndexInput input) {
-    return IntStream.range(0, ChargeRecord.RANGES)
-        .mapToObj(range -> input.logged(slot, range))
-        .toList();
   }
 
   /** Whether the node has gone back to an older checkpoint, whose asks this has passed. */
@@ -178,6 +174,9 @@ final class Matcher {
   }
 
   private void lookUp(Watermarks before, List<Key> ids, Consumer<List<ChargeRecord>> compare) {
+    if (ids.isEmpty()) {
+      return;
+    }
     long number = lookups++;
     marksBeforeLookup.put(number, before);
     idsInLookups += ids.size();
@@ -228,16 +227,16 @@ final class Matcher {
         marksBeforeLookup.isEmpty() ? arrived() : marksBeforeLookup.firstEntry().getValue();
     boolean complete =
         !isScanning() && needed.size() <= MAX_MATCHES && askMatches.size() <= MAX_MATCHES;
-    int ranges = complete ? rangesAdvancedBy(marks) : 0;
-    if (ranges == 0 && needed.isEmpty() && askMatches.isEmpty()) {
+    int advanced = complete ? ranges & rangesAdvancedBy(marks) : 0;
+    if (advanced == 0 && needed.isEmpty() && askMatches.isEmpty()) {
       return null;
     }
     return new IndexReport(
         slot,
-        ranges,
+        advanced,
         storage.highestGeneration(),
         storage.highestTick(),
-        ranges == 0 ? Watermarks.NONE : marks,
+        advanced == 0 ? Watermarks.NONE : marks,
         needed.subList(0, Math.min(needed.size(), MAX_MATCHES)),
         askMatches.subList(0, Math.min(askMatches.size(), MAX_MATCHES)));
   }

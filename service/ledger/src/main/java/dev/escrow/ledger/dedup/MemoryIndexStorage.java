@@ -28,6 +28,7 @@ public final class MemoryIndexStorage implements IndexStorage {
           Comparator.comparing(Key::high, Long::compareUnsigned).thenComparingLong(Key::low));
   private final Consumer<Runnable> completions;
   private final int[] checksums = new int[Topology.MAX_SITES];
+  private int ranges = ChargeRecord.ALL_RANGES;
   private Positions cursors = Positions.START;
   private @Nullable Configuration recoveredUnder;
   private long highestGeneration;
@@ -63,6 +64,19 @@ public final class MemoryIndexStorage implements IndexStorage {
   @Override
   public void whenLost(Runnable listener) {
     lossListener = listener;
+  }
+
+  @Override
+  public int ranges() {
+    return ranges;
+  }
+
+  @Override
+  public void setRanges(int next) {
+    if (!Ranges.include(ranges, next)) {
+      rewind();
+    }
+    ranges = next;
   }
 
   @Override
@@ -190,8 +204,10 @@ public final class MemoryIndexStorage implements IndexStorage {
   }
 
   @Override
-  public void scan(Positions floors, long from, int records, Consumer<Page> done) {
-    finish(page(from, records, all -> all.stream().filter(r -> !floors.cover(r)).toList()), done);
+  public void scan(int wanted, Positions floors, long from, int records, Consumer<Page> done) {
+    Predicate<ChargeRecord> chosen =
+        record -> Ranges.contain(wanted, record.id()) && !floors.cover(record);
+    finish(page(from, records, all -> all.stream().filter(chosen).toList()), done);
   }
 
   @Override

@@ -11,6 +11,9 @@ public interface RecountInput {
   /** Whether the later charge has yet to be taken off its fenced payer's spending. */
   boolean lacks(Match duplicate);
 
+  /** Whether the sum would add to what the log has. */
+  boolean lacks(RecountPage.Sum sum);
+
   /** The account's book needs none of the fenced payer's charges up to this position. */
   long countedThrough(Key account, int payer);
 }

@@ -62,7 +62,12 @@ final class Recounter {
     } else if (sumsPoint < IndexStorage.SCAN_END) {
       // A generation can be settled before its payers have reported its last charges.
       awaitsScan = true;
-      storage.scan(fencedFrom(Math.max(0, settled)), sumsPoint, RECORDS_PER_STEP, this::addUp);
+      storage.scan(
+          storage.ranges(),
+          fencedFrom(Math.max(0, settled)),
+          sumsPoint,
+          RECORDS_PER_STEP,
+          this::addUp);
     } else if (sums.isEmpty() && !allSums.isEmpty()) {
       sums.addAll(allSums.take(MAX_SUMS));
       dropCountedSums();
@@ -75,7 +80,7 @@ final class Recounter {
   }
 
   private void dropCountedSums() {
-    sums.removeIf(sum -> sum.first() <= books.countedThrough(sum.account(), sum.payer()));
+    sums.removeIf(sum -> !books.lacks(sum));
   }
 
   private Positions fencedFrom(long generation) {
@@ -111,12 +116,12 @@ final class Recounter {
   /** Every duplicate precedes the sums, so that no charge ever counts for more than it costs. */
   @Nullable RecountPage page() {
     if (!duplicates.isEmpty()) {
-      return new RecountPage(configuration, List.copyOf(nextDuplicates()), List.of(), false);
+      return new RecountPage(configuration, List.copyOf(nextDuplicates()), List.of(), 0);
     }
     if (!sums.isEmpty()) {
-      return new RecountPage(configuration, List.of(), List.copyOf(sums), false);
+      return new RecountPage(configuration, List.of(), List.copyOf(sums), 0);
     }
     boolean isDone = sumsPoint == IndexStorage.SCAN_END && allSums.isEmpty();
-    return isDone ? new RecountPage(configuration, List.of(), List.of(), true) : null;
+    return isDone ? new RecountPage(configuration, List.of(), List.of(), storage.ranges()) : null;
   }
 }

@@ -71,7 +71,8 @@ final class Recovery {
       return null;
     }
     Transfer transfer = transfers.getOrDefault(new Source(member, node), Transfer.NEW);
-    return new RecoveryRequest(configuration, ofFenced(storage.cursors()), transfer.next);
+    return new RecoveryRequest(
+        configuration, storage.ranges(), ofFenced(storage.cursors()), transfer.next);
   }
 
   /** Gives the page's records to {@code store}, unless the page is stale. */
@@ -80,6 +81,7 @@ final class Recovery {
     RecoveryRequest answered = page.request();
     if (wanted == null
         || !answered.configuration().equals(configuration)
+        || answered.ranges() != wanted.ranges()
         || answered.from() != wanted.from()
         || !wanted.held().reach(answered.held())) {
       return;

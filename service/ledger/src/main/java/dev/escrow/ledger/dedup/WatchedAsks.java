@@ -28,16 +28,18 @@ final class WatchedAsks {
   private record Watch(long position, @Nullable Watch earlier) {}
 
   private final int slot;
+  private final int ranges;
   private final Map<Long, ChargeRecord> chargeByAsk = new LinkedHashMap<>();
   private Map<Key, Watch> byId = new HashMap<>();
   private int watched;
   private long last = Position.START;
 
-  WatchedAsks(int slot) {
+  WatchedAsks(int slot, int ranges) {
+    this.ranges = ranges;
     this.slot = slot;
   }
 
-  /** Every open ask up to this position is watched. */
+  /** Every open ask of its ranges up to this position is watched. */
   long last() {
     return last;
   }
@@ -51,9 +53,11 @@ final class WatchedAsks {
     }
     List<Key> ids = new ArrayList<>();
     for (OpenAsk ask : input.openAsks(slot, rebuilds ? Position.START : last)) {
-      watch(ask);
-      if (ask.position() > last) {
-        ids.add(ask.id());
+      if (Ranges.contain(ranges, ask.id())) {
+        watch(ask);
+        if (ask.position() > last) {
+          ids.add(ask.id());
+        }
       }
     }
     last = input.lastAsk(slot);

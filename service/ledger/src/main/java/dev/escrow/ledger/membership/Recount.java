@@ -22,6 +22,7 @@ import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Voids;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Makes fenced sites' own-ID spending agree with those of their charges that have survived.
@@ -41,7 +42,10 @@ public final class Recount implements Component, RecountInput {
   /** Whether every book has been rewound under the present configuration. */
   private boolean rewound;
 
-  /** The slots whose indexes have sent their last page since then. */
+  /** By slot, what its index has reported since then. */
+  private final GatheredSums[] gathered;
+
+  /** The slots whose books have taken all of those sums. */
   private int finishedSlots;
 
   /**
@@ -68,12 +72,15 @@ public final class Recount implements Component, RecountInput {
     this.sweep = sweep;
     leastCursors = new Positions[site.topology.slots()];
     Arrays.fill(leastCursors, Positions.START);
+    gathered = new GatheredSums[site.topology.slots()];
+    Arrays.setAll(gathered, _ -> new GatheredSums());
   }
 
   @Override
   public void onReconfigured(Topology before) {
     rewound = false;
     finishedSlots = 0;
+    Arrays.setAll(gathered, _ -> new GatheredSums());
     forgetDuplicates();
   }
 
@@ -91,8 +98,11 @@ public final class Recount implements Component, RecountInput {
     return fenced() == 0 || (finishedSlots >> slot & 1) != 0;
   }
 
-  public boolean awaitsIndex(int slot) {
-    return rewound && !isFinished(slot) && site.topology.stewardOfSlot(slot) == site.self;
+  public boolean awaitsIndex(int slot, int ranges) {
+    return rewound
+        && !isFinished(slot)
+        && site.topology.stewardOfSlot(slot) == site.self
+        && (gathered[slot].unfinishedRanges() & ranges) != 0;
   }
 
   /** The book must have all that any member knows of the fenced sites. */
@@ -137,6 +147,12 @@ public final class Recount implements Component, RecountInput {
     return notTakenOff(duplicate.later(), Voids.unitsOf(duplicate)) > 0;
   }
 
+  @Override
+  public boolean lacks(Sum sum) {
+    return sum.first() > countedThrough(sum.account(), sum.payer())
+        && gathered[site.topology.slotOf(sum.account())].lacks(sum);
+  }
+
   /** An account of which no member knows has no write-off to lower. */
   @Override
   public long countedThrough(Key account, int payer) {
@@ -146,21 +162,37 @@ public final class Recount implements Component, RecountInput {
   }
 
   public void onPage(int slot, RecountPage page) {
-    if (awaitsIndex(slot) && page.configuration().equals(site.topology.configuration())) {
+    if (awaitsIndex(slot, ChargeRecord.ALL_RANGES)
+        && page.configuration().equals(site.topology.configuration())) {
       page.duplicates().forEach(match -> takeOff(match.later(), Voids.unitsOf(match)));
-      page.sums().forEach(this::count);
-      finishedSlots |= page.last() ? 1 << slot : 0;
+      for (Sum sum : page.sums()) {
+        if (lacks(sum)) {
+          gathered[slot].add(sum);
+        }
+      }
+      gathered[slot].finish(page.finishedRanges());
     }
+  }
+
+  private void countGatheredSums() {
+    for (int slot = 0; slot < gathered.length; slot++) {
+      if (gathered[slot].unfinishedRanges() == 0 && gathered[slot].handOn(this::count)) {
+        finishedSlots |= 1 << slot;
+        gathered[slot] = new GatheredSums();
+      }
+    }
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return fenced() != 0 && Arrays.stream(gathered).anyMatch(sums -> sums.unfinishedRanges() == 0);
   }
 
   /**
    * A charge is no proof of a forgotten sale, since it may be the duplicate of one whose every copy
    * is lost. So charges count only as far as the known sales or the payers' own totals cover them.
    */
-  private void count(Sum sum) {
-    if (sum.first() <= countedThrough(sum.account(), sum.payer())) {
-      return;
-    }
+  private void count(GatheredSums.Total sum) {
     long generation = Position.generation(sum.last());
     long paidBefore = aheadOfSums.findOrBlank(keyOf(sum.account(), sum.payer(), generation)).get(0);
     Book book = books.read(sum.account());
@@ -201,7 +233,7 @@ public final class Recount implements Component, RecountInput {
     return keyOf(charge.id(), charge.payer(), charge.position());
   }
 
-  private static Key keyOf(Key subject, int payer, long number) {
+  static Key keyOf(Key subject, int payer, long number) {
     return new Key(subject.high() + payer, subject.low() + number);
   }
 
@@ -231,6 +263,7 @@ public final class Recount implements Component, RecountInput {
     if (fenced() == 0 || !rewound) {
       return;
     }
+    countGatheredSums();
     int slots = site.topology.slotsOf(site.self);
     for (int rest = slots; rest != 0; rest &= rest - 1) {
       books.voids.takeDueToFenced(Integer.numberOfTrailingZeros(rest), this::takeOff);
@@ -244,7 +277,10 @@ public final class Recount implements Component, RecountInput {
 
   @Override
   public List<Table> tables() {
-    return List.of(duplicates, aheadOfSums, overdrafts);
+    return Stream.concat(
+            Stream.of(duplicates, aheadOfSums, overdrafts),
+            Arrays.stream(gathered).map(sums -> sums.table))
+        .toList();
   }
 
   @Override
@@ -257,6 +293,7 @@ public final class Recount implements Component, RecountInput {
     for (Positions cursors : leastCursors) {
       state.addLeastCursorsBuilder().addAllPayers(cursors.toList());
     }
+    Arrays.stream(gathered).forEach(sums -> state.addGatherings(sums.save()));
     return state.build();
   }
 
@@ -268,6 +305,7 @@ public final class Recount implements Component, RecountInput {
     duplicatesGeneration = state.getDuplicatesGeneration();
     for (int slot = 0; slot < state.getLeastCursorsCount(); slot++) {
       leastCursors[slot] = Positions.fromList(state.getLeastCursors(slot).getPayersList());
+      gathered[slot].load(state.getGatherings(slot));
     }
   }
 }

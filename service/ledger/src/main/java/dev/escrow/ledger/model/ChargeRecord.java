@@ -18,7 +18,7 @@ public record ChargeRecord(
   public static final int WINDOW = 17;
 
   /** IDs hash into so many ranges, each of which has its own {@link Watermarks}. */
-  public static final int RANGES = 30;
+  public static final int RANGES = 6;
 
   public static final int ALL_RANGES = (1 << RANGES) - 1;
 

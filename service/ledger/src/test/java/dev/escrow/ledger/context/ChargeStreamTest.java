@@ -73,7 +73,7 @@ class ChargeStreamTest {
   void aCursorBeyondTheEndStaysWhereItIs() {
     append(new SplittableRandom(1), 3, 1);
 
-    StreamBatch batch = stream.read(Position.of(1, 5), 100, generation);
+    StreamBatch batch = stream.read(ChargeRecord.ALL_RANGES, Position.of(1, 5), 100, generation);
 
     assertThat(batch.records()).isEmpty();
     assertThat(batch.through()).isEqualTo(Position.of(1, 5));
@@ -90,7 +90,7 @@ class ChargeStreamTest {
   }
 
   private long readAndCheck(long after, int most) {
-    StreamBatch batch = stream.read(after, most, generation);
+    StreamBatch batch = stream.read(ChargeRecord.ALL_RANGES, after, most, generation);
     assertThat(batch.after()).isEqualTo(after);
     assertThat(batch.records())
         .hasSizeLessThanOrEqualTo(most)

@@ -109,7 +109,7 @@ class DuplicateIndexTest {
   void anOpenAskMatchesAChargeThatArrivesAfterIt() {
     long ask = log.ask(7);
     settle();
-    assertThat(log.marks.asks()).isEqualTo(ask);
+    assertThat(log.logged(0, 0).asks()).isEqualTo(ask);
     ChargeRecord charge = log.charge(3, 7);
     log.feed(index, 3);
     settle();
@@ -145,10 +145,10 @@ class DuplicateIndexTest {
     assertThat(index.hasRoom()).isFalse();
     log.log(index.report());
     assertThat(log.matches).hasSize(MAX_MATCHES);
-    assertThat(log.marks.of(1)).isZero();
+    assertThat(log.logged(0, 0).of(1)).isZero();
     settle();
     assertThat(log.matches).hasSize(ids);
-    assertThat(log.marks.of(1)).isEqualTo(ids);
+    assertThat(log.logged(0, 0).of(1)).isEqualTo(ids);
     assertThat(index.hasRoom()).isTrue();
   }
 
@@ -184,7 +184,7 @@ class DuplicateIndexTest {
     ChargeRecord second = log.charge(1, 8);
     List.of(0, 2, 3).forEach(payer -> log.feed(index, payer));
     settle();
-    assertThat(log.marks).isEqualTo(Watermarks.NONE);
+    assertThat(log.logged(0, 0)).isEqualTo(Watermarks.NONE);
     log.fence(0);
     settle();
     assertThat(log.matches).containsExactly(new Match(first, second));
@@ -237,12 +237,12 @@ class DuplicateIndexTest {
     index.expectSources(1, 1);
     assertThat(fetchAll(1, behind)).isEqualTo(100);
     settle();
-    assertThat(log.marks.recoveredUnder()).isNull();
+    assertThat(log.logged(0, 0).recoveredUnder()).isNull();
     index.expectSources(2, 1);
     assertThat(fetchAll(2, ahead)).isEqualTo(1);
     assertThat(index.report()).as("before the last page is compared").isNull();
     settle();
-    assertThat(log.marks.recoveredUnder()).isEqualTo(log.topology.configuration());
+    assertThat(log.logged(0, 0).recoveredUnder()).isEqualTo(log.topology.configuration());
     assertThat(log.matches).containsExactly(match);
   }
 
@@ -280,7 +280,7 @@ class DuplicateIndexTest {
     index = restart();
     var match = new Match(log.charge(0, 7), log.charge(0, 7));
     settle();
-    assertThat(log.marks.recoveredUnder()).isEqualTo(log.topology.configuration());
+    assertThat(log.logged(0, 0).recoveredUnder()).isEqualTo(log.topology.configuration());
     assertThat(log.matches).containsExactly(match);
   }
 }

@@ -43,7 +43,9 @@ class EvictionTest {
   @Test
   void aRecoveringReplicaIsNotToldThatTheIndexHasTheRecord() {
     List<RecoveryPage> pages = new ArrayList<>();
-    var request = new RecoveryRequest(log.topology.configuration(), Positions.START, 0);
+    var request =
+        new RecoveryRequest(
+            log.topology.configuration(), ChargeRecord.ALL_RANGES, Positions.START, 0);
 
     index.serve(request, 10, pages::add);
 

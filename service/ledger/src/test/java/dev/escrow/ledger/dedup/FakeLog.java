@@ -8,6 +8,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,18 +30,19 @@ final class FakeLog implements IndexInput, ChargeSource {
   final Map<Long, ChargeRecord> answers = new TreeMap<>();
   Topology topology =
       new Topology(List.of("a", "b", "c", "d"), List.of(0), new int[SITES][SITES], 60);
-  Watermarks marks = Watermarks.NONE;
   long generation;
   long settled = -1;
   long asksRead;
 
   private final int self;
+  private final Watermarks[] marks = new Watermarks[ChargeRecord.RANGES];
   private final long[] lastByPayer = new long[SITES];
   private List<Match> lastMatches = List.of();
   private long lastAsk;
 
   FakeLog(int self) {
     this.self = self;
+    Arrays.fill(marks, Watermarks.NONE);
   }
 
   static Key key(long number) {
@@ -98,7 +100,7 @@ final class FakeLog implements IndexInput, ChargeSource {
     }
     IndexReport report = IndexReport.decode(new Decoder(sent.encode(new Encoder()).take()));
     for (Match match : report.matches()) {
-      if (match.isNeeded(marks, settled)) {
+      if (match.isNeeded(marks[match.range()], settled)) {
         matches.add(match);
       }
     }
@@ -108,10 +110,9 @@ final class FakeLog implements IndexInput, ChargeSource {
         answers.put(match.ask(), match.charge());
       }
     }
-    if ((report.ranges() & report.watermarks().rangesAdvanced(_ -> marks, topology.configuration()))
-        != 0) {
-      marks = report.watermarks();
-    }
+    int advanced =
+        report.watermarks().rangesAdvanced(range -> marks[range], topology.configuration());
+    Ranges.stream(report.ranges() & advanced).forEach(range -> marks[range] = report.watermarks());
   }
 
   @Override
@@ -131,7 +132,7 @@ final class FakeLog implements IndexInput, ChargeSource {
 
   @Override
   public Watermarks logged(int slot, int range) {
-    return marks;
+    return marks[range];
   }
 
   @Override
@@ -140,7 +141,7 @@ final class FakeLog implements IndexInput, ChargeSource {
   }
 
   @Override
-  public @Nullable RecountInput awaitedRecount(int slot) {
+  public @Nullable RecountInput awaitedRecount(int slot, int ranges) {
     return null;
   }
 
@@ -183,8 +184,8 @@ final class FakeLog implements IndexInput, ChargeSource {
   }
 
   @Override
-  public StreamBatch read(int slot, long after, int maxRecords) {
-    return batch(self, after, maxRecords);
+  public StreamBatch read(int slot, int ranges, long after, int maxRecords) {
+    return batch(self, after, maxRecords).part(ranges);
   }
 
   @Override
@@ -200,6 +201,7 @@ final class FakeLog implements IndexInput, ChargeSource {
   @Override
   public boolean knowsAllPayers(int slot) {
     return topology.roster().fenced() == 0
-        || topology.configuration().equals(marks.recoveredUnder());
+        || Arrays.stream(marks)
+            .allMatch(each -> topology.configuration().equals(each.recoveredUnder()));
   }
 }

@@ -29,7 +29,14 @@ class IndexGameTest {
   @Test
   void loggedWatermarksNeverCoverAnUnloggedMatchAndReachTheEnd() {
     for (int seed = 0; seed < GAMES; seed++) {
-      new Game(seed).play();
+      new Game(seed, 1).play();
+    }
+  }
+
+  @Test
+  void theSameHoldsWhenReplicasHaveSomeOfTheRangesAndChangeThem() {
+    for (int seed = 0; seed < GAMES / 2; seed++) {
+      new Game(seed, 2 + seed / 2 % 2).play();
     }
   }
 
@@ -37,6 +44,7 @@ class IndexGameTest {
     private final int seed;
     private final SplittableRandom random;
     private final FakeLog log;
+    private final int slices;
     private final int doomed;
     private final int ids;
     private final boolean isTight;
@@ -58,17 +66,34 @@ class IndexGameTest {
     }
 
     /** In half of the games the site only stores, until its steward is fenced. */
-    Game(int seed) {
+    Game(int seed, int slices) {
+      this.slices = slices;
       this.seed = seed;
       random = new SplittableRandom(seed);
       log = new FakeLog(seed % 2);
       doomed = log.self() == 1 ? 0 : 3;
       ids = 2 + random.nextInt(40);
       replicas = Stream.generate(Replica::new).limit(3).toList();
+      assignSlices();
       source = new DuplicateIndex(0, elsewhere, log, () -> {});
       isTight = seed % 7 < 3;
       if (isTight) {
         replicas.forEach(each -> each.storage.setRoom(1 + random.nextInt(8)));
+      }
+    }
+
+    private void assignSlices() {
+      for (int number = 0; number < replicas.size(); number++) {
+        replicas.get(number).index.assign(Ranges.ofSlice(number % slices, slices));
+      }
+    }
+
+    /** Replicas widen, narrow, move to other ranges, and return. */
+    private void reassign() {
+      if (random.nextBoolean()) {
+        assignSlices();
+      } else {
+        replicas.get(random.nextInt(3)).index.assign(1 + random.nextInt(ChargeRecord.ALL_RANGES));
       }
     }
 
@@ -79,17 +104,24 @@ class IndexGameTest {
         if (turn == fenceTurn) {
           log.fence(doomed);
         }
+        if (slices > 1 && random.nextInt(40) == 0) {
+          reassign();
+        }
         move(replicas.get(random.nextInt(1 + seed % 3)));
       }
       replicas.forEach(each -> each.storage.setRoom(Integer.MAX_VALUE));
+      assignSlices();
       drain();
       if (isTight) {
         catchUpWithoutMoreRoom();
       }
-      assertThat(log.marks.recoveredUnder()).as("seed %d", seed).isNotNull();
-      assertThat(log.marks.asks()).as("seed %d", seed).isEqualTo(log.lastAsk(0));
-      for (int member : log.members()) {
-        assertThat(log.marks.of(member)).as("seed %d", seed).isEqualTo(log.endOf(member));
+      for (int range = 0; range < ChargeRecord.RANGES; range++) {
+        Watermarks marks = log.logged(0, range);
+        assertThat(marks.recoveredUnder()).as("seed %d", seed).isNotNull();
+        assertThat(marks.asks()).as("seed %d", seed).isEqualTo(log.lastAsk(0));
+        for (int member : log.members()) {
+          assertThat(marks.of(member)).as("seed %d", seed).isEqualTo(log.endOf(member));
+        }
       }
       replicas.forEach(each -> assertThat(each.index.report()).as("seed %d", seed).isNull());
     }
@@ -120,7 +152,9 @@ class IndexGameTest {
       } else if (dice < 30) {
         index.advance(log);
       } else if (dice < 48) {
-        index.accept(log.batch(payer, index.cursor(payer), 1 + random.nextInt(6)));
+        StreamBatch batch = log.batch(payer, index.cursor(payer), 1 + random.nextInt(6));
+        // The part may be meant for other ranges, as it is just after a change.
+        index.accept(batch.part((dice < 33 ? replicas.get(dice % 3).index : index).ranges()));
       } else if (dice < 49) {
         index.accept(log.batch(payer, Position.of(log.generation, random.nextInt(5)), 3));
       } else if (dice < 52) {
@@ -206,13 +240,17 @@ class IndexGameTest {
       }
     }
 
+    private Watermarks marksOf(ChargeRecord charge) {
+      return log.logged(0, ChargeRecord.rangeOf(charge.id()));
+    }
+
     /** Of a fenced payer, only the records on the disk that is never lost are owed. */
     private void check() {
       Set<ChargeRecord> copied = new HashSet<>(elsewhere.records());
       List<ChargeRecord> covered =
           log.charges.stream()
               .filter(c -> log.topology.roster().has(c.payer()) || copied.contains(c))
-              .filter(log.marks::cover)
+              .filter(c -> marksOf(c).cover(c))
               .toList();
       List<Object> missed = new ArrayList<>();
       for (ChargeRecord one : covered) {
@@ -223,7 +261,7 @@ class IndexGameTest {
             missed.add(Match.of(one, other));
           }
         }
-        for (OpenAsk ask : log.asks.headMap(log.marks.asks(), true).values()) {
+        for (OpenAsk ask : log.asks.headMap(marksOf(one).asks(), true).values()) {
           if (ask.id().equals(one.id())
               && one.generation() >= Position.generation(ask.position()) - WINDOW) {
             missed.add(ask);

@@ -56,7 +56,12 @@ final class BatchCodec {
       return decode(new Decoder(message));
     }
 
-    private static Header decode(Decoder in) {
+    static Header of(StreamBatch batch) {
+      return new Header(
+          batch.payer(), batch.slot(), batch.after(), batch.through(), batch.records().size());
+    }
+
+    static Header decode(Decoder in) {
       in.tag();
       int payer = in.below(Topology.MAX_SITES);
       int slot = in.below(Topology.MAX_SITES);
@@ -68,8 +73,14 @@ final class BatchCodec {
       return new Header(payer, slot, after, through, in.below(MAX_RECORDS + 1));
     }
 
-    private void encode(Encoder out) {
-      out.tag(IndexMessage.CHARGES_TAG).count(payer).count(slot);
+    void checkStream(int expectedPayer, int expectedSlot) {
+      if (payer != expectedPayer || slot != expectedSlot) {
+        throw new MalformedException("a batch of another stream");
+      }
+    }
+
+    void encode(Encoder out) {
+      out.count(payer).count(slot);
       out.count(after).count(through - after).count(size);
     }
   }
@@ -83,7 +94,7 @@ final class BatchCodec {
   byte[] encode(StreamBatch batch, long sharedAfter) {
     int size = batch.records().size();
     var out = new Encoder(USUAL_BYTES * (size + 2));
-    new Header(batch.payer(), batch.slot(), batch.after(), batch.through(), size).encode(out);
+    Header.of(batch).encode(out.tag(IndexMessage.CHARGES_TAG));
     out.checksum(batch.checksumAfter()).checksum(batch.checksumThrough());
     long floor = Math.min(sharedAfter, batch.after());
     long position = batch.after();

@@ -2,11 +2,13 @@ package dev.escrow.node.dedup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.escrow.base.Decoder;
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.model.Configuration;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +38,7 @@ public final class IndexHost {
   private List<Integer> homeMembers = List.of();
 
   // The leader that has last written to this node, and how many hops each has had from the other.
-  private int leader = ReplicatedLog.NOBODY;
+  private @Nullable Outbox toLeader;
   private long term = -1;
   private long sent;
   private long received;
@@ -76,7 +78,10 @@ public final class IndexHost {
     return router;
   }
 
-  /** Whether this is one of the nodes that hold a slot's index, in a site that keeps that slot. */
+  /**
+   * Whether this is one of a few nodes that hold a slot's index, in a site that keeps that slot.
+   * Where most nodes hold a slice, none stands out.
+   */
   public boolean isHomeNode() {
     Configuration latest = ledger.get().topology().configuration();
     if (!latest.equals(homeConfiguration) || !log.members().equals(homeMembers)) {
@@ -90,8 +95,9 @@ public final class IndexHost {
                           .ranking(slot)
                           .limit(BUSY_READERS)
                           .anyMatch(site -> site == host.self().site()))
-              .anyMatch(
-                  slot -> Bits.has(ReplicaChoice.home(slot, homeMembers), host.self().number()));
+              .mapToLong(slot -> IndexLayout.of(slot, homeMembers).home())
+              .filter(home -> 2 * Long.bitCount(home) <= homeMembers.size())
+              .anyMatch(home -> Bits.has(home, host.self().number()));
     }
     return isHomeNode;
   }
@@ -112,7 +118,7 @@ public final class IndexHost {
 
   /**
    * A node below its reserve takes no entries, and a site of such nodes forgets nothing. So its
-   * indexes give up what can be fetched again, until it has room. Each slot's first node keeps
+   * indexes give up what can be fetched again, until it has room. Each slice's first node keeps
    * everything, so that the site still has a copy.
    */
   private void shedIfShortOfDisk() {
@@ -122,8 +128,7 @@ public final class IndexHost {
     } else if (nowNanos - roomyNanos >= SHED_AFTER_NANOS) {
       roomyNanos = nowNanos;
       for (int slot = 0; slot < replicas.size(); slot++) {
-        int self = host.self().number();
-        if (log.members().stream().min(ReplicaChoice.ranking(slot)).orElse(self) != self) {
+        if (!IndexLayout.of(slot, log.members()).isFirstOwner(host.self().number())) {
           replicas.get(slot).shed();
         }
       }
@@ -131,7 +136,9 @@ public final class IndexHost {
   }
 
   public void receive(NodeId from, byte[] message) {
-    receive(from.number(), Hop.decode(message, replicas.size()));
+    for (var in = new Decoder(message); in.hasMore(); ) {
+      receive(from.number(), Hop.decode(in, replicas.size()));
+    }
   }
 
   private void receive(int from, Hop hop) {
@@ -153,7 +160,7 @@ public final class IndexHost {
     boolean missedSome = hop.term() != term || hop.number() != received;
     if (hop.term() != term) {
       term = hop.term();
-      leader = from;
+      toLeader = new Outbox(host, from, this::receiveLocally);
       sent = 0;
     }
     received = hop.number() + 1;
@@ -164,9 +171,11 @@ public final class IndexHost {
   }
 
   private void send(Letter letter, int site) {
-    if (leader != ReplicatedLog.NOBODY) {
-      new Hop(/* toLeader= */ true, term, sent++, site, letter)
-          .send(host, leader, this::receiveLocally);
+    if (toLeader != null) {
+      boolean isSliced = Ownership.sliceCount(log.members().size()) > 1;
+      toLeader.send(
+          new Hop(/* toLeader= */ true, term, sent++, site, letter),
+          isSliced ? Outbox.AWAITED_NANOS : 0);
     }
   }
 }

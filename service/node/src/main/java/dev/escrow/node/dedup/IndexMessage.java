@@ -4,6 +4,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.dedup.RecoveryPage;
 import dev.escrow.ledger.dedup.RecoveryRequest;
 import dev.escrow.ledger.dedup.StreamMark;
@@ -15,19 +16,27 @@ sealed interface IndexMessage {
   /** Begins a payer's batch of charges, which only its stream's {@link BatchCodec} can read. */
   int CHARGES_TAG = 0;
 
-  /** From the leader, at each poll: the node is one of the slot's replicas. */
-  record Poll() implements IndexMessage {}
+  /** Begins a part of such a batch, which {@link PartCodec} reads. */
+  int PART_TAG = 11;
 
-  /** From a leader that has no replica which can report. The node may have been one before. */
+  /**
+   * From the leader, at each poll: the node is one of the slot's replicas.
+   *
+   * @param ranges those that it is to hold, or none if it is to keep those that it has
+   */
+  record Poll(int ranges) implements IndexMessage {}
+
+  /** From a leader that lacks a replica which can report. The node may have been one before. */
   record Survey() implements IndexMessage {}
 
   /**
    * The answer to a {@link Poll} or a {@link Survey}.
    *
+   * @param ranges those that the replica holds
    * @param cursors how far the replica has each stream, by payer
    * @param hasRoom whether it takes records
    */
-  record Status(List<StreamMark> cursors, boolean hasRoom) implements IndexMessage {}
+  record Status(int ranges, List<StreamMark> cursors, boolean hasRoom) implements IndexMessage {}
 
   /** For the leader's next entry. */
   record Report(IndexReport report) implements IndexMessage {}
@@ -57,14 +66,15 @@ sealed interface IndexMessage {
 
   /** Whether the bytes hold a batch of charges, which a replica queues before it decodes it. */
   static boolean holdsCharges(byte[] encoded) {
-    return encoded.length > 0 && encoded[0] == CHARGES_TAG;
+    return encoded.length > 0 && (encoded[0] == CHARGES_TAG || encoded[0] == PART_TAG);
   }
 
   default byte[] encode() {
     var out = new Encoder();
     switch (this) {
-      case Poll _ -> out.tag(1);
-      case Status m -> out.tag(2).all(m.cursors, cursor -> cursor.encode(out)).flag(m.hasRoom);
+      case Poll m -> out.tag(1).count(m.ranges);
+      case Status m ->
+          out.tag(2).count(m.ranges).all(m.cursors, cursor -> cursor.encode(out)).flag(m.hasRoom);
       case Report m -> m.report.encode(out.tag(3));
       case Fetch m -> out.tag(4).checksum(m.epoch).count(m.cursor);
       case FetchAgain _ -> out.tag(5);
@@ -81,8 +91,8 @@ sealed interface IndexMessage {
   static IndexMessage decode(byte[] encoded) {
     var in = new Decoder(encoded);
     return switch (in.tag()) {
-      case 1 -> new Poll();
-      case 2 -> new Status(in.all(() -> StreamMark.decode(in)), in.flag());
+      case 1 -> new Poll(Ranges.decode(in));
+      case 2 -> new Status(Ranges.decode(in), in.all(() -> StreamMark.decode(in)), in.flag());
       case 3 -> new Report(IndexReport.decode(in));
       case 4 -> new Fetch(in.checksum(), in.count());
       case 5 -> new FetchAgain();

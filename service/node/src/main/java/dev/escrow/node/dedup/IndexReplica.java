@@ -8,6 +8,7 @@ import dev.escrow.ledger.dedup.DuplicateIndex;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.model.Position;
@@ -121,7 +122,7 @@ final class IndexReplica {
     }
     followLedger();
     switch (IndexMessage.decode(letter.message())) {
-      case Poll _ when site == self -> onPoll();
+      case Poll(var ranges) when site == self -> onPoll(ranges);
       case Survey _ when site == self -> sendStatus();
       case FetchAgain _ -> {
         inflows.get(site).lastFetch = null;
@@ -148,8 +149,11 @@ final class IndexReplica {
     wake();
   }
 
-  private void onPoll() {
+  private void onPoll(int ranges) {
     polledNanos = loop.nanos();
+    if (ranges != 0) {
+      index.assign(ranges);
+    }
     followLedger();
     if (!index.takesRecords()) {
       takeEmptyBatches();
@@ -166,13 +170,16 @@ final class IndexReplica {
   private void sendStatus() {
     int sites = ledger.get().topology().size();
     var status =
-        new Status(IntStream.range(0, sites).mapToObj(index::held).toList(), index.hasRoom());
+        new Status(
+            index.ranges(),
+            IntStream.range(0, sites).mapToObj(index::held).toList(),
+            index.hasRoom());
     toSite.accept(Letter.toLeader(slot, node, status), self);
   }
 
-  /** A node holds all of a slot's ranges, so they all have the same watermarks. */
+  /** A slice's ranges are reported together, so the first stands for all. */
   private Watermarks logged(IndexInput input) {
-    return input.logged(slot, 0);
+    return input.logged(slot, Integer.numberOfTrailingZeros(index.ranges()));
   }
 
   private void fetch(Inflow inflow) {
@@ -233,15 +240,16 @@ final class IndexReplica {
     StreamBatch batch;
     try {
       header = BatchCodec.Header.of(encoded);
-      if (header.payer() != payer || header.slot() != slot) {
-        throw new MalformedException("a batch of another stream");
-      }
-      batch = inflows.get(payer).codec.decode(encoded);
+      header.checkStream(payer, slot);
+      batch =
+          encoded[0] == IndexMessage.PART_TAG
+              ? PartCodec.decode(encoded)
+              : inflows.get(payer).codec.decode(encoded);
     } catch (MalformedException _) {
       onMalformed.run();
       return true;
     }
-    if (batch != null) {
+    if (batch != null && Ranges.include(batch.ranges(), index.ranges())) {
       return index.accept(batch);
     }
     // A batch beyond the cursor follows a loss, for which an epoch has begun already.

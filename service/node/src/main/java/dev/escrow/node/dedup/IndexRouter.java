@@ -9,8 +9,8 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.dedup.ChargeSource.Agreement;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.StreamMark;
-import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.ListSources;
 import dev.escrow.node.dedup.IndexMessage.Poll;
@@ -38,22 +38,18 @@ public final class IndexRouter {
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Pipes pipes;
-  private final Consumer<Hop> toOwnReplicas;
+  private final Outbox[] outboxes = new Outbox[Long.SIZE];
   private final Runnable onReport;
   private final int slots;
   private final ReplicaChoice choice;
+  private final StreamCursors cursors;
+  private final BatchSplitter splitter;
   private final StreamSenders senders;
   private final PendingReports reports;
 
   // How many hops have gone to each node, and come from it.
   private final long[] sent = new long[Long.SIZE];
   private final long[] received = new long[Long.SIZE];
-
-  /** By slot and payer, the highest cursor that a replica has had in this term. */
-  private final StreamMark[][] highestCursors;
-
-  /** By slot and reader, the last of its cursors that agreed with this site's stream. */
-  private final StreamMark[][] agreedCursors;
 
   private long polledNanos;
 
@@ -71,7 +67,7 @@ public final class IndexRouter {
       RecentEnds recentEnds,
       Consumer<Hop> toOwnReplicas,
       Runnable onReport) {
-    this.toOwnReplicas = toOwnReplicas;
+    Arrays.setAll(outboxes, node -> new Outbox(host, node, toOwnReplicas));
     this.host = host;
     this.log = log;
     this.ledger = ledger;
@@ -82,22 +78,14 @@ public final class IndexRouter {
     slots = ledger.topology().slots();
     long now = host.loop().nanos();
     choice = new ReplicaChoice(slots, now);
-    highestCursors = noCursors(slots);
-    agreedCursors = noCursors(slots);
+    cursors = new StreamCursors(ledger.indexInput());
+    splitter = new BatchSplitter(slots);
     senders =
         new StreamSenders(
             host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, host.loop());
     reports = new PendingReports(ledger.indexInput());
     polledNanos = now - POLL_NANOS;
     chooseReplicas(now);
-  }
-
-  private static StreamMark[][] noCursors(int slots) {
-    var cursors = new StreamMark[slots][Topology.MAX_SITES];
-    for (StreamMark[] bySite : cursors) {
-      Arrays.fill(bySite, StreamMark.NONE);
-    }
-    return cursors;
   }
 
   public void tick(long nowNanos) {
@@ -108,7 +96,10 @@ public final class IndexRouter {
       polledNanos = nowNanos;
       chooseReplicas(nowNanos);
       for (int slot = 0; slot < slots; slot++) {
-        deliver(self, Letter.toReplicas(slot, host.self().number(), new Poll()));
+        for (int node : Bits.of(choice.replicas(slot))) {
+          var poll = new Poll(choice.rangesToPoll(slot, node));
+          deliver(self, Letter.toNodes(slot, host.self().number(), 1L << node, poll));
+        }
         long surveyed = choice.beginPoll(slot, recovering, nowNanos);
         deliver(self, Letter.toNodes(slot, host.self().number(), surveyed, new Survey()));
       }
@@ -176,10 +167,22 @@ public final class IndexRouter {
   }
 
   private void passOn(int fromSite, Letter letter, long nodes) {
+    StreamBatch batch = choice.isSliced() ? splitter.open(fromSite, letter) : null;
+    if (batch == null) {
+      send(fromSite, letter, nodes, choice.isSliced() ? Outbox.AWAITED_NANOS : 0);
+    } else if (cursors.admit(batch)) {
+      boolean compares = ledger.topology().stewardOfSlot(letter.slot()) == self;
+      long spacingNanos = compares ? Outbox.AWAITED_NANOS : Outbox.COPIES_NANOS;
+      BatchSplitter.split(
+          letter, batch, nodes, choice, (part, some) -> send(fromSite, part, some, spacingNanos));
+    }
+  }
+
+  private void send(int fromSite, Letter letter, long nodes, long spacingNanos) {
     for (int node : Bits.of(nodes)) {
       var hop = new Hop(/* toLeader= */ false, term, sent[node]++, fromSite, letter);
       if (Bits.has(choice.heard(), node)) {
-        hop.send(host, node, toOwnReplicas);
+        outboxes[node].send(hop, spacingNanos);
       }
     }
   }
@@ -202,51 +205,18 @@ public final class IndexRouter {
   }
 
   private void onStatus(int slot, int node, Status status, long nowNanos) {
-    boolean current = true;
-    for (int payer : Bits.of(ledger.topology().roster().members())) {
-      StreamMark cursor =
-          payer < status.cursors().size() ? status.cursors().get(payer) : StreamMark.NONE;
-      highestCursors[slot][payer] = highestCursors[slot][payer].orLater(cursor);
-      current &= cursor.position() >= watermark(slot, payer);
-    }
-    choice.onStatus(slot, node, current, status.hasRoom(), nowNanos);
+    boolean current = cursors.onStatus(slot, status);
+    choice.onStatus(slot, node, status.ranges(), current, status.hasRoom(), nowNanos);
   }
 
-  /** A node holds all of a slot's ranges, so they all have the same watermarks. */
-  private long watermark(int slot, int payer) {
-    return ledger.indexInput().logged(slot, 0).of(payer);
-  }
-
-  /**
-   * How far this site is known to have fetched each of the payer's streams, by slot. The logged
-   * watermark has no checksum, so it serves only until a replica has stated a cursor.
-   */
+  /** See {@link StreamCursors#held}. */
   public List<StreamMark> chargesHeld(int payer) {
-    return IntStream.range(0, slots)
-        .mapToObj(
-            slot ->
-                highestCursors[slot][payer].orLater(
-                    new StreamMark(watermark(slot, payer), StreamMark.UNKNOWN)))
-        .toList();
+    return cursors.held(payer);
   }
 
   /** Holds another site's {@link #chargesHeld} against this site's streams. */
-  public Agreement check(int reader, List<StreamMark> cursors) {
-    Agreement all = Agreement.AGREES;
-    for (int slot = 0; slot < Math.min(slots, cursors.size()); slot++) {
-      StreamMark cursor = cursors.get(slot);
-      if (cursor.equals(agreedCursors[slot][reader])) {
-        continue;
-      }
-      switch (ledger.indexInput().ownStreams().check(slot, cursor)) {
-        case AGREES -> agreedCursors[slot][reader] = cursor;
-        case PENDING -> all = Agreement.PENDING;
-        case CONTRADICTS -> {
-          return Agreement.CONTRADICTS;
-        }
-      }
-    }
-    return all;
+  public Agreement check(int reader, List<StreamMark> held) {
+    return cursors.check(reader, held);
   }
 
   private void listSources(int slot, NodeId asker, ListSources question) {

@@ -1,25 +1,25 @@
 package dev.escrow.node.dedup;
 
-import static java.util.Comparator.comparingLong;
+import static dev.escrow.ledger.model.ChargeRecord.ALL_RANGES;
+import static java.util.Comparator.comparing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.escrow.ledger.dedup.Ranges;
+import dev.escrow.node.dedup.IndexLayout.Share;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
- * Chooses the nodes that hold each slot's index, by rendezvous hashing: each slot ranks the site's
- * members, and the first three are its <i>home</i> nodes.
+ * Chooses the nodes that hold each slot's index, and the ranges that each of them holds.
  *
- * <p>The replicas are the first three that are not <i>away</i>, which a node is once it has been
- * silent, or has left a poll or survey unanswered, for 10 s. The best node that can report now is
- * always a replica too. So an old replica serves until a new one has caught up, and a rebuild
- * starts at once if all three fail.
+ * <p>A slice's replicas are the first three of its owners in the {@link IndexLayout} that are not
+ * <i>away</i>, which a node is once it has been silent, or has left a poll or survey unanswered,
+ * for 10 s. If none of those can report a range now, the best node that can is a replica too. So an
+ * old replica serves until a new one has caught up. If no node can, and the slice's replicas are
+ * all silent, another node starts to rebuild it at once.
  */
 final class ReplicaChoice {
-  static final int REPLICAS = 3;
-
   /** A node that restarts within this time is not replaced. */
   static final long AWAY_NANOS = SECONDS.toNanos(10);
 
@@ -38,7 +38,14 @@ final class ReplicaChoice {
 
   private final long[] askedNanos = new long[Long.SIZE];
 
+  /** By slot and node, the ranges that it last said that it holds, or none if it has not said. */
+  private final int[][] held;
+
+  /** By slot and node, the ranges that it is to hold, or none if it is no replica. */
+  private final int[][] assigned;
+
   private final long[] replicas;
+  private final IndexLayout[] layouts;
   private List<Integer> members = List.of();
   private long heard;
   private long present;
@@ -46,6 +53,10 @@ final class ReplicaChoice {
   ReplicaChoice(int slots, long nowNanos) {
     caughtUp = new long[slots];
     replicas = new long[slots];
+    held = new int[slots][Long.SIZE];
+    assigned = new int[slots][Long.SIZE];
+    layouts = new IndexLayout[slots];
+    Arrays.setAll(layouts, slot -> IndexLayout.of(slot, members));
     Arrays.fill(heardNanos, nowNanos);
     withoutRoom = new long[slots];
     filledNanos = new long[slots][Long.SIZE];
@@ -55,7 +66,10 @@ final class ReplicaChoice {
    * @param inTouch the nodes that have answered the leader lately, a bit each
    */
   void update(List<Integer> latestMembers, long inTouch, long nowNanos) {
-    members = latestMembers;
+    if (!members.equals(latestMembers)) {
+      members = latestMembers;
+      Arrays.setAll(layouts, slot -> IndexLayout.of(slot, members));
+    }
     heard = 0;
     for (int node : members) {
       heardNanos[node] = Bits.has(inTouch, node) ? nowNanos : heardNanos[node];
@@ -63,17 +77,92 @@ final class ReplicaChoice {
     }
     present = heard & ~lasting(asked, askedNanos, nowNanos);
     for (int slot = 0; slot < replicas.length; slot++) {
-      long able = inTouch & present & ~full(slot, nowNanos);
-      long proven = able & caughtUp[slot];
-      long best = first(slot, 1, proven != 0 ? proven : able);
-      replicas[slot] = first(slot, REPLICAS, present) | best;
+      choose(slot, inTouch & present & ~full(slot, nowNanos));
     }
   }
 
   /**
-   * @param current whether the replica's cursors have reached the logged watermarks
+   * @param able the nodes that can take records now
    */
-  void onStatus(int slot, int node, boolean current, boolean hasRoom, long nowNanos) {
+  private void choose(int slot, long able) {
+    Arrays.fill(assigned[slot], 0);
+    replicas[slot] = 0;
+    for (Share share : layouts[slot].shares()) {
+      for (int node : Bits.of(share.firstOwners(present))) {
+        assign(slot, node, share.ranges());
+      }
+    }
+    long proven = able & caughtUp[slot];
+    keepReporters(slot, proven & ~replicas[slot], proven);
+    keepReporters(slot, proven, proven);
+    for (Share share : layouts[slot].shares()) {
+      if (holders(slot, share.ranges(), able) == 0) {
+        startRebuild(slot, share, able);
+      }
+    }
+  }
+
+  private void assign(int slot, int node, int ranges) {
+    assigned[slot][node] = ranges;
+    replicas[slot] |= 1L << node;
+  }
+
+  /** Lets the candidates keep those of their ranges that no proven replica can report. */
+  private void keepReporters(int slot, long candidates, long proven) {
+    int unreported = ALL_RANGES & ~reportedBy(slot, proven);
+    for (int node : layouts[slot].ranking()) {
+      int ranges = held[slot][node];
+      if (Bits.has(candidates, node) && (ranges & unreported) != 0) {
+        assign(slot, node, ranges & (unreported | assigned[slot][node]));
+        unreported &= ~ranges;
+      }
+    }
+  }
+
+  /** The ranges that these nodes are to hold, but for those that must fetch theirs afresh. */
+  private int reportedBy(int slot, long nodes) {
+    int ranges = 0;
+    for (int node : Bits.of(nodes & replicas[slot])) {
+      ranges |= Ranges.include(held[slot][node], assigned[slot][node]) ? assigned[slot][node] : 0;
+    }
+    return ranges;
+  }
+
+  /** Those of the nodes that are to hold all of these ranges. */
+  private long holders(int slot, int ranges, long nodes) {
+    long holders = 0;
+    for (int node : Bits.of(nodes & replicas[slot])) {
+      holders |= Ranges.include(assigned[slot][node], ranges) ? 1L << node : 0;
+    }
+    return holders;
+  }
+
+  /**
+   * Gives the slice to a node that is no replica, and best to one of its owners. Failing that, it
+   * borrows a replica whose ranges another can report.
+   */
+  private void startRebuild(int slot, Share share, long able) {
+    List<Integer> ranking = layouts[slot].ranking();
+    long proven = able & caughtUp[slot];
+    Stream<Integer> spare =
+        Stream.concat(share.owners().stream(), ranking.stream())
+            .filter(node -> !Bits.has(replicas[slot], node));
+    Stream<Integer> borrowed =
+        ranking.reversed().stream()
+            .filter(
+                node ->
+                    Ranges.include(reportedBy(slot, proven & ~(1L << node)), assigned[slot][node]));
+    Stream.concat(spare, borrowed)
+        .filter(node -> Bits.has(able, node))
+        .min(comparing(node -> held[slot][node] != share.ranges())) // One that has begun goes on.
+        .ifPresent(node -> assign(slot, node, share.ranges()));
+  }
+
+  /**
+   * @param current whether the replica's cursors have reached its ranges' logged watermarks
+   */
+  void onStatus(int slot, int node, int ranges, boolean current, boolean hasRoom, long nowNanos) {
+    held[slot][node] = ranges;
     caughtUp[slot] = current ? caughtUp[slot] | 1L << node : caughtUp[slot] & ~(1L << node);
     asked &= ~(1L << node);
     if (hasRoom) {
@@ -90,7 +179,7 @@ final class ReplicaChoice {
    * @param recovering whether some replica has just asked for this site's sources
    */
   long beginPoll(int slot, boolean recovering, long nowNanos) {
-    boolean all = recovering || (replicas[slot] & caughtUp[slot]) == 0;
+    boolean all = recovering || reportedBy(slot, caughtUp[slot]) != ALL_RANGES;
     long surveyed = heard & ~(all ? replicas[slot] : present);
     for (int node : Bits.of((surveyed | replicas[slot]) & ~asked)) {
       asked |= 1L << node;
@@ -101,6 +190,26 @@ final class ReplicaChoice {
 
   long replicas(int slot) {
     return replicas[slot];
+  }
+
+  /**
+   * The ranges to name in the replica's poll. A node that has not said what it holds gets none,
+   * since it may be the only one that can report its present ranges.
+   */
+  int rangesToPoll(int slot, int node) {
+    return held[slot][node] == 0 ? 0 : assigned[slot][node];
+  }
+
+  /** The ranges of a batch that the node needs, which are all until it has said what it holds. */
+  int rangesToSend(int slot, int node) {
+    if (held[slot][node] == 0) {
+      return ALL_RANGES;
+    }
+    return Bits.has(replicas[slot], node) ? assigned[slot][node] : held[slot][node];
+  }
+
+  boolean isSliced() {
+    return layouts[0].shares().size() > 1;
   }
 
   /** The slot's replicas that have taken no records for 10 s. */
@@ -128,35 +237,15 @@ final class ReplicaChoice {
   }
 
   /**
-   * The home nodes that recovery must wait for. It does without a minority of them, as a log does,
-   * so that a record which two of the three have stored is always found.
+   * The home nodes that recovery must wait for. It does without a minority of each slice's, as a
+   * log does, so that a record which two of the three have stored is always found.
    */
   long missingForRecovery(int slot) {
-    long home = home(slot, members);
-    long away = home & ~present;
-    return 2 * Long.bitCount(away) < Long.bitCount(home) ? 0 : away;
-  }
-
-  /** The slot's home nodes among these members, a bit each. */
-  static long home(int slot, List<Integer> members) {
-    return first(members, slot, REPLICAS, -1L);
-  }
-
-  private long first(int slot, int count, long among) {
-    return first(members, slot, count, among);
-  }
-
-  private static long first(List<Integer> members, int slot, int count, long among) {
-    return members.stream()
-        .filter(node -> Bits.has(among, node))
-        .sorted(ranking(slot))
-        .limit(count)
-        .mapToLong(node -> 1L << node)
-        .sum();
-  }
-
-  /** The order in which the slot prefers a site's nodes. */
-  static Comparator<Integer> ranking(int slot) {
-    return comparingLong(node -> new SplittableRandom(slot * 64L + node).nextLong());
+    long missing = 0;
+    for (Share share : layouts[slot].shares()) {
+      long away = share.home() & ~present;
+      missing |= 2 * Long.bitCount(away) < Long.bitCount(share.home()) ? 0 : away;
+    }
+    return missing;
   }
 }

@@ -5,6 +5,7 @@ import static dev.escrow.node.lookup.IdLookups.UNSLICED;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Priority;
 import dev.escrow.host.Loop;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Slots;
 import java.util.ArrayList;

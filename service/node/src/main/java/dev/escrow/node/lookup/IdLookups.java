@@ -8,6 +8,7 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.EntryIds;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.node.lookup.LookupMessage.Question;
 import dev.escrow.node.lookup.LookupMessage.Reply;
 import dev.escrow.node.request.Attempt;

@@ -4,6 +4,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.EntryIds;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.store.IdFindings;
 import dev.escrow.store.lsm.Slice;
 

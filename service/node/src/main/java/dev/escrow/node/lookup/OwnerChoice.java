@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Ownership;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.escrow.node.lookup;
 
 import dev.escrow.host.Loop;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.Ownership;
 import dev.escrow.node.lookup.LookupMessage.Busy;
 import dev.escrow.node.lookup.LookupMessage.Found;
 import dev.escrow.node.lookup.LookupMessage.Lagging;

@@ -1,7 +1,7 @@
 /**
  * Looks request IDs up before they enter the log, on the nodes that have their filters in memory.
  *
- * <p>{@link dev.escrow.node.lookup.Ownership} divides the IDs into slices, and gives each node one.
+ * <p>{@link dev.escrow.node.config.Ownership} divides the IDs into slices, and gives each node one.
  * A front asks the owners about its calls, and the leader asks about whatever else goes into an
  * entry. Both use {@link dev.escrow.node.lookup.IdLookups}.
  *

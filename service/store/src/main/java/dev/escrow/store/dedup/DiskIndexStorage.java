@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import dev.escrow.host.Host;
 import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
@@ -69,6 +70,7 @@ public final class DiskIndexStorage implements IndexStorage {
   /** The runs in the durable manifest, which is a user of their files. */
   private List<RecordRun> published;
 
+  private int ranges = ChargeRecord.ALL_RANGES;
   private Positions cursors;
   private @Nullable Configuration recoveredUnder;
   private @Nullable Eviction evicted;
@@ -104,6 +106,7 @@ public final class DiskIndexStorage implements IndexStorage {
     committing = false;
     timerIsSet = false;
     diskIsFull = false;
+    ranges = saved.manifest().getRanges() == 0 ? ranges : saved.manifest().getRanges();
     cursors = Positions.fromList(saved.manifest().getCursorsList());
     Arrays.setAll(
         checksums,
@@ -140,6 +143,19 @@ public final class DiskIndexStorage implements IndexStorage {
   @Override
   public void whenLost(Runnable listener) {
     lossListener = listener;
+  }
+
+  @Override
+  public int ranges() {
+    return ranges;
+  }
+
+  @Override
+  public void setRanges(int next) {
+    if (!Ranges.include(ranges, next)) {
+      rewind();
+    }
+    ranges = next;
   }
 
   @Override
@@ -312,6 +328,7 @@ public final class DiskIndexStorage implements IndexStorage {
     open.clear();
     IndexManifestProto.Builder manifest =
         IndexManifestProto.newBuilder()
+            .setRanges(ranges)
             .addAllCursors(cursors.toList())
             .setHighestGeneration(highestGeneration)
             .setHighestTick(highestTick);
@@ -370,22 +387,22 @@ public final class DiskIndexStorage implements IndexStorage {
   public void find(List<Key> ids, Consumer<List<ChargeRecord>> done) {
     runs.keepFilters();
     reads.listener.searchedIndex(ids.size());
-    reader().find(ids, reads, done);
+    reader(ranges).find(ids, reads, done);
   }
 
   @Override
-  public void scan(Positions floors, long from, int records, Consumer<Page> done) {
-    reader().scan(floors, from, records, done);
+  public void scan(int wanted, Positions floors, long from, int records, Consumer<Page> done) {
+    reader(wanted).scan(floors, from, records, done);
   }
 
   @Override
   public void scanRepeated(Positions floors, long from, Consumer<Page> done) {
     runs.keepFilters();
-    reader().scanRepeated(floors, from, done);
+    reader(ranges).scanRepeated(floors, from, done);
   }
 
-  private IndexReader reader() {
-    return new IndexReader(folder, runs, tables);
+  private IndexReader reader(int scanned) {
+    return new IndexReader(folder, runs, tables, scanned);
   }
 
   public List<RecordRun> runs() {

@@ -17,8 +17,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Serves a {@link DiskIndexStorage}'s reads from its live runs and tables, off the loop. */
-record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables) {
+/**
+ * Serves a {@link DiskIndexStorage}'s reads from its live runs and tables, off the loop.
+ *
+ * @param ranges those to which its scans keep
+ */
+record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables, int ranges) {
   /** Each page of a scan may cost a round trip between sites, so it takes this many steps. */
   private static final int MAX_STEPS_PER_PAGE = 32;
 
@@ -86,6 +90,7 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
         new IndexScan(
             all.stream().filter(run -> run.bounds().exceed(floors)).toList(),
             tables.stream().map(RecordTable::snapshot).toList(),
+            ranges,
             from);
     List<Search.Probe<RecordRun>> others =
         Search.Probe.of(all.stream().filter(run -> !run.bounds().exceed(floors)).toList());
@@ -103,6 +108,7 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
             .filter(table -> chosen.test(table.bounds()))
             .map(RecordTable::snapshot)
             .toList(),
+        ranges,
         from);
   }
 

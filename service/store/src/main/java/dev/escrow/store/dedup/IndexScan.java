@@ -2,6 +2,7 @@ package dev.escrow.store.dedup;
 
 import dev.escrow.ledger.dedup.IndexStorage.Page;
 import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.store.lsm.Filter;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
  * runs off the loop. A step ends at a <em>point</em>, the upper 32 bits of an ID, so the next one
  * needs no state and is not disturbed by merges.
  */
-record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, long from) {
+record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int ranges, long from) {
   /** Follows the last point. */
   static final long END = 1L << Integer.SIZE;
 
@@ -26,7 +27,11 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, long
   /** Reading one ID's page costs about as much as reading so many rows in order. */
   private static final int ROWS_PER_READ = 100;
 
-  /** The records beyond the floors, until there are about so many. */
+  IndexScan {
+    from = Math.max(from, Ranges.firstPoint(ranges));
+  }
+
+  /** The ranges' records beyond the floors, until there are about so many. */
   Page recordsBeyond(Positions floors, int most) {
     List<RecordCursor> cursors = new ArrayList<>();
     runs.forEach(run -> cursors.add(run.cursorFrom(from << Integer.SIZE)));
@@ -35,13 +40,15 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, long
     List<ChargeRecord> found = new ArrayList<>();
     long last = from;
     int read = 0;
-    while (rows.advance()) {
+    long end = Ranges.endPoint(ranges);
+    while (rows.advance() && rows.high >>> Integer.SIZE < end) {
       long point = rows.high >>> Integer.SIZE;
       if (point > last && (found.size() >= most || read >= Math.max(most, ROWS_PER_STEP))) {
         return new Page(found, point);
       }
       if (point >= from) {
-        if (rows.position > floors.of(rows.payer)) {
+        if (rows.position > floors.of(rows.payer)
+            && Ranges.contain(ranges, new Key(rows.high, 0))) {
           found.add(rows.toRecord());
         }
         last = point;

@@ -7,6 +7,7 @@ import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.dedup.IndexStorage.Page;
 import dev.escrow.ledger.dedup.MemoryIndexStorage;
 import dev.escrow.ledger.dedup.Positions;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
@@ -89,7 +90,7 @@ class DiskIndexStorageTest {
   }
 
   private Set<ChargeRecord> scan(IndexStorage storage, Positions floors) {
-    return pages((from, done) -> storage.scan(floors, from, 2_000, done));
+    return pages((from, done) -> storage.scan(storage.ranges(), floors, from, 2_000, done));
   }
 
   private Set<ChargeRecord> repeats(IndexStorage storage, Positions floors) {
@@ -106,6 +107,34 @@ class DiskIndexStorageTest {
     index().add(charged.stream().filter(record -> !cursors.cover(record)).toList());
     IntStream.range(0, PAYERS)
         .forEach(payer -> index().advance(payer, new StreamMark(lastByPayer[payer], 7 + payer)));
+  }
+
+  @Test
+  void aScanOfSomeRangesFindsAllOfTheirRecordsAndNoOthers() {
+    chargeNew(0, 20_000);
+    rig.world.runFor(Duration.ofSeconds(2));
+    chargeNew(1, 1_000);
+
+    for (int ranges : List.of(0b1, 0b1100, 0b100000, 0b10010)) {
+      Set<ChargeRecord> found =
+          pages((from, done) -> index().scan(ranges, Positions.START, from, 2_000, done));
+      Set<ChargeRecord> wanted = new HashSet<>(charged);
+      wanted.removeIf(record -> !Ranges.contain(ranges, record.id()));
+      assertThat(found.equals(wanted)).isTrue();
+    }
+  }
+
+  @Test
+  void cursorsOutliveANarrowingAndACrashButNotAWidening() {
+    chargeNew(0, 10);
+    index().setRanges(0b11);
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.losePower();
+    assertThat(index().ranges()).isEqualTo(0b11);
+    assertThat(index().cursors().of(0)).isEqualTo(10);
+
+    index().setRanges(0b110);
+    assertThat(index().cursors()).isEqualTo(Positions.START);
   }
 
   static IntStream seeds() {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.ChargeRecord.Kind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Position;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -53,6 +55,19 @@ class BatchCodecTest {
     var batch = new StreamBatch(PAYER, SLOT, 0, Position.of(3, 0), records, 11, -12);
 
     assertThat(receiver.decode(sender.encode(batch, 0))).isEqualTo(batch);
+    assertThat(PartCodec.decode(PartCodec.encode(batch))).isEqualTo(batch);
+  }
+
+  @Test
+  void theSlicesPartsComeBackWholeAndHaveEachRecordOnce() {
+    StreamBatch batch = batch(100, 400, 3);
+    List<ChargeRecord> all = new ArrayList<>();
+    for (int slice = 0; slice < 6; slice++) {
+      StreamBatch part = batch.part(Ranges.ofSlice(slice, 6));
+      assertThat(PartCodec.decode(PartCodec.encode(part))).isEqualTo(part);
+      all.addAll(part.records());
+    }
+    assertThat(all).containsExactlyInAnyOrderElementsOf(batch.records());
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.escrow.node.lookup;
+package dev.escrow.node.config;
 
 import static java.util.Comparator.comparingInt;
 
@@ -25,7 +25,7 @@ public record Ownership(List<Integer> members, List<List<Integer>> ownersBySlice
   /** Each number divides the next. More slices would save memory, but each costs messages. */
   private static final List<Integer> SLICE_COUNTS = List.of(1, 3, 6);
 
-  static final int MOST_SLICES = SLICE_COUNTS.getLast();
+  public static final int MOST_SLICES = SLICE_COUNTS.getLast();
 
   /** Into how many slices a site of this size divides its IDs. */
   public static int sliceCount(int nodes) {

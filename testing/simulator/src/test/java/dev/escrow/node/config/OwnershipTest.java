@@ -1,4 +1,4 @@
-package dev.escrow.node.lookup;
+package dev.escrow.node.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,0 +1,60 @@
+package dev.escrow.node.dedup;
+
+import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.dedup.StreamBatch;
+import dev.escrow.ledger.model.Topology;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides other sites' batches at the leader of a sliced site, so that each replica is sent only
+ * its own ranges. A part without records is sent too, since it moves the replica's cursor.
+ */
+final class BatchSplitter {
+  private final BatchCodec[][] bySlotAndPayer;
+
+  BatchSplitter(int slots) {
+    bySlotAndPayer = new BatchCodec[slots][Topology.MAX_SITES];
+    for (BatchCodec[] byPayer : bySlotAndPayer) {
+      Arrays.setAll(byPayer, _ -> new BatchCodec());
+    }
+  }
+
+  /**
+   * The letter's batch, or null if it has none that can be read here. Such a letter is passed on as
+   * it is, and a replica that cannot read it either asks for it again.
+   */
+  @Nullable StreamBatch open(int payer, Letter letter) {
+    if (!IndexMessage.holdsCharges(letter.message())) {
+      return null;
+    }
+    try {
+      BatchCodec.Header.of(letter.message()).checkStream(payer, letter.slot());
+      return bySlotAndPayer[letter.slot()][payer].decode(letter.message());
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  /** Hands over each part of the letter's batch, with those of the nodes that need it. */
+  static void split(
+      Letter letter,
+      StreamBatch batch,
+      long nodes,
+      ReplicaChoice choice,
+      ObjLongConsumer<Letter> send) {
+    Map<Integer, Long> nodesByRanges = new TreeMap<>();
+    for (int node : Bits.of(nodes)) {
+      nodesByRanges.merge(choice.rangesToSend(letter.slot(), node), 1L << node, Long::sum);
+    }
+    nodesByRanges.forEach(
+        (ranges, some) -> {
+          byte[] part = PartCodec.encode(batch.part(ranges));
+          send.accept(
+              new Letter(letter.slot(), letter.author(), Letter.Audience.NODES, some, part), some);
+        });
+  }
+}
