@@ -32,17 +32,6 @@ public final class Ranges {
     return IntStream.range(0, RANGES).filter(range -> (ranges >> range & 1) != 0);
   }
 
-  /** No ID of the ranges has less than this in its upper 32 bits. */
-  public static long firstPoint(int ranges) {
-    return ((long) Integer.numberOfTrailingZeros(ranges) << Integer.SIZE) / RANGES;
-  }
-
-  /** Every ID of the ranges has less than this in its upper 32 bits. */
-  public static long endPoint(int ranges) {
-    int end = Integer.SIZE - Integer.numberOfLeadingZeros(ranges);
-    return Math.ceilDiv((long) end << Integer.SIZE, RANGES);
-  }
-
   public static int decode(Decoder in) {
     return in.below(ALL_RANGES + 1);
   }

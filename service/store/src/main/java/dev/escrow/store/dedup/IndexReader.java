@@ -28,12 +28,13 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
 
   void find(List<Key> ids, ReadCounts reads, Consumer<List<ChargeRecord>> done) {
     List<ChargeRecord> found = new ArrayList<>();
-    tables.forEach(table -> table.find(ids, found));
+    List<Key> keys = ids.stream().map(RecordCursor::keyOf).toList();
+    tables.forEach(table -> table.find(keys, found));
     Search.<RecordRun, List<ChargeRecord>>start(
         folder,
         reads,
         runs.all(),
-        ids,
+        keys,
         RecordRun::read,
         hits -> {
           hits.forEach(hit -> found.addAll(hit.found()));
@@ -59,7 +60,7 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
     long base = generation * IndexScan.END;
     IndexScan scan =
         scanOf(
-            bounds -> bounds.generation() == generation && bounds.exceed(floors),
+            bounds -> bounds.generation() == generation && bounds.exceed(ranges, floors),
             Math.max(0, page.next() - base));
     int wanted = most - page.records().size();
     compute(
@@ -74,7 +75,7 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
   private OptionalLong firstGenerationBeyond(Positions floors, long least) {
     return Stream.concat(
             runs.all().stream().map(RecordRun::bounds), tables.stream().map(RecordTable::bounds))
-        .filter(bounds -> bounds.generation() >= least && bounds.exceed(floors))
+        .filter(bounds -> bounds.generation() >= least && bounds.exceed(ranges, floors))
         .mapToLong(RecordBounds::generation)
         .min();
   }
@@ -88,12 +89,12 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
     List<RecordRun> all = runs.all();
     var scan =
         new IndexScan(
-            all.stream().filter(run -> run.bounds().exceed(floors)).toList(),
+            all.stream().filter(run -> run.bounds().exceed(ranges, floors)).toList(),
             tables.stream().map(RecordTable::snapshot).toList(),
             ranges,
             from);
     List<Search.Probe<RecordRun>> others =
-        Search.Probe.of(all.stream().filter(run -> !run.bounds().exceed(floors)).toList());
+        Search.Probe.of(all.stream().filter(run -> !run.bounds().exceed(ranges, floors)).toList());
     compute(
         all,
         () -> scan.repeats(others),

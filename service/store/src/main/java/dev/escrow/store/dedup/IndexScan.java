@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * One step of a scan through some of a duplicate index's runs and tables, in the order of IDs. It
- * runs off the loop. A step ends at a <em>point</em>, the upper 32 bits of an ID, so the next one
+ * One step of a scan through some of a duplicate index's runs and tables, in the order of keys. It
+ * runs off the loop. A step ends at a <em>point</em>, the upper 32 bits of a key, so the next one
  * needs no state and is not disturbed by merges.
  */
 record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int ranges, long from) {
@@ -27,10 +27,6 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int 
   /** Reading one ID's page costs about as much as reading so many rows in order. */
   private static final int ROWS_PER_READ = 100;
 
-  IndexScan {
-    from = Math.max(from, Ranges.firstPoint(ranges));
-  }
-
   /** The ranges' records beyond the floors, until there are about so many. */
   Page recordsBeyond(Positions floors, int most) {
     List<RecordCursor> cursors = new ArrayList<>();
@@ -40,15 +36,13 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int 
     List<ChargeRecord> found = new ArrayList<>();
     long last = from;
     int read = 0;
-    long end = Ranges.endPoint(ranges);
-    while (rows.advance() && rows.high >>> Integer.SIZE < end) {
+    while (rows.advance()) {
       long point = rows.high >>> Integer.SIZE;
       if (point > last && (found.size() >= most || read >= Math.max(most, ROWS_PER_STEP))) {
         return new Page(found, point);
       }
       if (point >= from) {
-        if (rows.position > floors.of(rows.payer)
-            && Ranges.contain(ranges, new Key(rows.high, 0))) {
+        if (rows.position > floors.of(rows.payer) && Ranges.contain(ranges, rows.id())) {
           found.add(rows.toRecord());
         }
         last = point;
@@ -66,9 +60,9 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int 
     long[] selections = new long[sorted.size()];
     var repeated = new BitSet();
     for (int i = 0; i < highs.length; i++) {
-      Key id = sorted.get(i).id();
-      highs[i] = id.high();
-      selections[i] = Filter.selection(id.high(), (int) id.low());
+      Key key = RecordCursor.keyOf(sorted.get(i).id());
+      highs[i] = key.high();
+      selections[i] = Filter.selection(key.high(), (int) key.low());
       if (i > 0 && highs[i] == highs[i - 1]) {
         repeated.set(i - 1, i + 1);
       }
@@ -83,7 +77,8 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int 
         continue;
       }
       for (int i = 0; i < matches; i++) {
-        List<ChargeRecord> records = other.run().read(sorted.get(matching[i]).id());
+        List<ChargeRecord> records =
+            other.run().read(RecordCursor.keyOf(sorted.get(matching[i]).id()));
         if (records != null) {
           repeated.set(matching[i]);
           found.addAll(records);

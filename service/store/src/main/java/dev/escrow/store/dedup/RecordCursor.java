@@ -4,7 +4,10 @@ import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.store.lsm.KeyCursor;
 
-/** Walks a duplicate index's {@link ChargeRecord}s. An ID may have several, in any order. */
+/**
+ * Walks a duplicate index's {@link ChargeRecord}s in the order of their {@linkplain #keyOf keys}.
+ * An ID may have several, in any order.
+ */
 abstract class RecordCursor extends KeyCursor {
   /** The upper 32 bits of the ID's low half. */
   int middle;
@@ -16,6 +19,22 @@ abstract class RecordCursor extends KeyCursor {
   long tick;
   int payer;
   int kind;
+
+  /**
+   * The key under which an ID is stored. Filters and pages need keys that are spread evenly, and a
+   * slice's IDs differ little in their highest bits. So the halves of the upper word are swapped.
+   */
+  static Key keyOf(Key id) {
+    return new Key(swapHalves(id.high()), id.low());
+  }
+
+  static long swapHalves(long high) {
+    return Long.rotateLeft(high, Integer.SIZE);
+  }
+
+  Key id() {
+    return new Key(swapHalves(high), idLow());
+  }
 
   long idLow() {
     return (long) middle << Integer.SIZE | Integer.toUnsignedLong(low);
@@ -37,7 +56,7 @@ abstract class RecordCursor extends KeyCursor {
   ChargeRecord toRecord() {
     return new ChargeRecord(
         ChargeRecord.Kind.ALL.get(kind),
-        new Key(high, idLow()),
+        id(),
         new Key(accountHigh, accountLow),
         units,
         payer,

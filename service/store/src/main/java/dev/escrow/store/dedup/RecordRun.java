@@ -42,12 +42,14 @@ public final class RecordRun extends SortedFile {
     return bounds().generation();
   }
 
-  /** The ID's records, or null if it has none. It reads the disk, whatever the filter says. */
-  @Nullable List<ChargeRecord> read(Key id) {
+  /**
+   * The records under the key, or null if it has none. It reads the disk, whatever the filter says.
+   */
+  @Nullable List<ChargeRecord> read(Key key) {
     List<ChargeRecord> found = new ArrayList<>();
-    RecordCursor cursor = coding.reader(file(), List.of(pagesOf(id.high())));
-    while (cursor.advance() && Long.compareUnsigned(cursor.high, id.high()) <= 0) {
-      if (cursor.high == id.high() && cursor.idLow() == id.low()) {
+    RecordCursor cursor = coding.reader(file(), List.of(pagesOf(key.high())));
+    while (cursor.advance() && Long.compareUnsigned(cursor.high, key.high()) <= 0) {
+      if (cursor.high == key.high() && cursor.idLow() == key.low()) {
         found.add(cursor.toRecord());
       }
     }
@@ -67,6 +69,7 @@ public final class RecordRun extends SortedFile {
     return IndexRunProto.newBuilder()
         .setFile(file().name())
         .setGeneration(generation())
+        .setRanges(bounds().ranges())
         .setRows(bounds().rows())
         .addAllLast(bounds().last().toList())
         .setFirstTick(bounds().firstTick())
@@ -84,6 +87,7 @@ public final class RecordRun extends SortedFile {
     var bounds =
         new RecordBounds(
             proto.getGeneration(),
+            proto.getRanges(),
             rows,
             Positions.fromList(proto.getLastList()),
             proto.getFirstTick(),

@@ -41,6 +41,7 @@ public final class RecordTable {
   private int[] index = new int[2 * BLOCK_ROWS];
 
   private int size;
+  private int ranges;
   private long firstTick = Long.MAX_VALUE;
   private long lastTick;
 
@@ -58,7 +59,12 @@ public final class RecordTable {
 
   RecordBounds bounds() {
     return new RecordBounds(
-        generation, size, Positions.byPayer(payer -> lastByPayer[payer]), firstTick, lastTick);
+        generation,
+        ranges,
+        size,
+        Positions.byPayer(payer -> lastByPayer[payer]),
+        firstTick,
+        lastTick);
   }
 
   void add(ChargeRecord record) {
@@ -67,7 +73,7 @@ public final class RecordTable {
     }
     long[] words = blockOf(size);
     int at = wordOf(size);
-    words[at + ID_HIGH] = record.id().high();
+    words[at + ID_HIGH] = RecordCursor.swapHalves(record.id().high());
     words[at + ID_LOW] = record.id().low();
     words[at + ACCOUNT_HIGH] = record.account().high();
     words[at + ACCOUNT_LOW] = record.account().low();
@@ -76,6 +82,7 @@ public final class RecordTable {
     words[at + TICK] = record.tick();
     words[at + KIND_AND_PAYER] = (long) record.kind().ordinal() << Integer.SIZE | record.payer();
     lastByPayer[record.payer()] = Math.max(lastByPayer[record.payer()], record.position());
+    ranges |= 1 << ChargeRecord.rangeOf(record.id());
     firstTick = Math.min(firstTick, record.tick());
     lastTick = Math.max(lastTick, record.tick());
     if (2 * size == index.length) {
@@ -100,7 +107,7 @@ public final class RecordTable {
     return ((int) (low >>> Integer.SIZE) & -MAX_ROWS) | USED;
   }
 
-  /** Adds the records of these IDs to the list. */
+  /** Adds the records under these {@linkplain RecordCursor#keyOf keys} to the list. */
   void find(List<Key> ids, List<ChargeRecord> found) {
     int mask = index.length - 1;
     var cursor = new Rows(new long[0]);

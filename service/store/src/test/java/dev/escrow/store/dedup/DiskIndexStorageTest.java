@@ -125,6 +125,20 @@ class DiskIndexStorageTest {
   }
 
   @Test
+  void theFiltersOfOneSlicesRecordsRuleOutNearlyAllOfItsNewIds() {
+    List<Long> ids =
+        LongStream.range(0, 240_000).filter(id -> Ranges.contain(0b100, key(id))).boxed().toList();
+    charge(0, 0, 20_000, ids.iterator()::next);
+    find(index(), List.of(key(0)));
+    rig.settle();
+    long before = rig.usage().reads();
+
+    assertThat(find(index(), ids.subList(20_000, 30_000).stream().map(Rig::key).toList()))
+        .isEmpty();
+    assertThat(rig.usage().reads() - before).isLessThan(100);
+  }
+
+  @Test
   void cursorsOutliveANarrowingAndACrashButNotAWidening() {
     chargeNew(0, 10);
     index().setRanges(0b11);
