@@ -40,23 +40,51 @@ paths:
         - $ref: "#/components/parameters/Prefer"
       requestBody: {$ref: "#/components/requestBodies/Units"}
       responses:
-        "200":
-          description: The purchase counts, and is durable.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [units, replayed]
-                additionalProperties: false
-                properties:
-                  units: {type: integer}
-                  replayed: {type: boolean, description: An earlier attempt had already counted.}
+        "200": {$ref: "#/components/responses/Purchase"}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/IdReused"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: lookupPurchaseByKey
+      summary: Find what a purchase added.
+      description: >-
+        Takes the role `purchase` or `read`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/Purchase"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NoSuchPurchase"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/purchases/{id}:
+    get:
+      operationId: lookupPurchase
+      summary: The same, with the ID in the path.
+      description: >-
+        Takes the role `purchase` or `read`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/PathId"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/Purchase"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NoSuchPurchase"}
+        "410": {$ref: "#/components/responses/Expired"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -76,6 +104,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "402": {$ref: "#/components/responses/Insufficient"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Frozen"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/IdReused"}
@@ -108,13 +137,7 @@ paths:
       description: Takes the role `redeem` or `read`.
       parameters:
         - $ref: "#/components/parameters/Account"
-        - name: id
-          in: path
-          required: true
-          description: >-
-            Percent-encoded. A `+` is a plus. A bare `/`, `?` or `#` gets 400, since a proxy may have
-            altered the ID. Use the header instead if your IDs can contain a `/`, or be `.` or `..`.
-          schema: {$ref: "#/components/schemas/Id"}
+        - $ref: "#/components/parameters/PathId"
         - $ref: "#/components/parameters/Prefer"
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
@@ -123,6 +146,122 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/redemptions/{id}/refund:
+    put:
+      operationId: refund
+      summary: Give back units of a redemption or a capture.
+      description: >-
+        Takes the role `refund`. `units` is the total to have been refunded, so a repeat adds
+        nothing. Allow it two seconds.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/PathId"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody: {$ref: "#/components/requestBodies/Units"}
+      responses:
+        "200": {$ref: "#/components/responses/Refund"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/ExceedsCharge"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/withdrawals:
+    post:
+      operationId: withdraw
+      summary: Take units out of an account, all or nothing.
+      description: >-
+        Takes the role `withdraw`. It is decided and refused like a redemption, and has IDs of its
+        own. It ignores a freeze, and cannot be refunded.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody: {$ref: "#/components/requestBodies/Units"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "402": {$ref: "#/components/responses/Insufficient"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "422": {$ref: "#/components/responses/IdReused"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: lookupWithdrawalByKey
+      summary: Find what a withdrawal took.
+      description: >-
+        Takes the role `withdraw` or `read`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/withdrawals/{id}:
+    get:
+      operationId: lookupWithdrawal
+      summary: The same, with the ID in the path.
+      description: >-
+        Takes the role `withdraw` or `read`.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/PathId"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/freeze:
+    put:
+      operationId: freeze
+      summary: Have every site in reach refuse the account's new redemptions and holds.
+      description: >-
+        Takes the role `withdraw`, and no body. Repeat it until it is complete, and after adding a site.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+      responses:
+        "200": {$ref: "#/components/responses/Freeze"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    delete:
+      operationId: unfreeze
+      summary: End a freeze at every site in reach.
+      description: >-
+        Takes the role `withdraw`, and no body. Repeat it until it is complete.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+      responses:
+        "200": {$ref: "#/components/responses/Freeze"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -155,6 +294,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "402": {$ref: "#/components/responses/Insufficient"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Frozen"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/IdReused"}
@@ -289,6 +429,8 @@ paths:
                       remaining: {type: integer}
                       reserved: {type: integer, description: The part of `held` that is in open holds.}
                       available: {type: integer, description: "`remaining` less `reserved`."}
+                      refunded: {type: integer, description: The part of `purchased` that refunds have added.}
+                      withdrawn: {type: integer, description: The part of `redeemed` that withdrawals have taken.}
                       unchecked:
                         type: integer
                         description: >-
@@ -307,10 +449,11 @@ paths:
                           reply: all but this one, if the account's steward is out of reach. It is
                           also false behind a backlog, when the totals are given with `unchecked`.
                   - type: object
-                    required: [site, held, reserved]
+                    required: [site, held, reserved, frozen]
                     additionalProperties: false
                     properties:
                       site: {type: string}
+                      frozen: {type: boolean, description: This site refuses the account's new redemptions and holds.}
                       held: {type: integer}
                       reserved: {type: integer, description: The part of `held` that is in open holds.}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -799,6 +942,14 @@ components:
       required: true
       description: The hold's `Idempotency-Key`, percent-encoded. Avoid IDs with a `/`, and the IDs `.` and `..`, which proxies and URL libraries may alter.
       schema: {$ref: "#/components/schemas/Id"}
+    PathId:
+      name: id
+      in: path
+      required: true
+      description: >-
+        Percent-encoded. A `+` is a plus. A bare `/`, `?` or `#` gets 400, since a proxy may have
+        altered the ID. In a lookup, use the header instead if your IDs can contain a `/`, or be `.` or `..`.
+      schema: {$ref: "#/components/schemas/Id"}
     PurchaseId:
       name: id
       in: path
@@ -917,7 +1068,7 @@ components:
         code:
           type: string
           enum: [insufficient, cut_off, unavailable, overloaded, id_reused, expired, not_found,
-                 invalid, unauthenticated, forbidden, too_large, closed, exceeds]
+                 invalid, unauthenticated, forbidden, too_large, closed, exceeds, frozen]
         detail: {type: string}
         state: {type: string, enum: [captured, released, timed_out], description: "Only with `closed`: how the hold was closed."}
         within_s: {type: integer, description: "Only with a lookup's `not_found`: how many seconds back the answer holds for a caller's own ID."}
@@ -925,7 +1076,7 @@ components:
 
   responses:
     Receipt:
-      description: The redemption counts, and is durable on a majority of its site's nodes.
+      description: The redemption or withdrawal counts, and is durable on a majority of its site's nodes.
       content:
         application/json:
           schema:
@@ -963,6 +1114,49 @@ components:
               state: {type: string, enum: [open, captured, released, timed_out]}
               captured: {type: integer, description: "How many were redeemed, which is 0 unless it is captured."}
               replayed: {type: boolean, description: An earlier attempt had already counted.}
+    Purchase:
+      description: The purchase counts, and is durable.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [units, replayed]
+            additionalProperties: false
+            properties:
+              units: {type: integer}
+              replayed: {type: boolean, description: An earlier attempt had already counted.}
+    Refund:
+      description: The refund counts.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [units, complete, replayed]
+            additionalProperties: false
+            properties:
+              units: {type: integer, description: The highest total that is known to have been refunded.}
+              complete: {type: boolean, description: Every site has applied it. The rest do so once they are in reach.}
+              replayed: {type: boolean, description: The total did not rise.}
+    Freeze:
+      description: Where the call has taken effect.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [sites, complete]
+            additionalProperties: false
+            properties:
+              sites: {type: array, items: {type: string}}
+              complete: {type: boolean, description: Those are all of the sites.}
+    Frozen:
+      description: "`frozen`: the account takes no new redemptions or holds."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    ExceedsCharge:
+      description: "`exceeds`: the ID was charged fewer units."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    NoSuchPurchase:
+      description: "`not_found`: no purchase has been credited under this ID, or it was before the retention period. An attempt that is on its way may still be credited."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     PurchaseState:
       description: What the account's steward knows of the ID.
       content:
@@ -1046,7 +1240,7 @@ components:
       description: "`exceeds`: the hold has fewer units. Or `id_reused`: the ID was captured or redeemed with other units."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Expired:
-      description: "`expired`: the minted ID is older than the retention period, or it or the hold's path names a fenced site; or an operator has blocked the purchase."
+      description: "`expired`: the minted ID is older than the retention period, or it or the hold's path names a fenced site; or an operator has blocked the purchase; or no site can refund the charge any more."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     TooLarge:
       description: "`too_large`: over 4 KiB of body or request line, or 8 KiB of headers."

@@ -31,6 +31,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Holds need no message of their own](holds.md) | Stands |
 | [The feed is one more spool](feed.md) | Stands |
 | [Freed units are announced before anything shows them](announcing-freed-units.md) | Stands |
+| [A refund is applied by every payer, and merges with voids by maximum](refunds.md) | Stands |
+| [A withdrawal is a redemption, and a freeze takes two rounds](withdrawals-and-freezes.md) | Stands |
 | [Gathering rights within 500 ms](gathering-rights.md) | Stands |
 | [Refusing the loser of a race](racers.md) | Partly superseded by [cumulative-totals](cumulative-totals.md) and [read-barriers](read-barriers.md) |
 | [A grant is a plain transfer, but an ID should rarely get two](duplicate-grants.md) | Stands |

@@ -50,7 +50,13 @@ public record Call(
     CAPTURE(Trait.WRITES, Trait.ID, Trait.SITE, Trait.UNITS),
     RELEASE(Trait.WRITES, Trait.ID, Trait.SITE),
     EXTEND(Trait.WRITES, Trait.ID, Trait.SITE, Trait.TIMEOUT),
-    GET_HOLD(Trait.ID, Trait.SITE);
+    GET_HOLD(Trait.ID, Trait.SITE),
+    REFUND(Trait.WRITES, Trait.ID, Trait.UNITS),
+    WITHDRAW(Trait.WRITES, Trait.ID, Trait.UNITS),
+    LOOKUP_WITHDRAWAL(Trait.ID),
+    FREEZE(Trait.WRITES),
+    UNFREEZE(Trait.WRITES),
+    LOOKUP_PURCHASE(Trait.ID);
 
     /** A bit for each. */
     private final int traits;
@@ -129,6 +135,33 @@ public record Call(
 
   public static Call getHold(String account, String site, String id) {
     return new Call(Kind.GET_HOLD, account, id, 0, false, false, site, 0);
+  }
+
+  /** Gives back units of a redemption, until so many have been in all. */
+  public static Call refund(String account, String id, long totalUnits) {
+    return new Call(Kind.REFUND, account, id, totalUnits);
+  }
+
+  /** Takes units out of an account, all or nothing, even if it is frozen. */
+  public static Call withdraw(String account, String id, long units) {
+    return new Call(Kind.WITHDRAW, account, id, units);
+  }
+
+  public static Call lookupWithdrawal(String account, String id) {
+    return new Call(Kind.LOOKUP_WITHDRAWAL, account, id, 0);
+  }
+
+  public static Call lookupPurchase(String account, String id) {
+    return new Call(Kind.LOOKUP_PURCHASE, account, id, 0);
+  }
+
+  /** Has every site in reach refuse the account's new redemptions and holds. */
+  public static Call freeze(String account) {
+    return new Call(Kind.FREEZE, account, "", 0);
+  }
+
+  public static Call unfreeze(String account) {
+    return new Call(Kind.UNFREEZE, account, "", 0);
   }
 
   /**

@@ -63,6 +63,12 @@ public final class CallBatches {
             case KIND_EXTEND ->
                 Call.extend(account, message.getSite(), message.getId(), message.getHoldSeconds());
             case KIND_GET_HOLD -> Call.getHold(account, message.getSite(), message.getId());
+            case KIND_REFUND -> Call.refund(account, message.getId(), message.getUnits());
+            case KIND_WITHDRAW -> Call.withdraw(account, message.getId(), message.getUnits());
+            case KIND_LOOKUP_WITHDRAWAL -> Call.lookupWithdrawal(account, message.getId());
+            case KIND_FREEZE -> Call.freeze(account);
+            case KIND_UNFREEZE -> Call.unfreeze(account);
+            case KIND_LOOKUP_PURCHASE -> Call.lookupPurchase(account, message.getId());
             case UNRECOGNIZED -> null;
           };
       if (call == null) {
@@ -95,6 +101,12 @@ public final class CallBatches {
       case RELEASE -> TaggedCall.Kind.KIND_RELEASE;
       case EXTEND -> TaggedCall.Kind.KIND_EXTEND;
       case GET_HOLD -> TaggedCall.Kind.KIND_GET_HOLD;
+      case REFUND -> TaggedCall.Kind.KIND_REFUND;
+      case WITHDRAW -> TaggedCall.Kind.KIND_WITHDRAW;
+      case LOOKUP_WITHDRAWAL -> TaggedCall.Kind.KIND_LOOKUP_WITHDRAWAL;
+      case FREEZE -> TaggedCall.Kind.KIND_FREEZE;
+      case UNFREEZE -> TaggedCall.Kind.KIND_UNFREEZE;
+      case LOOKUP_PURCHASE -> TaggedCall.Kind.KIND_LOOKUP_PURCHASE;
     };
   }
 }

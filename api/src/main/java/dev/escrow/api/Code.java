@@ -16,7 +16,8 @@ public enum Code {
   FORBIDDEN(403),
   TOO_LARGE(413),
   CLOSED(409),
-  EXCEEDS(422);
+  EXCEEDS(422),
+  FROZEN(409);
 
   private static final Code[] ALL = values();
 

@@ -1,16 +1,19 @@
 package dev.escrow.api;
 
 import dev.escrow.api.v1.Balance;
+import dev.escrow.api.v1.FreezeReceipt;
 import dev.escrow.api.v1.LocalBalance;
 import dev.escrow.api.v1.LookupRequest;
 import dev.escrow.api.v1.PurchaseRequest;
 import dev.escrow.api.v1.Receipt;
 import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.api.v1.RefundReceipt;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 
 /** Single calls and replies, to and from their gRPC form. */
@@ -46,6 +49,21 @@ public final class Messages {
         .build();
   }
 
+  public static RefundReceipt toMessage(Reply.Refund refund) {
+    return RefundReceipt.newBuilder()
+        .setUnits(refund.units())
+        .setComplete(refund.complete())
+        .setReplayed(refund.replayed())
+        .build();
+  }
+
+  public static FreezeReceipt toMessage(Reply.Freeze freeze) {
+    return FreezeReceipt.newBuilder()
+        .addAllSites(freeze.sites())
+        .setComplete(freeze.complete())
+        .build();
+  }
+
   public static Balance toMessage(Reply.Balance balance) {
     return Balance.newBuilder()
         .setPurchased(balance.purchased())
@@ -53,6 +71,8 @@ public final class Messages {
         .setRemaining(balance.remaining())
         .setReserved(balance.reserved())
         .setAvailable(balance.available())
+        .setRefunded(balance.refunded())
+        .setWithdrawn(balance.withdrawn())
         .putAllHeld(balance.held())
         .setComplete(true)
         .build();
@@ -70,6 +90,8 @@ public final class Messages {
                     .setRemaining(totals.remaining())
                     .setReserved(totals.reserved())
                     .setAvailable(totals.available())
+                    .setRefunded(totals.refunded())
+                    .setWithdrawn(totals.withdrawn())
                     .setUnchecked(totals.unchecked()));
     return message.build();
   }
@@ -78,6 +100,7 @@ public final class Messages {
     return LocalBalance.newBuilder()
         .setSite(balance.site())
         .setHeld(balance.held())
+        .setFrozen(balance.frozen())
         .setReserved(balance.reserved())
         .build();
   }
@@ -86,7 +109,7 @@ public final class Messages {
   public static StatusRuntimeException toError(Reply.Problem problem) {
     Status status =
         switch (problem.code()) {
-          case INSUFFICIENT, CUT_OFF, EXPIRED, CLOSED -> Status.FAILED_PRECONDITION;
+          case INSUFFICIENT, CUT_OFF, EXPIRED, CLOSED, FROZEN -> Status.FAILED_PRECONDITION;
           case EXCEEDS -> Status.OUT_OF_RANGE;
           case ID_REUSED -> Status.ALREADY_EXISTS;
           case NOT_FOUND -> Status.NOT_FOUND;
@@ -108,6 +131,14 @@ public final class Messages {
     return new Reply.Yes(receipt.getUnits(), receipt.getSite(), receipt.getReplayed());
   }
 
+  static Reply toReply(RefundReceipt receipt) {
+    return new Reply.Refund(receipt.getUnits(), receipt.getComplete(), receipt.getReplayed());
+  }
+
+  static Reply toReply(FreezeReceipt receipt) {
+    return new Reply.Freeze(List.copyOf(receipt.getSitesList()), receipt.getComplete());
+  }
+
   static Reply toReply(Balance balance) {
     var held = Collections.unmodifiableMap(new LinkedHashMap<>(balance.getHeldMap()));
     if (balance.hasUnchecked()) {
@@ -116,17 +147,25 @@ public final class Messages {
               balance.getPurchased(),
               balance.getRedeemed(),
               balance.getUnchecked(),
-              balance.getReserved());
+              balance.getReserved(),
+              balance.getRefunded(),
+              balance.getWithdrawn());
       return new Reply.PartialBalance(held, Optional.of(totals));
     }
     return balance.getComplete()
         ? new Reply.Balance(
-            balance.getPurchased(), balance.getRedeemed(), held, balance.getReserved())
+            balance.getPurchased(),
+            balance.getRedeemed(),
+            held,
+            balance.getReserved(),
+            balance.getRefunded(),
+            balance.getWithdrawn())
         : new Reply.PartialBalance(held);
   }
 
   static Reply.LocalBalance toReply(LocalBalance balance) {
-    return new Reply.LocalBalance(balance.getSite(), balance.getHeld(), balance.getReserved());
+    return new Reply.LocalBalance(
+        balance.getSite(), balance.getHeld(), balance.getReserved(), balance.getFrozen());
   }
 
   /** What a failed call or stream means. An error that no node chose decides nothing. */

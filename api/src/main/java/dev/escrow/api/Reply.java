@@ -1,5 +1,6 @@
 package dev.escrow.api;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link Call} gets back. */
 public sealed interface Reply {
   /**
-   * A purchase or redemption that counts, or a lookup that found one.
+   * A purchase, redemption or withdrawal that counts, or a lookup that found one.
    *
    * @param site the site that decided it
    * @param replayed whether an earlier attempt had already counted
@@ -26,6 +27,23 @@ public sealed interface Reply {
       implements Reply {}
 
   /**
+   * A refund that counts.
+   *
+   * @param units the highest total that is known to have been refunded of the redemption
+   * @param complete whether every site has applied it. The rest do so once they are in reach
+   * @param replayed whether the total did not rise
+   */
+  record Refund(long units, boolean complete, boolean replayed) implements Reply {}
+
+  /**
+   * The answer to a freeze, or to its end.
+   *
+   * @param sites those that have applied it
+   * @param complete whether those are all. If not, repeat the call
+   */
+  record Freeze(List<String> sites, boolean complete) implements Reply {}
+
+  /**
    * A refusal, or an attempt that decided nothing. The detail is for people.
    *
    * @param state how the hold was closed, if the code is {@link Code#CLOSED}
@@ -36,6 +54,12 @@ public sealed interface Reply {
         new Problem(
             Code.NOT_FOUND,
             "that site has no hold with this ID, or it closed before the retention period");
+
+    /** Unlike a redemption's {@code not_found}, it does not stop an attempt that is on its way. */
+    public static final Problem NO_SUCH_PURCHASE =
+        new Problem(
+            Code.NOT_FOUND,
+            "no purchase has been credited under this ID, or it was before the retention period");
 
     /** Unlike other {@code invalid}s it is the ledger's, which replays an ID that has counted. */
     public static final Problem ACCOUNT_FULL =
@@ -50,11 +74,19 @@ public sealed interface Reply {
    * An account across all sites, each of which has been asked.
    *
    * @param reserved the part of {@code held} that is in open holds
+   * @param refunded the part of {@code purchased} that refunds have added
+   * @param withdrawn the part of {@code redeemed} that withdrawals have taken
    */
-  record Balance(long purchased, long redeemed, Map<String, Long> held, long reserved)
+  record Balance(
+      long purchased,
+      long redeemed,
+      Map<String, Long> held,
+      long reserved,
+      long refunded,
+      long withdrawn)
       implements Reply {
     public Balance(long purchased, long redeemed, Map<String, Long> held) {
-      this(purchased, redeemed, held, 0);
+      this(purchased, redeemed, held, 0, 0, 0);
     }
 
     public long remaining() {
@@ -86,9 +118,10 @@ public sealed interface Reply {
    *
    * @param unchecked at most how many of the redeemed units may yet come back as duplicates
    */
-  record UncheckedTotals(long purchased, long redeemed, long unchecked, long reserved) {
+  record UncheckedTotals(
+      long purchased, long redeemed, long unchecked, long reserved, long refunded, long withdrawn) {
     public UncheckedTotals(long purchased, long redeemed, long unchecked) {
-      this(purchased, redeemed, unchecked, 0);
+      this(purchased, redeemed, unchecked, 0, 0, 0);
     }
 
     public long remaining() {
@@ -104,10 +137,11 @@ public sealed interface Reply {
    * The rights that one site holds.
    *
    * @param reserved the part of {@code held} that is in open holds
+   * @param frozen whether that site refuses the account's new redemptions and holds
    */
-  record LocalBalance(String site, long held, long reserved) implements Reply {
+  record LocalBalance(String site, long held, long reserved, boolean frozen) implements Reply {
     public LocalBalance(String site, long held) {
-      this(site, held, 0);
+      this(site, held, 0, false);
     }
   }
 }

@@ -124,6 +124,10 @@ public final class ReplyBatches {
       message.setReceipt(Messages.toMessage(yes));
     } else if (reply instanceof Reply.Hold hold) {
       message.setHold(HoldMessages.toMessage(hold));
+    } else if (reply instanceof Reply.Refund refund) {
+      message.setRefund(Messages.toMessage(refund));
+    } else if (reply instanceof Reply.Freeze freeze) {
+      message.setFreeze(Messages.toMessage(freeze));
     } else if (reply instanceof Reply.Balance balance) {
       message.setBalance(Messages.toMessage(balance));
     } else if (reply instanceof Reply.PartialBalance partial) {
@@ -143,6 +147,8 @@ public final class ReplyBatches {
               message.getProblem().getDetail(),
               HoldState.ofText(message.getProblem().getHoldState()));
       case HOLD -> HoldMessages.toReply(message.getHold());
+      case REFUND -> Messages.toReply(message.getRefund());
+      case FREEZE -> Messages.toReply(message.getFreeze());
       case BALANCE -> Messages.toReply(message.getBalance());
       case LOCAL_BALANCE -> Messages.toReply(message.getLocalBalance());
       case OUTCOME_NOT_SET ->

@@ -31,7 +31,13 @@ class BatchesTest {
             Call.capture("acme", "iad", "job-1", 30),
             Call.release("acme", "iad", "job-1"),
             Call.extend("acme", "iad", "job-1", Call.MAX_HOLD_SECONDS),
-            Call.getHold("acme", "iad", "job-1"))) {
+            Call.getHold("acme", "iad", "job-1"),
+            Call.refund("acme", "job-1", 2),
+            Call.withdraw("acme", "out-1", 2),
+            Call.lookupWithdrawal("acme", "out-1"),
+            Call.lookupPurchase("acme", "order-1"),
+            Call.freeze("acme"),
+            Call.unfreeze("acme"))) {
       assertThat(read(batchOf(call, 5_000))).containsExactly(new Read(call, NOW_NANOS + 5_000));
     }
   }
@@ -57,29 +63,23 @@ class BatchesTest {
 
   @Test
   void everyKindOfReplySurvivesTheTrip() throws Exception {
-    Map<Long, Reply> replies =
-        Map.of(
-            0L,
+    List<Reply> kinds =
+        List.of(
             new Reply.Yes(3, "iad", false),
-            1L,
             new Reply.Yes(3, "iad", true),
-            2L,
             new Reply.Yes(3, "fra", false),
-            3L,
             new Reply.Problem(Code.CUT_OFF, "fra is out of reach"),
-            4L,
-            new Reply.Balance(10, 3, Map.of("iad", 7L), 4),
-            5L,
-            new Reply.LocalBalance("iad", 7, 4),
-            6L,
+            new Reply.Balance(10, 3, Map.of("iad", 7L), 4, 2, 1),
+            new Reply.LocalBalance("iad", 7, 4, true),
             new Reply.PartialBalance(Map.of("iad", 7L)),
-            7L,
             new Reply.PartialBalance(
-                Map.of("iad", 7L), Optional.of(new Reply.UncheckedTotals(10, 3, 2, 4))),
-            8L,
+                Map.of("iad", 7L), Optional.of(new Reply.UncheckedTotals(10, 3, 2, 4, 5, 1))),
+            new Reply.Refund(4, true, false),
+            new Reply.Freeze(List.of("iad", "fra"), false),
             new Reply.Hold("fra", 50, HoldState.CAPTURED, 30, true),
-            9L,
             new Reply.Problem(Code.CLOSED, "too late", HoldState.TIMED_OUT));
+    Map<Long, Reply> replies = new HashMap<>();
+    kinds.forEach(reply -> replies.put((long) replies.size(), reply));
     var writer = new ReplyBatches.Writer("iad", 2);
     replies.forEach(writer::add);
 

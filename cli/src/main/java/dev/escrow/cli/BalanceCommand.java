@@ -42,13 +42,14 @@ final class BalanceCommand implements Callable<Integer> {
       switch (reply) {
         case Reply.Balance balance -> output.print(json, describe(balance));
         case Reply.PartialBalance partial -> output.print(json, describe(partial));
-        case Reply.LocalBalance(String site, long held, long reserved) ->
+        case Reply.LocalBalance(String site, long held, long reserved, boolean frozen) ->
             output.print(
                 json,
                 "%s: %d held at %s".formatted(account, held, site)
-                    + inHolds(reserved, held - reserved));
+                    + inHolds(reserved, held - reserved)
+                    + (frozen ? "; frozen" : ""));
         case Reply.Problem problem -> output.printProblem(json, Output.toText(problem));
-        case Reply.Yes _, Reply.Hold _ ->
+        case Reply.Yes _, Reply.Hold _, Reply.Refund _, Reply.Freeze _ ->
             throw new IllegalStateException("a balance was answered " + reply);
       }
       return Exit.of(reply);
@@ -58,6 +59,7 @@ final class BalanceCommand implements Callable<Integer> {
   private String describe(Reply.Balance balance) {
     return "%s: %d remaining (%d purchased, %d redeemed)"
             .formatted(account, balance.remaining(), balance.purchased(), balance.redeemed())
+        + corrections(balance.refunded(), balance.withdrawn())
         + inHolds(balance.reserved(), balance.available())
         + rows(balance.held());
   }
@@ -72,12 +74,18 @@ final class BalanceCommand implements Callable<Integer> {
                   totals.purchased(),
                   totals.redeemed(),
                   totals.unchecked())
+          + corrections(totals.refunded(), totals.withdrawn())
           + inHolds(totals.reserved(), totals.available())
           + rows(partial.held());
     }
     return account
         + ": the totals are not known while a site is out of reach; these sites' rights are"
         + rows(partial.held());
+  }
+
+  private static String corrections(long refunded, long withdrawn) {
+    return (refunded == 0 ? "" : "; purchased includes %d refunded".formatted(refunded))
+        + (withdrawn == 0 ? "" : "; redeemed includes %d withdrawn".formatted(withdrawn));
   }
 
   private static String inHolds(long reserved, long available) {

@@ -21,9 +21,10 @@ final class Output {
   /** The members are those of the HTTP API's bodies. */
   static ObjectNode toJson(Reply reply) {
     return switch (reply) {
-      case Reply.Yes yes -> JSON.valueToTree(yes);
+      case Reply.Yes _, Reply.Refund _, Reply.Freeze _, Reply.LocalBalance _ ->
+          JSON.valueToTree(reply);
       case Reply.Hold hold -> JSON.<ObjectNode>valueToTree(hold).put("state", hold.state().text());
-      case Reply.LocalBalance local -> JSON.valueToTree(local);
+
       case Reply.Balance balance ->
           JSON.<ObjectNode>valueToTree(balance)
               .put("remaining", balance.remaining())

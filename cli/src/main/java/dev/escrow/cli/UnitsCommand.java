@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** What {@code buy} and {@code redeem} share. */
+/** What {@code buy}, {@code redeem} and {@code withdraw} share. */
 @Command(
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
@@ -45,11 +45,15 @@ abstract class UnitsCommand implements Callable<Integer> {
     this.pastTense = pastTense;
   }
 
+  Reply send(EscrowClient client, String sentId, long sentUnits) {
+    return client.call(new Call(kind, account, sentId, sentUnits).awaitingDecision());
+  }
+
   @Override
   public Integer call() throws IOException {
     try (EscrowClient client = cluster.connect(cluster.site())) {
       String sentId = id == null ? client.newId() : id;
-      Reply reply = client.call(new Call(kind, account, sentId, units).awaitingDecision());
+      Reply reply = send(client, sentId, units);
       ObjectNode json = Output.toJson(reply).put("account", account).put("id", sentId);
       if (reply instanceof Reply.Yes yes) {
         output.print(

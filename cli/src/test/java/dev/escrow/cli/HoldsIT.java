@@ -217,34 +217,33 @@ class HoldsIT {
     String account = demo.accountWith(100);
     String job = account + " job-1 ";
 
-    assertThat(run(Exit.YES, "hold " + account + " 50 --id job-1 --site fra").out())
+    assertThat(demo.command(Exit.YES, "hold " + account + " 50 --id job-1 --site fra").out())
         .contains("holding 50 for " + account + " at fra");
-    assertThat(run(Exit.YES, "balance " + account).out())
+    assertThat(demo.command(Exit.YES, "balance " + account).out())
         .contains("50 reserved by holds, 50 available");
-    run(Exit.YES, "extend " + job + "--for 7200 --site fra");
-    assertThat(run(Exit.YES, "capture " + job + "30 --site fra").out())
+    demo.command(Exit.YES, "extend " + job + "--for 7200 --site fra");
+    assertThat(demo.command(Exit.YES, "capture " + job + "30 --site fra").out())
         .contains("captured 30 of 50");
-    assertThat(run(Exit.NO, "release " + job + "--site fra --json").json().path("state").asText())
+    assertThat(
+            demo.command(Exit.NO, "release " + job + "--site fra --json")
+                .json()
+                .path("state")
+                .asText())
         .isEqualTo("captured");
-    assertThat(run(Exit.BAD_INPUT, "hold " + account + " 5 --for 0").err()).contains("timeout");
+    assertThat(demo.command(Exit.BAD_INPUT, "hold " + account + " 5 --for 0").err())
+        .contains("timeout");
 
     String minted =
-        run(Exit.YES, "hold " + account + " 70 --site sin --json").json().path("id").asText();
-    run(Exit.YES, "release " + account + " " + minted);
+        demo.command(Exit.YES, "hold " + account + " 70 --site sin --json")
+            .json()
+            .path("id")
+            .asText();
+    demo.command(Exit.YES, "release " + account + " " + minted);
     assertThat(
-            run(Exit.YES, "show-hold " + account + " " + minted + " --json")
+            demo.command(Exit.YES, "show-hold " + account + " " + minted + " --json")
                 .json()
                 .path("state")
                 .asText())
         .isEqualTo("released");
-  }
-
-  private Run run(int exit, String line) throws Exception {
-    Run run =
-        Run.escrow(
-            Stream.concat(Stream.of(line.split(" ", -1)), Stream.of("--dir=" + demo.folder))
-                .toArray());
-    assertThat(run.exit()).as("%s", run).isEqualTo(exit);
-    return run;
   }
 }

@@ -56,6 +56,10 @@ record Http(URI node, String token) {
     return untilDecided(request("POST", path, "Idempotency-Key: " + id + "\r\n", body));
   }
 
+  Response put(String path, String body) throws IOException, InterruptedException {
+    return untilDecided(request("PUT", path, "", body));
+  }
+
   Response get(String path) throws IOException, InterruptedException {
     return untilDecided(request("GET", path, "", ""));
   }

@@ -99,7 +99,8 @@ class HttpIT {
         () -> {
           JsonNode held = fra.get("/v1/accounts/" + account).json().path("held").path("sin");
           JsonNode local = sin.get("/v1/accounts/" + account + "?view=local").json();
-          return local.equals(json("{'site': 'sin', 'reserved': 0, 'held': " + held + "}"));
+          return local.equals(
+              json("{'site': 'sin', 'reserved': 0, 'frozen': false, 'held': " + held + "}"));
         });
   }
 

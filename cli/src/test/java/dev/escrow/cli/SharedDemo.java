@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -186,5 +187,14 @@ final class SharedDemo implements AutoCloseable {
         throw new AssertionError("the demo did not start", e);
       }
     }
+  }
+
+  /** Runs a command against this demo, and asserts its exit code. */
+  Run command(int exit, String line) throws Exception {
+    Run run =
+        Run.escrow(
+            Stream.concat(Stream.of(line.split(" ", -1)), Stream.of("--dir=" + folder)).toArray());
+    assertThat(run.exit()).as("%s", run).isEqualTo(exit);
+    return run;
   }
 }

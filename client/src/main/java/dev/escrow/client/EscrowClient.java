@@ -155,6 +155,42 @@ public final class EscrowClient implements AutoCloseable {
     return call(Call.getHold(account, site, id));
   }
 
+  /**
+   * Gives back units of a redemption or a capture, and gives a {@link Reply.Refund}. Allow it two
+   * seconds.
+   *
+   * @param totalUnits all that is to have been refunded of it, so that a repeat adds nothing
+   */
+  public Reply refund(String account, String id, long totalUnits) {
+    return call(Call.refund(account, id, totalUnits));
+  }
+
+  /** Takes units out of an account, all or nothing, even if it is frozen. */
+  public Reply withdraw(String account, String id, long units) {
+    return call(Call.withdraw(account, id, units));
+  }
+
+  public Reply lookupWithdrawal(String account, String id) {
+    return call(Call.lookupWithdrawal(account, id));
+  }
+
+  public Reply lookupPurchase(String account, String id) {
+    return call(Call.lookupPurchase(account, id));
+  }
+
+  /**
+   * Has every site in reach refuse the account's new redemptions and holds, and gives a {@link
+   * Reply.Freeze}. Repeat it until that is complete.
+   */
+  public Reply freeze(String account) {
+    return call(Call.freeze(account));
+  }
+
+  /** Ends a freeze in the same way. */
+  public Reply unfreeze(String account) {
+    return call(Call.unfreeze(account));
+  }
+
   private static long wholeSeconds(Duration duration) {
     return Duration.ofNanos(nanosOf(duration)).plusSeconds(1).minusNanos(1).toSeconds();
   }

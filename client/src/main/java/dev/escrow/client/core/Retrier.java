@@ -37,6 +37,10 @@ public final class Retrier {
   /** Most reads cross the wide area. */
   private static final long FIRST_READ_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** These can take two round trips to the farthest site. */
+  private static final Set<Call.Kind> FOR_EVERY_SITE =
+      EnumSet.of(Call.Kind.REFUND, Call.Kind.FREEZE, Call.Kind.UNFREEZE);
+
   private static final long MAX_ATTEMPT_NANOS = MILLISECONDS.toNanos(2000);
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(1000);
@@ -109,6 +113,9 @@ public final class Retrier {
   }
 
   private long firstAttemptNanos(Call call) {
+    if (FOR_EVERY_SITE.contains(call.kind())) {
+      return 2 * FIRST_READ_NANOS;
+    }
     if (!call.writes()) {
       return FIRST_READ_NANOS;
     }

@@ -45,8 +45,8 @@ final class Unresolved {
   }
 
   private static long hashOf(Call call) {
-    // A capture is no retry of the hold whose ID it has.
-    return mix(mix(call.namesSite() ? 1 : 0, call.account()), call.id());
+    // A capture or a refund is no retry of the call whose ID it has.
+    return mix(mix(call.kind().name().hashCode(), call.account()), call.id());
   }
 
   /** Multiplying by the golden ratio spreads similar IDs over the high bits (Fibonacci hashing). */

@@ -6,6 +6,7 @@ import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.channel.MessageCodec;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.ids.MintedRefunds;
 import dev.escrow.ledger.ids.OwnIds;
 import dev.escrow.ledger.ids.PurchaseIds;
 import dev.escrow.ledger.model.Charge;
@@ -45,8 +46,11 @@ public final class EntryIds {
     RequestId id = request.id();
     if (id != null) {
       of(IdKind.of(request, id)).add(id.key());
-      if (request instanceof Request.Lookup && id.minted()) {
+      if (id.minted() && (request instanceof Request.Lookup || request instanceof Request.Refund)) {
         holds.add(RequestId.holdKeyOf(id.key()));
+      }
+      if (id.minted() && request instanceof Request.Refund) {
+        minted.add(MintedRefunds.totalKey(id.key()));
       }
 
     } else if (request instanceof Request.HoldCall call) {
@@ -76,7 +80,9 @@ public final class EntryIds {
 
   private void add(Message message) {
     if (message instanceof Message.VoidCharge order) {
-      own.add(OwnIds.returnedKey(order.charge()));
+      own.add(OwnIds.noteKey(order.charge()));
+    } else if (message instanceof Message.RefundCharge order) {
+      own.add(order.id());
     } else if (message instanceof Message.Replay replay) {
       own.add(replay.charge().id());
     } else if (message instanceof Message.Poll poll && poll.id() != null) {
@@ -87,7 +93,7 @@ public final class EntryIds {
 
   /** A steward's own duplicates and asks are answered in the entry that reports their matches. */
   private void add(IndexReport report) {
-    report.matches().forEach(match -> own.add(OwnIds.returnedKey(match.later())));
+    report.matches().forEach(match -> own.add(OwnIds.noteKey(match.later())));
     report.askMatches().forEach(match -> own.add(match.charge().id()));
   }
 
@@ -129,7 +135,7 @@ public final class EntryIds {
       Charge charge = found.get(id);
       if (charge != null && kind == IdKind.OWN) {
         further.addAll(OwnIds.keysFollowing(id));
-        further.add(OwnIds.returnedKey(id, charge.position()));
+        further.add(OwnIds.noteKey(id, charge));
       } else if (charge != null) {
         further.addAll(PurchaseIds.keysFollowing(id));
       }

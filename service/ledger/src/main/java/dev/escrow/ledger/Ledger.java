@@ -4,6 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.ledger.billing.Freezes;
+import dev.escrow.ledger.billing.RefundPayer;
+import dev.escrow.ledger.billing.Refunds;
 import dev.escrow.ledger.channel.AccountAliases;
 import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.channel.Streams;
@@ -136,6 +139,9 @@ public final class Ledger {
   private final Headroom headroom;
   private final IndexPort indexPort;
   private final Holds holds;
+  private final RefundPayer refundPayer;
+  private final Refunds refunds;
+  private final Freezes freezes;
   final UnheardCloses unheardCloses;
   final RequestRouter requests;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
@@ -265,6 +271,9 @@ public final class Ledger {
     unheardCloses = components.add("unheard closes", new UnheardCloses(site));
     holds =
         new Holds(site, holdStore, unheardCloses, holdings, redemptionIds, redemptions, holdLimits);
+    refundPayer = components.add("refund payer", new RefundPayer(site, holdings, redemptionIds));
+    refunds = components.add("refunds", new Refunds(site, redemptionIds, reads, refundPayer));
+    freezes = components.add("freezes", new Freezes(site));
     requests =
         new RequestRouter(
             site,
@@ -272,6 +281,9 @@ public final class Ledger {
             books,
             redemptions,
             holds,
+            refunds,
+            freezes,
+            purchases,
             heldLeases,
             headroom,
             suspensions,
@@ -355,6 +367,7 @@ public final class Ledger {
     }
     purchases.flush();
     holds.beginEntry();
+    refunds.beginEntry();
     Lookahead.over(
         entry.requests(),
         requests::expect,
@@ -362,14 +375,9 @@ public final class Ledger {
     holdings.reportFreed(asks::isWanted);
     restate();
     do {
-      purchases.flush();
-      redemptions.flush();
-      receiveFromSelf();
-      steward.flush();
-      barriers.flush();
-      site.takeGivenBack().forEach(subscriptions::announce);
+      flushWithinSite();
+      reads.flush(refunds::onFound);
     } while (receiveFromSelf());
-    reads.flush();
     redemptions.endEntry();
     saleCopies.flush();
     recount.advance();
@@ -382,6 +390,20 @@ public final class Ledger {
     saleCopies.endEntry();
     site.congestion.endEntry();
     site.backpressure.endEntry();
+  }
+
+  /**
+   * Lets the holder and the steward at this site answer each other until neither has more to say.
+   */
+  private void flushWithinSite() {
+    do {
+      purchases.flush();
+      redemptions.flush();
+      receiveFromSelf();
+      steward.flush();
+      barriers.flush();
+      site.takeGivenBack().forEach(subscriptions::announce);
+    } while (receiveFromSelf());
   }
 
   private void takeObjections(Entry entry) {
@@ -456,6 +478,8 @@ public final class Ledger {
     redemptions.viewChanged();
     purchases.reviewSoon();
     reads.viewChanged();
+    refunds.viewChanged();
+    freezes.viewChanged();
     headroom.viewChanged();
   }
 
@@ -569,7 +593,12 @@ public final class Ledger {
         site.streams.releaseYes(m.id());
         purchases.onHeard(from, m.id());
         holds.onHeard(m.id());
+        refundPayer.onHeard(m.id());
       }
+      case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
+      case Message.ChargeRefunded m -> refunds.onReply(from, m);
+      case Message.SetFreeze m -> freezes.onSetFreeze(from, m);
+      case Message.FreezeState m -> freezes.onFreezeState(from, m);
       case Message.Attest m -> sales.onAttest(m);
       case Message.Sale m -> sales.learn(m);
       case Message.Copy m -> sales.onCopy(from, m);
@@ -802,7 +831,7 @@ public final class Ledger {
 
   /** The account's rights at this site, with the steward's pool and those in holds. */
   public long held(Key account) {
-    return reads.localBalance(account).units();
+    return reads.rightsHere(account);
   }
 
   /** The part of those that is in open holds. */

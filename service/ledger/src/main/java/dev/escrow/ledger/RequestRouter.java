@@ -1,5 +1,7 @@
 package dev.escrow.ledger;
 
+import dev.escrow.ledger.billing.Freezes;
+import dev.escrow.ledger.billing.Refunds;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.hold.Holds;
@@ -14,6 +16,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.purchase.Headroom;
+import dev.escrow.ledger.purchase.Purchases;
 import dev.escrow.ledger.purchase.Suspensions;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.state.Index;
@@ -26,6 +29,9 @@ record RequestRouter(
     Books books,
     Redemptions redemptions,
     Holds holds,
+    Refunds refunds,
+    Freezes freezes,
+    Purchases purchases,
     HeldLeases heldLeases,
     Headroom headroom,
     Suspensions suspensions,
@@ -58,9 +64,16 @@ record RequestRouter(
     }
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
-      case Request.Redeem hold when ours && hold.isHold() -> holds.reserve(ticket, hold);
+      case Request.Redeem hold when ours && hold.isHold() ->
+          holds.reserve(ticket, hold, freezes.isFrozen(hold.account()));
       case Request.Redeem redeem when ours -> redeem(ticket, redeem, disksFull);
       case Request.HoldCall call -> holds.decide(ticket, call);
+      case Request.Refund refund when !refund.id().minted() -> refunds.refundOwn(ticket, refund);
+      case Request.Refund refund when ours ->
+          refunds.refundMinted(
+              ticket, refund, lookUpHere(new Request.Lookup(refund.account(), refund.id())));
+      case Request.Freeze freeze -> freezes.decide(ticket, freeze);
+      case Request.PurchaseLookup lookup when ours -> site.answer(ticket, purchases.lookUp(lookup));
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence ->
@@ -70,7 +83,11 @@ record RequestRouter(
           site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
       case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
-      case Request.Purchase _, Request.Credit _, Request.Reconcile _ ->
+      case Request.Purchase _,
+          Request.PurchaseLookup _,
+          Request.Refund _,
+          Request.Credit _,
+          Request.Reconcile _ ->
           site.answer(ticket, Answer.No.UNDECIDED);
       case Request.Lookup lookup when ours && !lookup.id().minted() -> reads.poll(ticket, lookup);
       case Request.Lookup lookup when !ours && lookup.id().minted() ->
@@ -84,14 +101,19 @@ record RequestRouter(
 
   private void redeem(long ticket, Request.Redeem request, boolean disksFull) {
     if (!holds.replayCapture(ticket, request)) {
-      redemptions.redeem(ticket, request, disksFull ? Answer.No.DISKS_FULL : null);
+      Answer.No shortage = disksFull ? Answer.No.DISKS_FULL : null;
+      boolean isFrozen = freezes.isFrozen(request.account()) && !request.withdrawal();
+      redemptions.redeem(ticket, request, isFrozen ? Answer.No.FROZEN : shortage);
     }
   }
 
   Answer.Held localBalance(Key account) {
-    Answer.Held here = reads.localBalance(account);
+
     long announced = holds.announcedUnits(account);
-    return new Answer.Held(here.units() + announced, here.reserved() + announced);
+    return new Answer.Held(
+        reads.rightsHere(account) + announced,
+        holdings.reserved(account) + announced,
+        freezes.isFrozen(account));
   }
 
   private Answer lookUpHere(Request.Lookup lookup) {

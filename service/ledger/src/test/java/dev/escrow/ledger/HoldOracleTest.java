@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class HoldOracleTest {
   @Test
   void noGameWithHoldsGivesAWrongAnswer() {
-    assertThat(OracleTest.play(/* withHolds= */ true))
+    assertThat(OracleTest.play(OracleGame.Calls.HOLDS))
         .as("what the games must have covered")
         .containsKeys(
             "holds CAPTURED",

@@ -32,6 +32,19 @@ class LedgerImportTest {
   }
 
   @Test
+  void anImportedChargeOfAnOwnIdIsNeverRefunded() {
+    importWithRightsAtEachSite(10);
+    var refund = new Request.Refund(ACME, JOB.id(), 7);
+
+    assertThat(sites.settle(0, refund)).isEqualTo(Answer.No.NOT_REFUNDABLE);
+    assertThat(sites.settle(1, refund)).isEqualTo(Answer.No.NOT_REFUNDABLE);
+    sites.settle(3, JOB);
+    assertThat(sites.settle(3, refund)).isEqualTo(Answer.No.NOT_REFUNDABLE);
+
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(40);
+  }
+
+  @Test
   void aRetryAtAnotherSiteIsTakenBackForAWholePeriodAndChargedAfterTwo() {
     importWithRightsAtEachSite(10);
     passGenerations(16);

@@ -17,9 +17,12 @@ import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.InsufficiencyProof;
 import java.util.ArrayList;
@@ -58,6 +61,7 @@ final class Oracle {
     final int chargesBefore = books.facts.size();
     final long closingsBefore = holds.closings();
     final int fencedBefore = fenced;
+    final boolean wasFrozen;
     int granter = Topology.NOBODY;
     boolean isSold;
 
@@ -83,6 +87,8 @@ final class Oracle {
       this.site = site;
       this.request = request;
       steward = sites.ledger(site).topology().stewardOf(account);
+      billing.onCall(request);
+      wasFrozen = billing.isFrozen(site);
     }
 
     Key id() {
@@ -95,6 +101,7 @@ final class Oracle {
 
   final TrueBooks books = new TrueBooks();
   final TrueHolds holds = new TrueHolds(this::count);
+  final TrueBilling billing = new TrueBilling(this::count);
 
   /** The sites that any site has fenced, a bit each. */
   int fenced;
@@ -202,7 +209,27 @@ final class Oracle {
     public void returned(ChargeRecord charge, long units) {
       expected += units;
       books.factOf(charge).returned += units;
-      count("duplicates returned");
+      count(books.factOf(charge).isRefunded ? "refunded duplicates voided" : "duplicates returned");
+    }
+
+    @Override
+    public void refunded(Key id, long chargePosition, long units) {
+      expected += units;
+      books.freed[site] += units;
+      billing.onFreed(id, units);
+      if (chargePosition == Position.START) {
+        books.freedOfMinted[site] += units;
+        return;
+      }
+      Fact fact =
+          books.facts.stream()
+              .filter(
+                  each -> each.charge.payer() == site && each.charge.position() == chargePosition)
+              .findAny()
+              .orElseThrow();
+      fact.returned += units;
+      fact.isRefunded = true;
+      check(fact.paid() >= 0, "overspent: a site has given back more than it paid");
     }
 
     @Override
@@ -210,6 +237,9 @@ final class Oracle {
       long spent = holds.onClosed(site, hold, status, ledger().nowMillis());
       expected -= spent;
       books.minted[site] += spent;
+      if (spent > 0) {
+        billing.onMintedCharge(RequestId.holdKeyOf(hold), spent);
+      }
     }
 
     @Override
@@ -230,7 +260,7 @@ final class Oracle {
       expected = ledger().held(account);
       noteGrants();
 
-      books.checkNotOverspent(sites.heldEverywhere(account));
+      books.checkNotOverspent(sites.heldEverywhere(account), billing);
       // An entry may answer a hold's retries ahead of the attempt that makes it.
       answered.stream()
           .sorted(Comparator.comparing(Oracle::meetsAnEarlierYes))
@@ -314,6 +344,7 @@ final class Oracle {
         if (redeem.id().minted() && !redeem.isHold()) {
           expected -= redeem.units();
           books.minted[site] += redeem.units();
+          billing.onMintedCharge(call.id(), redeem.units());
         }
         if (call.granter != Topology.NOBODY) {
           expected += redeem.units();
@@ -415,7 +446,7 @@ final class Oracle {
         grants().stream().mapToLong(call -> ((Request.Redeem) call.request).units()).sum();
     long available =
         balanceWithout(fenced)
-            - books.soldInAll()
+            - books.creditedInAll()
             - holds.setAsideSince(holds.closings(), ~fenced)
             - granted;
     boolean isPartitioned =
@@ -432,6 +463,10 @@ final class Oracle {
 
   private void judge(Call call) {
     boolean isPromised = !isFenced(call.site) && !isFenced(call.steward);
+    Answer answer = requireNonNull(call.answer);
+    if (call.request instanceof Request.Redeem redeem) {
+      billing.judge(call.site, redeem, answer, call.wasFrozen);
+    }
     switch (call.request) {
       case Request.Purchase purchase when isFreshYes(call) -> acknowledged += purchase.units();
       case Request.Redeem redeem when call.answer instanceof Yes yes ->
@@ -440,6 +475,8 @@ final class Oracle {
               "overspent: a yes has no charge");
       case Request.Redeem redeem when isPromised && call.answer == No.INSUFFICIENT ->
           checkRefusal(call, redeem.units());
+      case Request.Refund refund -> acknowledged += billing.judge(refund, answer);
+      case Request.Freeze freeze -> billing.judge(freeze, answer);
       case Request.Lookup _ when isPromised && call.answer == No.NOT_CHARGED ->
           check(!wasCharged(call), "wrong lookup: the ID was charged");
       default -> {}
@@ -447,8 +484,8 @@ final class Oracle {
   }
 
   /**
-   * A purchase that had no yes when the call began, or a hold that closed since, may count as later
-   * than the refusal.
+   * A purchase or a refund that had no yes when the call began, or a hold that closed since, may
+   * count as later than the refusal.
    */
   private void checkRefusal(Call call, long units) {
     count(fenced == 0 ? "refusals before any fence" : "refusals after a fence");
@@ -458,7 +495,7 @@ final class Oracle {
         "wrong refusal: enough was available at every moment");
     long balance =
         balanceWithout(fenced)
-            - (books.soldInAll() - call.acknowledgedBefore)
+            - (books.creditedInAll() - call.acknowledgedBefore)
             - holds.setAsideSince(call.closingsBefore, ~fenced);
     if (holds.reservedAt(~fenced) > 0 && balanceWithout(fenced) >= units) {
       count("refusals because of holds");
@@ -480,7 +517,9 @@ final class Oracle {
                     && fact.isKnown(fenced, copies));
   }
 
-  /** The ceiling misses nothing but the sales and the closed holds that a barrier would bring. */
+  /**
+   * The ceiling misses nothing but the sales, refunds and closed holds that a barrier would bring.
+   */
   private void checkCeiling(int site) {
     Ledger ledger = sites.ledger(site);
     Topology topology = ledger.topology();
@@ -497,6 +536,7 @@ final class Oracle {
       if (roster.has(member)) {
         balance -= books.sold[member] - book.totals(member).sold();
         balance -= book.declared(member);
+        balance -= unreportedRefunds(member, book.totals(member));
         remainder += book.totals(member).unspent();
       }
     }
@@ -513,6 +553,19 @@ final class Oracle {
       List<Call> counted = Stream.concat(grants().stream(), unconfirmed).toList();
       owe(new Debt("wrong refusal: the ceiling is too low", balance - ceiling, counted, false));
     }
+  }
+
+  /**
+   * Totals do not tell a refund from the void that followed it, so this is the lower of two bounds.
+   */
+  private long unreportedRefunds(int site, Totals known) {
+    long back =
+        books.freedOfMinted[site]
+            + books.facts.stream()
+                .filter(fact -> fact.charge.payer() == site)
+                .mapToLong(fact -> fact.returned)
+                .sum();
+    return Math.min(books.freed[site], back - known.returned()) - known.refunded();
   }
 
   private void owe(Debt debt) {

@@ -2,6 +2,7 @@ package dev.escrow.ledger;
 
 import static dev.escrow.ledger.Oracle.check;
 import static dev.escrow.ledger.TrueBooks.SITES;
+import static java.util.Objects.requireNonNull;
 
 import dev.escrow.ledger.TrueBooks.Fact;
 import dev.escrow.ledger.model.Answer;
@@ -38,6 +39,13 @@ final class OracleGame {
   private static final int CHARGES = 2;
   private static final int MOST_CHARGES = 60;
 
+  /** What the game's callers ask for, besides purchases, redemptions and lookups. */
+  enum Calls {
+    REDEMPTIONS,
+    HOLDS,
+    BILLING
+  }
+
   private final SplittableRandom random;
   private final Whimsy placement;
   private final Sites sites;
@@ -45,6 +53,7 @@ final class OracleGame {
   private final FaultyIndexes indexes;
   private final Oracle oracle;
   private final HoldCallers holdCallers;
+  private final BillingCallers billingCallers;
   private final boolean[] stalled = new boolean[SITES * SITES * CHANNELS];
 
   // The game's style.
@@ -54,14 +63,16 @@ final class OracleGame {
   private final int mostFences;
   private final boolean onlyChargesStall;
   private final boolean withHolds;
+  private final boolean withBilling;
 
   /** The fenced sites that have stopped, a bit each. */
   private int destroyed;
 
   private int mintedIds;
 
-  OracleGame(long seed, Map<String, Integer> counts, boolean withHolds, boolean sliced) {
-    this.withHolds = withHolds;
+  OracleGame(long seed, Map<String, Integer> counts, Calls calls, boolean sliced) {
+    withBilling = calls == Calls.BILLING;
+    withHolds = calls == Calls.HOLDS || (withBilling && seed % 2 == 0);
     random = new SplittableRandom(seed);
     placement = new Whimsy(random);
     int founders = 2 + pick(4);
@@ -71,6 +82,7 @@ final class OracleGame {
     indexes = new FaultyIndexes(sites, sites.topology.slotOf(account), random, sliced);
     oracle = new Oracle(sites, account, indexes, counts);
     holdCallers = new HoldCallers(random, account, this::send);
+    billingCallers = new BillingCallers(random, account, this::send);
     ids = 1 + pick(5);
     amounts = 1 + 3 * pick(2);
     mostPurchased = 6 + 20 * pick(2);
@@ -104,6 +116,9 @@ final class OracleGame {
         holdCallers.followUp();
       }
       int site = pick(sites.count());
+      if (withBilling && pick(2) == 0) {
+        billingCallers.call(site, stewardAt(site), mint(site));
+      }
       int dice = pick(112);
       if (dice < time) {
         passTime(site);
@@ -179,6 +194,7 @@ final class OracleGame {
   }
 
   private void redeem(int site, RequestId id, long units) {
+    billingCallers.noteJob(id);
     if (withHolds && pick(3) > 0) {
       holdCallers.hold(site, id, units);
     } else {
@@ -331,6 +347,14 @@ final class OracleGame {
         sites.send(members()[0], new Request.Fence(site, true));
       }
     }
+    if (withBilling) {
+      drain(/* withIndexes= */ false);
+      check(
+          settle(anyMember(), new Request.Freeze(account, false), /* withIndexes= */ false)
+                  instanceof Answer.Applied applied
+              && applied.complete(),
+          "stall: a freeze does not end");
+    }
     auditBehindABacklog();
     IntStream.range(0, sites.count()).forEach(site -> indexes.limitRoom(site, Integer.MAX_VALUE));
     if (indexes.evictions > 0) {
@@ -376,15 +400,23 @@ final class OracleGame {
     oracle.books.checkNothingIsPaidTwice(destroyed, copies);
     check(held() == oracle.balanceWithout(destroyed), "books: what is held is not the balance");
     check(book.ceiling() == free(), "books: the ceiling is not what is available");
+    var balance =
+        (Answer.Balance)
+            requireNonNull(settle(steward, new Request.Balance(account), /* withIndexes= */ true));
+    long sold = balance.purchased() - balance.refunded();
     check(
-        settle(steward, new Request.Balance(account), /* withIndexes= */ true)
-                instanceof Answer.Balance balance
-            && balance.complete()
+        balance.complete()
             && balance.reserved() == held() - free()
             && balance.heldBySite().stream().reduce(0L, Long::sum) == held()
-            && balance.purchased() <= oracle.books.soldInAll()
-            && (destroyed != 0 || balance.purchased() == oracle.books.soldInAll()),
+            && sold <= oracle.books.soldInAll()
+            && (destroyed != 0 || sold == oracle.books.soldInAll()),
         "books: the balance that is read is not the true one");
+    if (destroyed == 0) {
+      check(
+          balance.refunded() == oracle.books.refundedInAll(),
+          "books: the balance does not state what was refunded");
+      oracle.billing.checkAtRest(oracle.books.facts, balance);
+    }
     for (int site = 0; site < sites.count(); site++) {
       Totals known = book.totals(site);
       long kept = known.spent() - known.returned();

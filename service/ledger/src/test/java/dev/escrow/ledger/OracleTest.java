@@ -21,7 +21,7 @@ class OracleTest {
 
   @Test
   void noGameOfCutsFencesJoinsAndLostIndexesGivesAWrongAnswer() {
-    assertThat(play(/* withHolds= */ false))
+    assertThat(play(OracleGame.Calls.REDEMPTIONS))
         .as("what the games must have covered")
         .containsKeys(
             "duplicates returned",
@@ -37,17 +37,17 @@ class OracleTest {
 
   @Test
   void noSuchGameGivesAWrongAnswerWhenTheIndexesAreSliced() {
-    assertThat(play(SEEDS / 2, /* withHolds= */ false, /* sliced= */ true))
+    assertThat(play(SEEDS / 2, OracleGame.Calls.REDEMPTIONS, /* sliced= */ true))
         .as("what the games must have covered")
         .containsKeys("duplicates returned", "refusals after a fence", "games with evictions");
   }
 
-  static Map<String, Integer> play(boolean withHolds) {
-    return play(SEEDS, withHolds, /* sliced= */ false);
+  static Map<String, Integer> play(OracleGame.Calls calls) {
+    return play(SEEDS, calls, /* sliced= */ false);
   }
 
   /** Returns how often each kind of event happened. */
-  private static Map<String, Integer> play(int games, boolean withHolds, boolean sliced) {
+  private static Map<String, Integer> play(int games, OracleGame.Calls calls, boolean sliced) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
     IntStream seeds = IntStream.range(FIRST_SEED, FIRST_SEED + games);
@@ -55,7 +55,7 @@ class OracleTest {
         .forEach(
             seed -> {
               try {
-                new OracleGame(seed, counts, withHolds, sliced).play();
+                new OracleGame(seed, counts, calls, sliced).play();
               } catch (RuntimeException | AssertionError e) {
                 failures.put(seed, e);
               }

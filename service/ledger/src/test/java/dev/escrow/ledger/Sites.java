@@ -208,6 +208,11 @@ public final class Sites {
           }
 
           @Override
+          public void refunded(Key id, long position, long units) {
+            observerOf(site).refunded(id, position, units);
+          }
+
+          @Override
           public void holdClosed(Key account, Key hold, HoldStatus status) {
             observerOf(site).holdClosed(account, hold, status);
           }

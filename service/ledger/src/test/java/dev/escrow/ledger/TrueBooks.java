@@ -23,7 +23,11 @@ final class TrueBooks {
     final ChargeRecord charge;
     final long millis;
     final boolean afterFence;
+
+    /** By voids and refunds together. */
     long returned;
+
+    boolean isRefunded;
 
     Fact(ChargeRecord charge, long millis, boolean afterFence) {
       this.charge = charge;
@@ -52,6 +56,11 @@ final class TrueBooks {
 
   /** What each site has spent on minted IDs. */
   final long[] minted = new long[SITES];
+
+  /** The rights that refunds have freed at each site, and the part of those under minted IDs. */
+  final long[] freed = new long[SITES];
+
+  final long[] freedOfMinted = new long[SITES];
 
   /** The rights that have arrived at each site from each other, less those that it sent there. */
   final long[][] received = new long[SITES][SITES];
@@ -93,6 +102,17 @@ final class TrueBooks {
     return Arrays.stream(sold).sum();
   }
 
+  /** Sales, and the rights that refunds have freed. */
+  long creditedInAll() {
+    return soldInAll() + Arrays.stream(freed).sum();
+  }
+
+  /** What has come back beyond the duplicates, once those are all void and if no site is lost. */
+  long refundedInAll() {
+    return Arrays.stream(freedOfMinted).sum()
+        + facts.stream().mapToLong(fact -> fact.returned - covered(fact, 0, Set.of())).sum();
+  }
+
   /** How much of the charge an earlier, known duplicate has paid. */
   private long covered(Fact fact, int lost, Set<ChargeRecord> copies) {
     List<Fact> same = of(fact.charge.id());
@@ -120,7 +140,7 @@ final class TrueBooks {
   long balance(int lost, Set<ChargeRecord> copies) {
     long sum = netFrom(lost);
     for (int site = 0; site < SITES; site++) {
-      sum += (~lost >> site & 1) * (sold[site] - minted[site]);
+      sum += (~lost >> site & 1) * (sold[site] + freedOfMinted[site] - minted[site]);
     }
     for (Fact fact : facts) {
       if (!fact.isAmong(lost) && fact.paid() > 0) {
@@ -130,9 +150,16 @@ final class TrueBooks {
     return sum;
   }
 
-  /** A request is a run of charges with no gap of over a window, and costs its largest charge. */
-  void checkNotOverspent(long heldEverywhere) {
-    long unspent = soldInAll() - Arrays.stream(minted).sum() - heldEverywhere;
+  /**
+   * A request is a run of charges with no gap of over a window, and costs its largest charge less
+   * its largest refund.
+   */
+  void checkNotOverspent(long heldEverywhere, TrueBilling billing) {
+    long unspent =
+        soldInAll()
+            + Arrays.stream(freedOfMinted).sum()
+            - Arrays.stream(minted).sum()
+            - heldEverywhere;
     for (List<Fact> same : byId.values()) {
       long paid = 0;
       long most = 0;
@@ -141,7 +168,9 @@ final class TrueBooks {
         paid += fact.paid();
         most = Math.max(most, fact.charge.units());
         if (i + 1 == same.size() || !fact.charge.duplicates(same.get(i + 1).charge)) {
-          check(paid >= most, "overspent: a request is not paid for");
+          check(
+              paid >= most - billing.mostAsked(fact.charge.id(), most),
+              "overspent: a request is not paid for");
           unspent -= paid;
           paid = 0;
           most = 0;
@@ -167,7 +196,9 @@ final class TrueBooks {
         }
       }
       check(paid <= most, "paid twice: within one period");
-      check(lost != 0 || fact.returned == covered(fact, 0, copies), "books: an ID cost too little");
+      check(
+          lost != 0 || fact.isRefunded || fact.returned == covered(fact, 0, copies),
+          "books: an ID cost too little");
     }
   }
 

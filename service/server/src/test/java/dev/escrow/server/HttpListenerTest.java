@@ -42,7 +42,7 @@ class HttpListenerTest {
     assertThat(http.get(REDEMPTIONS + "/a%2Fb+c%25").body()).contains("\"replayed\":true");
     assertThat(http.get("/v1/accounts/acme").body()).contains("\"remaining\":70");
     assertThat(http.get("/v1/accounts/acme?view=local").body())
-        .isEqualTo("{\"site\":\"iad\",\"held\":70,\"reserved\":0}\n");
+        .isEqualTo("{\"site\":\"iad\",\"held\":70,\"reserved\":0,\"frozen\":false}\n");
 
     assertThat(server.node.calls())
         .containsExactly(
@@ -64,7 +64,7 @@ class HttpListenerTest {
     assertThat(http.get("/v1/accounts/unchecked").body())
         .isEqualTo(
             "{\"purchased\":100,\"redeemed\":30,\"remaining\":70,"
-                + "\"reserved\":0,\"available\":70,\"unchecked\":20,"
+                + "\"reserved\":0,\"available\":70,\"refunded\":0,\"withdrawn\":0,\"unchecked\":20,"
                 + "\"held\":{\"iad\":70},\"complete\":false}\n");
   }
 
@@ -159,7 +159,8 @@ class HttpListenerTest {
     assertThat(http.get(REDEMPTIONS + "/job?1").outcome()).isEqualTo("400 invalid");
     assertThat(http.get("/v1/accounts/acme?view=all").outcome()).isEqualTo("400 invalid");
     assertThat(http.get("/v1/accounts/acme/redemption/job").outcome()).isEqualTo("400 invalid");
-    assertThat(http.get("/v1/accounts/acme/purchases").headers()).containsEntry("allow", "POST");
+    assertThat(http.get("/v1/accounts/acme/freeze").headers())
+        .containsEntry("allow", "PUT, DELETE");
   }
 
   @Test

@@ -108,7 +108,7 @@ class OpenApiTest {
             .replace("{site}", account)
             .replace("{id}", "job-1")
             .replace("{node}", status == 400 ? "fra-0" : "iad-0");
-    if (!method.equals("post") && path.matches(".*/(redemptions|blocked-purchases)")) {
+    if (!method.equals("post") && path.matches(".*(redemptions|withdrawals|purchases|freeze)")) {
       return http.ask(
           http.start(method.toUpperCase(Locale.ROOT), target) + "Idempotency-Key: job-1\r\n\r\n");
     }

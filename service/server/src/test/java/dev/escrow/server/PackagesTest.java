@@ -26,7 +26,7 @@ class PackagesTest {
               module("raft", "replication election consensus recovery snapshot wal wire model"),
               module(
                   "ledger",
-                  "placement read membership purchase hold holder ids steward context channel dedup"
+                  "placement billing read membership purchase hold holder ids steward context channel dedup"
                       + " feed state model"),
               List.of("host", "base"))
           .flatMap(List::stream)

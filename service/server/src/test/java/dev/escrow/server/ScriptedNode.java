@@ -123,8 +123,10 @@ public final class ScriptedNode implements Backend, AdminApi {
       }
     }
     return switch (call.kind()) {
-      case PURCHASE, REDEEM -> new Reply.Yes(call.units(), "iad", false);
-      case LOOKUP -> new Reply.Yes(3, "fra", true);
+      case PURCHASE, REDEEM, WITHDRAW -> new Reply.Yes(call.units(), "iad", false);
+      case REFUND -> new Reply.Refund(call.units(), true, false);
+      case FREEZE, UNFREEZE -> new Reply.Freeze(List.of("iad"), false);
+      case LOOKUP, LOOKUP_PURCHASE, LOOKUP_WITHDRAWAL -> new Reply.Yes(3, "fra", true);
       case BALANCE ->
           switch (call.account()) {
             case "partial" -> new Reply.PartialBalance(Map.of("iad", 70L));

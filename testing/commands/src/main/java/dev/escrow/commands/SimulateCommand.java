@@ -16,6 +16,7 @@ import dev.escrow.workload.model.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -72,6 +73,11 @@ final class SimulateCommand implements Callable<Integer> {
   // to holds.
   @Option(names = "--holds", description = "Run only the scenarios in which jobs use holds.")
   boolean holds;
+
+  @Option(
+      names = "--billing",
+      description = "Run only the scenarios with refunds, withdrawals and freezes.")
+  boolean billing;
 
   @Option(names = "--from", paramLabel = "S", description = "The first of those seeds.")
   long firstSeed = 1;
@@ -170,13 +176,14 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   private List<Seeds.Family> families() {
-    if (operations && holds) {
-      throw new IllegalArgumentException("give at most one of --operations and --holds");
+    List<Seeds.Family> chosen = new ArrayList<>();
+    if (operations) chosen.add(Seeds.Family.OPERATIONS);
+    if (holds) chosen.add(Seeds.Family.HOLDS);
+    if (billing) chosen.add(Seeds.Family.BILLING);
+    if (chosen.size() > 1) {
+      throw new IllegalArgumentException("give at most one of --operations, --holds and --billing");
     }
-    if (operations || holds) {
-      return List.of(operations ? Seeds.Family.OPERATIONS : Seeds.Family.HOLDS);
-    }
-    return List.of(Seeds.Family.values());
+    return chosen.isEmpty() ? List.of(Seeds.Family.values()) : chosen;
   }
 
   private Scenario scenarioOf(Workload file) {

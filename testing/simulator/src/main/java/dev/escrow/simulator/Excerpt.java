@@ -80,6 +80,7 @@ public record Excerpt(int seconds, int maxAccounts, Optional<Stream.IdForm> ids)
         ids.orElse(stream.id()),
         stream.thenRedeemAt(),
         stream.repeats(),
-        stream.holds());
+        stream.holds(),
+        stream.refunds());
   }
 }

@@ -50,6 +50,22 @@ final class RandomLoad {
     streams.replaceAll(stream -> stream.op() == Op.REDEEM ? stream.withHolds(holds()) : stream);
   }
 
+  /** Has some of each stream's jobs refunded, and the last group's accounts frozen and drawn on. */
+  void addBilling() {
+    if (dice.chance(0.3)) addHolds();
+    streams.replaceAll(stream -> stream.op() == Op.REDEEM ? stream.withRefunds(refunds()) : stream);
+    if (dice.chance(0.6)) add(Op.WITHDRAW, steady(dice.scale(0.5, 10)), Dist.between(1, 8));
+    if (dice.chance(0.5)) add(Op.FREEZE, steady(dice.scale(0.2, 2)), Dist.between(1, 1_500));
+  }
+
+  private Stream.Refunds refunds() {
+    return new Stream.Refunds(
+        dice.scale(0.05, 1),
+        Dist.between(1, (long) dice.scale(5, 5_000)),
+        dice.scale(0.05, 1),
+        dice.scale(0.05, 1));
+  }
+
   private Stream.Holds holds() {
     return new Stream.Holds(
         dice.chance(0.3) ? 1 : dice.scale(0.1, 0.9),

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  *
  * <ul>
  *   <li>At every moment, what the sites hold and what the distinct IDs cost is at most what was
- *       bought. The rest is in flight.
+ *       bought or refunded. The rest is in flight.
  *   <li>Once an account has been still for as long as anything could be in flight, there is no
  *       rest. That time is counted in tides: a tide ends when every record that was in an outbox at
  *       its start has been applied, and every charge made by then has been compared. After a fence,
@@ -45,10 +45,26 @@ final class RightsConserved implements Histories.Reader {
 
   private static final long ALL_SITES = -1;
 
+  /** The sum of the highest total of each ID. */
+  private static final class Refunds {
+    final Map<Key, Long> totals = new HashMap<>();
+    long units;
+
+    void add(Request.Refund refund) {
+      long before = totals.getOrDefault(refund.id().key(), 0L);
+      units += totals.merge(refund.id().key(), refund.totalUnits(), Math::max) - before;
+    }
+  }
+
   private static final class Account {
     final String name;
     final Set<Key> purchases = new HashSet<>();
     final Map<Key, Long> costs = new HashMap<>();
+
+    // A refund may count from its first entry on, and must count once it has a yes.
+    final Refunds askedRefunds = new Refunds();
+    final Refunds sureRefunds = new Refunds();
+
     long bought;
     long credited;
     long cost;
@@ -87,6 +103,7 @@ final class RightsConserved implements Histories.Reader {
     long ticket = chapter.ledger().nextTicket() - chapter.requests().size();
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) count(purchase, chapter);
+      if (request instanceof Request.Refund refund) count(refund, /* isSure= */ false);
       if (request instanceof Request.Credit credit && !chapter.refusesEveryCopyOf(credit)) {
         count(credit);
       }
@@ -103,6 +120,10 @@ final class RightsConserved implements Histories.Reader {
       if (verdict.request() instanceof Request.Redeem redeem
           && verdict.answer() instanceof Answer.Yes) {
         count(redeem);
+      }
+      if (verdict.request() instanceof Request.Refund refund
+          && verdict.answer() instanceof Answer.Refunded) {
+        count(refund, /* isSure= */ true);
       }
       if (verdict.request() instanceof Request.HoldCall call
           && call.action() == Request.HoldCall.Action.CAPTURE
@@ -131,7 +152,7 @@ final class RightsConserved implements Histories.Reader {
           checkBound(key);
           boolean still =
               tide - account.lastStirredTide > TIDES_IN_FLIGHT && histories.fencedSites() == 0;
-          long missing = account.bought - account.held - account.cost;
+          long missing = account.bought + account.sureRefunds.units - account.held - account.cost;
           if (still && missing > 0 && missing > mayBeHeld(account)) throw broken("lost", account);
         });
   }
@@ -170,6 +191,13 @@ final class RightsConserved implements Histories.Reader {
     account.credited = credit.totalUnits();
   }
 
+  private void count(Request.Refund refund, boolean isSure) {
+    Account account = watched.get(refund.account());
+    if (account == null) return;
+    (isSure ? account.sureRefunds : account.askedRefunds).add(refund);
+    account.lastStirredTide = tide;
+  }
+
   private void count(Request.Redeem redeem) {
     Account account = watched.get(redeem.account());
     if (account == null) return;
@@ -189,7 +217,9 @@ final class RightsConserved implements Histories.Reader {
     long held = histories.held(key, ALL_SITES);
     if (held != account.held) account.lastStirredTide = tide;
     account.held = held;
-    if (held + account.cost > account.bought) throw broken("made", account);
+    if (held + account.cost > account.bought + account.askedRefunds.units) {
+      throw broken("made", account);
+    }
   }
 
   private boolean tideHasTurned() {
@@ -240,7 +270,13 @@ final class RightsConserved implements Histories.Reader {
 
   private static BrokenInvariantException broken(String how, Account account) {
     return new BrokenInvariantException(
-        "rights were %s: account %s bought %d, spent %d, and the sites hold %d"
-            .formatted(how, account.name, account.bought, account.cost, account.held));
+        "rights were %s: account %s bought %d, was refunded %d, spent %d, and the sites hold %d"
+            .formatted(
+                how,
+                account.name,
+                account.bought,
+                account.sureRefunds.units,
+                account.cost,
+                account.held));
   }
 }

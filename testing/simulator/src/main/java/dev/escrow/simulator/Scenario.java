@@ -69,6 +69,11 @@ public record Scenario(
     return random(seed, network, placement, RandomLoad::addHolds);
   }
 
+  /** The same, with refunds, withdrawals and freezes in the load. */
+  public static Scenario randomWithBilling(long seed, Wan network, Placement placement) {
+    return random(seed, network, placement, RandomLoad::addBilling);
+  }
+
   private static Scenario random(
       long seed, Wan network, Placement placement, Consumer<RandomLoad> amend) {
     var dice = new Dice(new SplittableRandom(seed));

@@ -30,7 +30,10 @@ public record Seeds(
     PLAIN,
     /** See {@link Operation}. */
     OPERATIONS,
-    HOLDS;
+    HOLDS,
+
+    /** Refunds, withdrawals and freezes, and holds in some seeds. */
+    BILLING;
 
     public String text() {
       return name().toLowerCase(Locale.ROOT);
@@ -83,6 +86,7 @@ public record Seeds(
         switch (family) {
           case PLAIN -> Scenario.random(seed, network, placement);
           case OPERATIONS -> Scenario.randomWithOperations(seed, network, placement);
+          case BILLING -> Scenario.randomWithBilling(seed, network, placement);
           case HOLDS -> Scenario.randomWithHolds(seed, network, placement);
         };
     return scenario.withUdpBlocked(udpBlocked).withMachine(machine);

@@ -130,7 +130,8 @@ public final class MessageCodec {
   void encode(Message message) {
     switch (message) {
       case Message.VoidCharge m -> m.charge().encode(out.tag(0).count(m.upTo()));
-      case Voided m -> begin(26, m).count(m.position()).count(m.upTo()).count(m.units());
+      case Voided m ->
+          begin(26, m).count(m.position()).count(m.upTo()).count(m.units()).flag(m.reclassifies());
       case Report m -> m.encode(begin(1, m));
       case Ask m -> m.encode(begin(2, m));
       case Message.Barrier m -> m.encode(out.tag(23));
@@ -166,6 +167,8 @@ public final class MessageCodec {
       case Revoke m -> m.id().encode(out.tag(RARE).tag(43).count(m.number()));
       case Renew m -> out.tag(RARE).tag(44).count(m.millis()).count(m.revocation());
       case Renewed m -> out.tag(RARE).tag(45).count(m.millis());
+      case Message.RefundCharge m -> m.encode(begin(RARE, m).tag(50));
+      case Message.ChargeRefunded m -> m.encode(out.tag(RARE).tag(51));
       case Message.Subscribe _ -> out.tag(RARE).tag(60);
       case Message.ToppedUpEarlier m -> begin(RARE, m).tag(63).count(m.ageMillis());
       case Message.Subscribed m -> out.tag(RARE).tag(61).count(m.knownMillis());
@@ -298,7 +301,7 @@ public final class MessageCodec {
       case 22 -> new Bound(in.count());
       case 23 -> Message.Barrier.decode(in);
       case 25 -> new Message.Passed(in.below(Topology.MAX_SITES), in.count(), in.flag());
-      case 26 -> new Voided(named(account), in.count(), in.count(), in.count());
+      case 26 -> new Voided(named(account), in.count(), in.count(), in.count(), in.flag());
       case COPIES -> decodeCopy(account, in);
       case PROTO -> RareMessages.decode(account, in);
       case 29 -> new Trace();
@@ -328,6 +331,8 @@ public final class MessageCodec {
       }
       case 44 -> new Renew(in.count(), in.count());
       case 45 -> new Renewed(in.count());
+      case 50 -> Message.RefundCharge.decode(named(account), in);
+      case 51 -> Message.ChargeRefunded.decode(in);
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();

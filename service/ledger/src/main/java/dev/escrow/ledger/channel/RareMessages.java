@@ -14,6 +14,7 @@ import dev.escrow.ledger.model.Message.Rare;
 import dev.escrow.ledger.proto.AdoptedProto;
 import dev.escrow.ledger.proto.ClockProto;
 import dev.escrow.ledger.proto.CountedProto;
+import dev.escrow.ledger.proto.FreezeProto;
 import dev.escrow.ledger.proto.GrantCopyProto;
 import dev.escrow.ledger.proto.IntentProto;
 import dev.escrow.ledger.proto.IntentsProto;
@@ -58,6 +59,9 @@ final class RareMessages {
           kind(44, Message.Settled.class, SettledProto.parser(), Message.Settled::of),
           kind(45, Message.Token.class, TokenProto.parser(), Message.Token::of),
           kind(46, Message.PassedOn.class, PassedOnProto.parser(), Message.PassedOn::of),
+          // Freezes.
+          about(50, Message.SetFreeze.class, FreezeProto.parser(), Message.SetFreeze::of),
+          kind(51, Message.FreezeState.class, FreezeProto.parser(), Message.FreezeState::of),
           // Fences and joins.
           kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of),
           kind(1, Message.Expected.class, ListedProto.parser(), Message.Expected::of),

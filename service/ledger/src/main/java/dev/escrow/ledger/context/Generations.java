@@ -163,6 +163,11 @@ public final class Generations implements Component {
     return firstIsImported;
   }
 
+  /** Whether the charges of that generation were made before a migration. */
+  public boolean isImported(long generation) {
+    return firstIsImported && generation == 0;
+  }
+
   /** None of the slot's charges up to this generation will be voided again. It starts at -1. */
   public long settled(int slot) {
     return settledBySlot[slot];

@@ -28,6 +28,9 @@ public interface Observer {
   /** So many more units of this site's charge have come back, since it was a duplicate. */
   default void returned(ChargeRecord charge, long units) {}
 
+  /** A refund has freed so many more units of this site's charge at that position. */
+  default void refunded(Key id, long position, long units) {}
+
   /** The hold with this key has closed. Its caller may be told only later. */
   default void holdClosed(Key account, Key hold, HoldStatus status) {}
 

@@ -31,6 +31,11 @@ public final class Quota {
     return new Quota(2_048);
   }
 
+  /** For refunds. A site that takes 10,000 a second has about 4,000 waiting on the wide area. */
+  public static Quota forRefunds() {
+    return new Quota(16_384);
+  }
+
   /** For the calls at one node whose callers have asked to wait for a decision. */
   public static Quota forAwaitedDecisions() {
     return new Quota(8_192);

@@ -141,7 +141,7 @@ public final class Holds {
   }
 
   /** Decides a new hold, now or once it has its rights. */
-  public void reserve(long ticket, Redeem request) {
+  public void reserve(long ticket, Redeem request, boolean isFrozen) {
     Close close = unheard.find(request.id().key());
     if (close != null) {
       Answer replay = new Answer.Yes(close.units(), site.self, true, close.status());
@@ -152,7 +152,8 @@ public final class Holds {
     boolean isAtLimit =
         store.openHolds() >= limits.openAtSite()
             || holdings.openHolds(request.account()) >= limits.openInAccount();
-    redemptions.redeem(ticket, request, isAtLimit ? No.TOO_MANY_HOLDS : lackOfRoomForATimer());
+    No shortage = isAtLimit ? No.TOO_MANY_HOLDS : lackOfRoomForATimer();
+    redemptions.redeem(ticket, request, isFrozen ? No.FROZEN : shortage);
   }
 
   private @Nullable No lackOfRoomForATimer() {

@@ -10,6 +10,7 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Sweep;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.ids.VoidEffect;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Borrow;
@@ -31,6 +32,7 @@ import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Stock;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
+import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.HoldingsState;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Restatement;
@@ -95,8 +97,11 @@ public final class Holdings implements Component {
    */
   private static final int CAPTURING = 15;
 
+  private static final int REFUNDED = 16;
+  private static final int WITHDRAWN = 17;
+
   /** The first of the {@link UnsettledColumns}. */
-  private static final int UNSETTLED = 16;
+  private static final int UNSETTLED = 18;
 
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
@@ -274,7 +279,11 @@ public final class Holdings implements Component {
         site.feed.learnName(request.account(), request.id().label());
       }
       row.add(SPENT, request.units());
-      site.feed.add(EventType.REDEMPTION, request.id().label(), request.units());
+      EventType type = request.withdrawal() ? EventType.WITHDRAWAL : EventType.REDEMPTION;
+      site.feed.add(type, request.id().label(), request.units());
+    }
+    if (request.withdrawal()) {
+      row.add(WITHDRAWN, request.units());
     }
   }
 
@@ -449,20 +458,51 @@ public final class Holdings implements Component {
   /** Takes back whatever part of a duplicate has not come back before, and returns that. */
   public long onVoid(int steward, VoidCharge order) {
     ChargeRecord charge = order.charge();
-    long units = ids.applyVoid(charge, order.upTo());
-    if (units > 0) {
+    VoidEffect effect = ids.applyVoid(charge, order.upTo());
+    long units = effect.freed();
+    if (effect.units() > 0) {
       credit(charge.account(), units);
       Row row = open(charge.account());
-      Totals after = totalsIn(charge.account(), row).plusReturned(units, charge.generation());
+      Totals after =
+          totalsIn(charge.account(), row).plusReturned(effect.units(), charge.generation());
       row.set(RETURNED, after.returned());
+      row.add(REFUNDED, -effect.refunded());
+      row.add(WITHDRAWN, -effect.withdrawn());
       unsettled.write(charge.account(), row, UNSETTLED, after.unsettled());
       site.observer.returned(charge, units);
-      site.feed.add(EventType.DUPLICATE, charge.account(), charge.id(), units, 0);
+      site.feed.add(
+          EventType.DUPLICATE, charge.account(), charge.id(), effect.units(), effect.refunded());
       site.noteGivenBack(charge.account(), units);
     }
     report(charge.account());
-    site.send(steward, new Voided(charge.account(), charge.position(), order.upTo(), units));
+    boolean reclassifies = effect.refunded() + effect.withdrawn() > 0;
+    site.send(
+        steward,
+        new Voided(charge.account(), charge.position(), order.upTo(), units, reclassifies));
     return units;
+  }
+
+  /** Refunds count as purchases, so the sites share what the account may still buy. */
+  public long roomForRefunds(Key account) {
+    long share = (Units.MAX - books.read(account).sales()) / site.topology.size();
+    return Math.max(0, share - table.findOrBlank(account).get(REFUNDED));
+  }
+
+  /** Takes the rights of a refund, and returns whether they have been announced under that key. */
+  public boolean onRefund(Key account, Key id, Key announcement, long units) {
+    credit(account, units);
+    open(account).add(REFUNDED, units);
+    site.feed.add(EventType.REFUND, account, id, units, 0);
+    site.leaveTrace();
+    if (mustAnnounce(account)) {
+      announce(account, announcement, units);
+      return true;
+    }
+    site.noteGivenBack(account, units);
+    if (!defer(account)) {
+      report(account);
+    }
+    return false;
   }
 
   public Totals totals(Key account) {
@@ -474,6 +514,8 @@ public final class Holdings implements Component {
             row.get(SOLD),
             row.get(SPENT),
             row.get(RETURNED),
+            row.get(REFUNDED),
+            row.get(WITHDRAWN),
             row.get(POSITION),
             unsettled.read(account, row, UNSETTLED))
         .settledThrough(site.generations.settled(site.topology.slotOf(account)));

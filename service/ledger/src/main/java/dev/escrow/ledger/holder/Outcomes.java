@@ -66,7 +66,7 @@ final class Outcomes {
     if (answer == No.STALE) {
       recentRefusals.expect(attempt.request(), site.nowMillis);
     }
-    if (answer != No.INSUFFICIENT && answer != No.CUT_OFF) {
+    if (answer != No.INSUFFICIENT && answer != No.CUT_OFF && answer != No.FROZEN) {
       site.answer(ticket, answer);
     } else if (parked.twinOf(attempt.request(), a -> a.ticket() < ticket && !a.stale()) != null) {
       site.answer(ticket, No.UNDECIDED);

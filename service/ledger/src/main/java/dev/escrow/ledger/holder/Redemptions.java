@@ -84,9 +84,9 @@ public final class Redemptions {
   }
 
   /**
-   * @param shortage why the site has no room to store the request, or null if it has
+   * @param objection why the site takes no such request unless it is a replay, or null if it does
    */
-  public void redeem(long ticket, Redeem request, @Nullable No shortage) {
+  public void redeem(long ticket, Redeem request, @Nullable No objection) {
     if (leases.covers(request.id().key())) {
       leases.decide(ticket, request);
       return;
@@ -96,7 +96,7 @@ public final class Redemptions {
     long toppedUp = lateRefusals.toppedUp(request.account());
     Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, 0, stale);
     Answer answer =
-        shortage != null ? answerWithoutSpace(request, shortage) : answerAtOnce(attempt);
+        objection != null ? answerWithoutCharging(request, objection) : answerAtOnce(attempt);
     if (answer != null) {
       outcomes.answer(attempt, answer);
       if (answer == No.CUT_OFF) {
@@ -188,10 +188,10 @@ public final class Redemptions {
     return reach == Reach.SILENT ? No.UNDECIDED : turnAway(attempt.id(), No.OVERLOADED);
   }
 
-  /** A replay, or an ID that is refused for its own sake, needs no space on the disks. */
-  private Answer answerWithoutSpace(Redeem request, No shortage) {
+  /** A replay, or an ID that is refused for its own sake, meets no freeze and needs no space. */
+  private Answer answerWithoutCharging(Redeem request, No objection) {
     Answer settled = ids.settled(request);
-    return settled != null ? settled : turnAway(request.id().key(), shortage);
+    return settled != null ? settled : turnAway(request.id().key(), objection);
   }
 
   /** An ID with a parked attempt may yet be charged, so it cannot be called turned away. */

@@ -9,6 +9,7 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.proto.OwnIdsState;
 import dev.escrow.ledger.proto.OwnIdsState.Start;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * after its own, which is as long as another charge of its ID would be a duplicate.
  *
  * <p>Nearly every ID has one record, which lies in storage under the ID's key. Any others lie under
- * {@linkplain #keyOf keys derived from it}, with the latest generation first. A charge that has
- * been voided also has a note of {@linkplain #returnedKey how much of it has been returned}.
+ * {@linkplain #keyOf keys derived from it}, with the latest generation first. A withdrawal, and a
+ * charge that has been voided or refunded, also has a {@link ChargeNote}.
  */
 public final class OwnIds {
   /** Its multiples are spread evenly, so different numbers give different keys. */
@@ -60,21 +61,30 @@ public final class OwnIds {
     return List.of(keyOf(id, 1), keyOf(id, 2));
   }
 
-  public static Key returnedKey(ChargeRecord charge) {
-    return returnedKey(charge.id(), charge.position());
+  public static Key noteKey(ChargeRecord charge) {
+    return noteKey(charge.id(), charge.payer(), charge.position());
   }
 
-  public static Key returnedKey(Key id, long position) {
-    return new Key(derivedHigh(id, position), id.low() + KEY_STRIDE);
+  public static Key noteKey(Key id, Charge charge) {
+    return noteKey(id, charge.site(), charge.position());
+  }
+
+  private static Key noteKey(Key id, int payer, long position) {
+    return new Key(derivedHigh(id, position), id.low() + (payer + 1) * KEY_STRIDE);
   }
 
   boolean isVoided(Key id, Charge charge) {
-    return charge.site() == site.self && charges.get(returnedKey(id, charge.position())) != null;
+    return charge.site() == site.self
+        && ChargeNote.of(charges.get(noteKey(id, charge))).voided() > 0;
   }
 
   /** The ID's charges that still replay, with the latest generation first. */
   private List<Charge> chargesOf(Key id) {
-    Charge next = replaying(charges.get(id));
+    return chargesSince(id, site.generations.current() - ChargeRecord.WINDOW);
+  }
+
+  private List<Charge> chargesSince(Key id, long generation) {
+    Charge next = charges.get(id);
     if (next == null) {
       return List.of();
     }
@@ -82,16 +92,11 @@ public final class OwnIds {
     // An ID's records are stored together. So a quick retry, whose lookup came too early to find
     // the first, need not search a day's files for a second.
     long second = next.second();
-    for (; next != null; next = replaying(charges.getSince(keyOf(id, all.size()), second))) {
+    while (next != null && next.generation() >= generation) {
       all.add(next);
+      next = charges.getSince(keyOf(id, all.size()), second);
     }
     return all;
-  }
-
-  private @Nullable Charge replaying(@Nullable Charge charge) {
-    return charge != null && site.generations.current() - charge.generation() <= ChargeRecord.WINDOW
-        ? charge
-        : null;
   }
 
   /** The largest charge that replays here. Of equal ones, it is the earliest. */
@@ -121,6 +126,11 @@ public final class OwnIds {
   long charge(Request.Redeem request) {
     long position = site.chargeStreams.append(request);
     put(request.id().key(), new Charge(request.units(), site.self, second(), position));
+    if (request.withdrawal()) {
+      put(
+          noteKey(request.id().key(), site.self, position),
+          ChargeNote.WITHDRAWAL.toStored(second()));
+    }
     return position;
   }
 
@@ -148,19 +158,56 @@ public final class OwnIds {
   }
 
   /** See {@link RequestIds#applyVoid}. A void that comes after its charge has gone is a repeat. */
-  long applyVoid(ChargeRecord charge, long upTo) {
+  VoidEffect applyVoid(ChargeRecord charge, long upTo) {
     check(charge.payer() == site.self, "only its payer undoes a charge");
     if (charge.generation() <= site.generations.forgotten(site.topology.slotOf(charge.account()))) {
-      return 0;
+      return VoidEffect.NONE;
     }
-    Charge note = charges.get(returnedKey(charge));
-    long before = note == null ? 0 : note.units();
-    long after = Math.min(upTo, charge.units());
-    if (after <= before) {
-      return 0;
+    ChargeNote before = ChargeNote.of(charges.get(noteKey(charge)));
+    ChargeNote after = before.voidedUpTo(Math.min(upTo, charge.units()));
+    long units = after.voided() - before.voided();
+    if (units > 0) {
+      put(noteKey(charge), after.toStored(second()));
     }
-    put(returnedKey(charge), new Charge(after, site.self, second()));
-    return after - before;
+    return new VoidEffect(
+        units, before.refundedHere() - after.refundedHere(), before.isWithdrawal() ? units : 0);
+  }
+
+  /**
+   * See {@link RequestIds#refundOwn}. A forgotten charge is left alone, since its note may have
+   * gone.
+   */
+  RefundEffect refund(RefundCharge order, long room) {
+    long forgotten = site.generations.forgotten(site.topology.slotOf(order.account()));
+    RefundEffect effect = RefundEffect.NONE;
+    for (Charge charge : chargesSince(order.id(), forgotten + 1)) {
+      if (Math.abs(charge.generation() - order.generation()) <= ChargeRecord.WINDOW
+          && !site.generations.isImported(charge.generation())) {
+        effect = effect.and(refund(order, charge, room - effect.freed()));
+      }
+    }
+    return effect;
+  }
+
+  /** Another site's charge gets a note too, so that a repeat is known for one even in a cut. */
+  private RefundEffect refund(RefundCharge order, Charge charge, long room) {
+    Key key = noteKey(order.id(), charge);
+    ChargeNote before = ChargeNote.of(charges.get(key));
+    ChargeNote after = before.refundedUpTo(Math.min(order.totalUnits(), charge.units()));
+    boolean isPaidHere = charge.site() == site.self;
+    long freed = isPaidHere ? after.refundedHere() - before.refundedHere() : 0;
+    if (freed > room) {
+      return RefundEffect.FULL;
+    }
+    if (!after.equals(before)) {
+      put(key, after.toStored(second()));
+    }
+    if (freed > 0) {
+      site.observer.refunded(order.id(), charge.position(), freed);
+    }
+    return isPaidHere
+        ? new RefundEffect(before.refunded(), after.refunded(), after.refundedHere(), freed, false)
+        : new RefundEffect(before.refunded(), 0, 0, 0, false);
   }
 
   private long second() {

@@ -47,6 +47,10 @@ public final class PurchaseIds implements Component {
     return ids.settled(id, units);
   }
 
+  public boolean expired(RequestId id) {
+    return ids.expired(id);
+  }
+
   public void remember(RequestId id, long units, int seller) {
     ids.remember(id, units, seller);
   }

@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
@@ -30,6 +31,7 @@ public final class RequestIds implements Component {
   private final LedgerContext site;
   private final TimedIds minted;
   private final OwnIds own;
+  private final MintedRefunds mintedRefunds;
   private final List<ReplayedCharges> replayedBySlot;
   private final HoldIds holds;
 
@@ -38,6 +40,7 @@ public final class RequestIds implements Component {
     this.holds = holds;
     minted = new TimedIds(site, IdKind.MINTED, storage);
     own = new OwnIds(site, storage);
+    mintedRefunds = new MintedRefunds(site, storage);
     replayedBySlot =
         IntStream.range(0, site.topology.slots())
             .mapToObj(slot -> new ReplayedCharges(Spools.REPLAYED_CHARGES.on(storage, slot)))
@@ -124,13 +127,24 @@ public final class RequestIds implements Component {
     return replayedBySlot.get(slot).scan(floors, from, records);
   }
 
-  /**
-   * Undoes one of this site's charges up to so many units in all. Repeating it changes nothing.
-   *
-   * @return the units that had not been returned before, which the caller adds to the site's rights
-   */
-  public long applyVoid(ChargeRecord charge, long upTo) {
+  /** Undoes one of this site's charges up to so many units in all. Repeating it changes nothing. */
+  public VoidEffect applyVoid(ChargeRecord charge, long upTo) {
     return own.applyVoid(charge, upTo);
+  }
+
+  /**
+   * Raises the refunds of this site's charges of an own ID, each up to its units. Repeating it
+   * changes nothing.
+   *
+   * @param room the most rights that it may free
+   */
+  public RefundEffect refundOwn(Message.RefundCharge order, long room) {
+    return own.refund(order, room);
+  }
+
+  /** The same for a minted ID that has been charged at least so many units. */
+  public RefundEffect refundMinted(Key id, long totalUnits, long room) {
+    return mintedRefunds.refund(id, totalUnits, room);
   }
 
   @Override

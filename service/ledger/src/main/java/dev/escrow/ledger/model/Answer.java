@@ -63,7 +63,18 @@ public sealed interface Answer {
     /** The site or the account is at its limit of holds, and the request has not been acted on. */
     TOO_MANY_HOLDS,
     /** The site that a call about a hold names is fenced. */
-    HOLD_AT_FENCED;
+    HOLD_AT_FENCED,
+    FROZEN,
+    /** A refund is for more units than its ID was charged. */
+    EXCEEDS_CHARGE,
+    /** No member can refund the charge, since its payer is fenced or it is too old. */
+    NOT_REFUNDABLE,
+    /**
+     * This site knows of no charge that covers the refund, so its leader forwards it to the
+     * steward.
+     */
+    FOR_THE_STEWARD,
+    NO_SUCH_PURCHASE;
 
     static final No[] ALL = values();
   }
@@ -75,9 +86,17 @@ public sealed interface Answer {
    *
    * @param unchecked at most how many of the redeemed units may yet come back as duplicates
    * @param reserved how many of the held units are in open holds
+   * @param refunded how many of the purchased units were added by refunds
+   * @param withdrawn how many of the redeemed units were taken by withdrawals
    */
   record Balance(
-      long purchased, List<Long> heldBySite, boolean complete, long unchecked, long reserved)
+      long purchased,
+      List<Long> heldBySite,
+      boolean complete,
+      long unchecked,
+      long reserved,
+      long refunded,
+      long withdrawn)
       implements Answer {
     public static final long UNKNOWN = -1;
 
@@ -86,7 +105,7 @@ public sealed interface Answer {
     }
 
     public Balance(long purchased, List<Long> heldBySite, boolean complete, long unchecked) {
-      this(purchased, heldBySite, complete, unchecked, 0);
+      this(purchased, heldBySite, complete, unchecked, 0, 0, 0);
     }
 
     /** Whether every site has replied, even if some of their IDs have yet to be compared. */
@@ -96,7 +115,18 @@ public sealed interface Answer {
   }
 
   /** The rights at one site, and how many of those are in open holds. */
-  record Held(long units, long reserved) implements Answer {}
+  record Held(long units, long reserved, boolean frozen) implements Answer {}
+
+  /**
+   * @param totalUnits the highest total of the ID's refunds that is known
+   * @param complete whether every member has applied the refund
+   */
+  record Refunded(long totalUnits, boolean complete, boolean replayed) implements Answer {}
+
+  /**
+   * The sites that have applied a freeze or its end, a bit each, and whether those are all members.
+   */
+  record Applied(int sites, boolean complete) implements Answer {}
 
   /** The answer to a second attempt at a request that has been charged. */
   static Answer replay(Charge charge, long units) {
@@ -118,8 +148,12 @@ public sealed interface Answer {
               .all(b.heldBySite, out::signed)
               .flag(b.complete)
               .count(b.unchecked)
-              .count(b.reserved);
-      case Held held -> out.tag(3).count(held.units).count(held.reserved);
+              .count(b.reserved)
+              .count(b.refunded)
+              .count(b.withdrawn);
+      case Held held -> out.tag(3).count(held.units).count(held.reserved).flag(held.frozen);
+      case Refunded r -> out.tag(5).count(r.totalUnits).flag(r.complete).flag(r.replayed);
+      case Applied a -> out.tag(6).count(a.sites).flag(a.complete);
     }
   }
 
@@ -127,9 +161,19 @@ public sealed interface Answer {
     return switch (in.tag()) {
       case 0 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag());
       case 1 -> in.oneOf(No.ALL);
-      case 2 -> new Balance(in.count(), in.all(in::signed), in.flag(), in.count(), in.count());
-      case 3 -> new Held(in.count(), in.count());
+      case 2 ->
+          new Balance(
+              in.count(),
+              in.all(in::signed),
+              in.flag(),
+              in.count(),
+              in.count(),
+              in.count(),
+              in.count());
+      case 3 -> new Held(in.count(), in.count(), in.flag());
       case 4 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag(), HoldStatus.decode(in));
+      case 5 -> new Refunded(in.count(), in.flag(), in.flag());
+      case 6 -> new Applied(in.below(1 << Topology.MAX_SITES), in.flag());
       default -> throw new MalformedException("unknown kind of answer");
     };
   }

@@ -23,7 +23,9 @@ public enum IdKind {
 
   /** The kind of the ID that a request is made under or asks about. */
   public static IdKind of(Request request, RequestId id) {
-    if (request instanceof Request.Purchase || request instanceof Request.Reconcile) {
+    if (request instanceof Request.Purchase
+        || request instanceof Request.PurchaseLookup
+        || request instanceof Request.Reconcile) {
       return PURCHASE;
     }
     if (request instanceof Request.Redeem redeem && redeem.isHold()) {

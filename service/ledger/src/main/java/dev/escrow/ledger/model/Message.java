@@ -17,6 +17,7 @@ import dev.escrow.ledger.membership.TotalsSweep;
 import dev.escrow.ledger.proto.AdoptedProto;
 import dev.escrow.ledger.proto.ClockProto;
 import dev.escrow.ledger.proto.CountedProto;
+import dev.escrow.ledger.proto.FreezeProto;
 import dev.escrow.ledger.proto.GrantCopyProto;
 import dev.escrow.ledger.proto.IntentProto;
 import dev.escrow.ledger.proto.IntentsProto;
@@ -127,9 +128,11 @@ public sealed interface Message {
   /**
    * The reply to a {@link VoidCharge}. It follows the {@link Report} of what has come back.
    *
-   * @param units how many more of the charge's units this void has returned
+   * @param units how many rights this void has brought back
+   * @param reclassifies whether it has lowered what the payer has refunded or withdrawn
    */
-  record Voided(Key account, long position, long upTo, long units) implements About {}
+  record Voided(Key account, long position, long upTo, long units, boolean reclassifies)
+      implements About {}
 
   /**
    * The holder cannot cover this attempt, and asks the steward to pay for it.
@@ -258,8 +261,8 @@ public sealed interface Message {
     }
 
     /** What a site has charged an ID, and whether that charge is known to be a duplicate. */
-    public record Cost(long units, int site, boolean voided) {
-      public static final Cost NONE = new Cost(0, 0, false);
+    public record Cost(long units, int site, long generation, boolean voided) {
+      public static final Cost NONE = new Cost(0, 0, 0, false);
 
       /** Of two equal charges, it prefers the one that has stood. */
       public Cost orLarger(Cost other) {
@@ -269,13 +272,15 @@ public sealed interface Message {
       void encode(Encoder out) {
         out.count(units);
         if (units > 0) {
-          out.count(site).flag(voided);
+          out.count(site).count(generation).flag(voided);
         }
       }
 
       static Cost decode(Decoder in) {
         long units = in.count();
-        return units == 0 ? NONE : new Cost(units, in.below(Topology.MAX_SITES), in.flag());
+        return units == 0
+            ? NONE
+            : new Cost(units, in.below(Topology.MAX_SITES), in.count(), in.flag());
       }
     }
 
@@ -838,4 +843,79 @@ public sealed interface Message {
    * @param left the sender's stock once it had given these units
    */
   record Gift(Key account, long round, long units, Stock left) implements About {}
+
+  // From the site that takes a refund or a freeze to every member, and back.
+
+  /**
+   * The receiver should have refunded so many units of each of its charges of this own ID.
+   *
+   * @param generation that of the charge which the sender has found. Only its duplicates are meant
+   * @param ticket for the {@link ChargeRefunded}, or {@link #NO_REPLY}
+   */
+  record RefundCharge(Key account, Key id, long generation, long totalUnits, long ticket)
+      implements About, Leisurely {
+    public static final long NO_REPLY = 0;
+
+    public void encode(Encoder out) {
+      id.encode(out);
+      out.count(generation).count(totalUnits).count(ticket);
+    }
+
+    public static RefundCharge decode(Key account, Decoder in) {
+      return new RefundCharge(
+          account, Key.decode(in), in.count(), Units.decodePositive(in), in.count());
+    }
+  }
+
+  /**
+   * The reply to a {@link RefundCharge}, once the steward has heard of any units that it has freed.
+   *
+   * @param earlierTotal the highest total of the ID's refunds that the sender knew of before
+   * @param share how much of the total it has given back, now or before
+   * @param isFull whether it has changed nothing, since the account has no room for the units
+   */
+  record ChargeRefunded(long ticket, long earlierTotal, long share, boolean isFull)
+      implements Leisurely {
+    public void encode(Encoder out) {
+      out.count(ticket).count(earlierTotal).count(share).flag(isFull);
+    }
+
+    public static ChargeRefunded decode(Decoder in) {
+      return new ChargeRefunded(in.count(), in.count(), in.count(), in.flag());
+    }
+  }
+
+  /**
+   * Freezes or unfreezes the account at the receiver, if its freeze there has that version.
+   *
+   * @param version it is {@link #NO_VERSION} in the first round, which only reads
+   */
+  record SetFreeze(Key account, long ticket, boolean frozen, long version) implements Rare, About {
+    public static final long NO_VERSION = -1;
+
+    @Override
+    public FreezeProto toProto() {
+      return new FreezeState(ticket, frozen, version).toProto();
+    }
+
+    public static SetFreeze of(Key account, FreezeProto proto) {
+      return new SetFreeze(account, proto.getTicket(), proto.getFrozen(), proto.getVersion());
+    }
+  }
+
+  /** The reply to a {@link SetFreeze}: how the account stands at the sender after it. */
+  record FreezeState(long ticket, boolean frozen, long version) implements Rare {
+    @Override
+    public FreezeProto toProto() {
+      return FreezeProto.newBuilder()
+          .setTicket(ticket)
+          .setFrozen(frozen)
+          .setVersion(version)
+          .build();
+    }
+
+    public static FreezeState of(FreezeProto proto) {
+      return new FreezeState(proto.getTicket(), proto.getFrozen(), proto.getVersion());
+    }
+  }
 }

@@ -24,6 +24,8 @@ public sealed interface Request {
    *     and negative in any other. It is 0 if the refusal of one copy may be told to the caller
    *     after another has been sent
    * @param holdSeconds the timeout of a hold, or 0 for a redemption
+   * @param withdrawal whether the provider takes the units back. That is a redemption which ignores
+   *     a freeze
    */
   record Redeem(
       Key account,
@@ -32,11 +34,12 @@ public sealed interface Request {
       boolean forwarded,
       long ageMillis,
       long copy,
-      int holdSeconds)
+      int holdSeconds,
+      boolean withdrawal)
       implements Request {
     public Redeem(
         Key account, RequestId id, long units, boolean forwarded, long ageMillis, long copy) {
-      this(account, id, units, forwarded, ageMillis, copy, 0);
+      this(account, id, units, forwarded, ageMillis, copy, 0, false);
     }
 
     public Redeem(Key account, RequestId id, long units) {
@@ -52,7 +55,11 @@ public sealed interface Request {
 
     /** A hold whose capture will redeem under that ID. */
     public static Redeem hold(Key account, RequestId id, long units, int seconds) {
-      return new Redeem(account, id.ofHold(), units, false, 0, 0, seconds);
+      return new Redeem(account, id.ofHold(), units, false, 0, 0, seconds, false);
+    }
+
+    public static Redeem ofWithdrawal(Key account, RequestId id, long units) {
+      return new Redeem(account, id, units, false, 0, 0, 0, true);
     }
 
     public boolean isHold() {
@@ -79,7 +86,7 @@ public sealed interface Request {
 
     @Override
     public Redeem withAge(long millis, long copy) {
-      return new Redeem(account, id, units, forwarded, millis, copy, holdSeconds);
+      return new Redeem(account, id, units, forwarded, millis, copy, holdSeconds, withdrawal);
     }
   }
 
@@ -115,7 +122,19 @@ public sealed interface Request {
     }
   }
 
+  /** Gives back units of a redemption, until so many have been in all. */
+  record Refund(Key account, RequestId id, long totalUnits) implements Request {}
+
+  /**
+   * Tells every site in reach to refuse the account's new redemptions and holds, or to stop doing
+   * so.
+   */
+  record Freeze(Key account, boolean frozen) implements Request {}
+
+  /** Asks about a redemption or a withdrawal. Their IDs have different keys. */
   record Lookup(Key account, RequestId id) implements Request {}
+
+  record PurchaseLookup(Key account, RequestId id) implements Request {}
 
   record Balance(Key account) implements Request {}
 
@@ -158,8 +177,9 @@ public sealed interface Request {
   }
 
   /**
-   * Whether a caller asks for a change, so that an attempt without an answer may have counted. An
-   * operator's order is no such write, since it is in no hurry and can be repeated freely.
+   * Whether a caller asks for a change, so that an attempt without an answer may have counted. A
+   * refund, a freeze or an operator's order is no such write, since it is in no hurry and can be
+   * repeated freely.
    */
   default boolean writes() {
     return this instanceof Redeem
@@ -179,9 +199,10 @@ public sealed interface Request {
       return topology.roster().isFenced(id.mintedFor()) ? here : id.mintedFor();
     }
     return switch (this) {
-      case Redeem _, LocalBalance _, Fence _, Reopen _ -> here;
+      case Redeem _, Refund _, Freeze _, LocalBalance _, Fence _, Reopen _ -> here;
       case HoldCall call -> topology.roster().isFenced(call.site) ? here : call.site;
-      case Purchase _, Lookup _, Balance _, Credit _, Reconcile _ -> topology.stewardOf(account());
+      case Purchase _, PurchaseLookup _, Lookup _, Balance _, Credit _, Reconcile _ ->
+          topology.stewardOf(account());
     };
   }
 
@@ -196,7 +217,8 @@ public sealed interface Request {
   /** The same request, as it arrives from the site that the caller asked. */
   default Request forwardedFrom(int site) {
     return switch (this) {
-      case Redeem r -> new Redeem(r.account, r.id, r.units, true, 0, 0, r.holdSeconds);
+      case Redeem r ->
+          new Redeem(r.account, r.id, r.units, true, 0, 0, r.holdSeconds, r.withdrawal);
       case Purchase p -> new Purchase(p.account, p.name, p.id, p.units, site);
       case Lookup _,
           Balance _,
@@ -205,7 +227,10 @@ public sealed interface Request {
           Credit _,
           Reconcile _,
           Reopen _,
-          HoldCall _ ->
+          HoldCall _,
+          Refund _,
+          Freeze _,
+          PurchaseLookup _ ->
           this;
     };
   }
@@ -225,12 +250,19 @@ public sealed interface Request {
                   .signed(r.copy)
                   .flag(r.forwarded)
                   .count(r.holdSeconds));
-      case Redeem r when r.forwarded || r.copy != 0 ->
+      case Redeem r when r.forwarded || r.copy != 0 || r.withdrawal ->
           r.id.encode(
-              out.tag(5).count(r.units).count(r.ageMillis).signed(r.copy).flag(r.forwarded));
+              out.tag(r.withdrawal ? 12 : 5)
+                  .count(r.units)
+                  .count(r.ageMillis)
+                  .signed(r.copy)
+                  .flag(r.forwarded));
       case Redeem r -> r.id.encode(out.tag(0).count(r.units).count(r.ageMillis));
       case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
       case Lookup l -> l.id.encode(out.tag(2));
+      case Refund r -> r.id.encode(out.tag(13).count(r.totalUnits));
+      case Freeze f -> out.tag(14).flag(f.frozen);
+      case PurchaseLookup l -> l.id.encode(out.tag(15));
       case Balance _ -> out.tag(3);
       case LocalBalance _ -> out.tag(4);
       case Fence f -> out.tag(6).count(f.site).flag(f.asMinority);
@@ -250,14 +282,21 @@ public sealed interface Request {
   static Request decodeFor(Key account, Decoder in) {
     int kind = in.tag();
     return switch (kind) {
-      case 0, 5, 10 -> {
+      case 0, 5, 10, 12 -> {
         long units = Units.decodePositive(in);
         long ageMillis = in.count();
         long copy = kind != 0 ? in.signed() : 0;
         boolean forwarded = kind != 0 && in.flag();
         int holdSeconds = kind == 10 ? in.below(MAX_HOLD_SECONDS + 1) : 0;
         yield new Redeem(
-            account, RequestId.decode(in), units, forwarded, ageMillis, copy, holdSeconds);
+            account,
+            RequestId.decode(in),
+            units,
+            forwarded,
+            ageMillis,
+            copy,
+            holdSeconds,
+            kind == 12);
       }
       case 1 -> {
         long units = Units.decodePositive(in);
@@ -283,6 +322,12 @@ public sealed interface Request {
                 : in.below(MAX_HOLD_SECONDS + 1);
         yield new HoldCall(account, RequestId.decode(in), site, action, amount);
       }
+      case 13 -> {
+        long total = Units.decodePositive(in);
+        yield new Refund(account, RequestId.decode(in), total);
+      }
+      case 14 -> new Freeze(account, in.flag());
+      case 15 -> new PurchaseLookup(account, RequestId.decode(in));
       default -> throw new MalformedException("unknown kind of request");
     };
   }

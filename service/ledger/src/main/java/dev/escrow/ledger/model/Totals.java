@@ -15,11 +15,21 @@ import java.util.List;
  *
  * @param returned the part of {@code spent} that has come back, as duplicates. For a fenced site it
  *     includes what a {@link Recount} has taken off
+ * @param refunded what refunds have given back. It falls only as {@code returned} rises, when a
+ *     refunded charge turns out to be a duplicate
+ * @param withdrawn the part of {@code spent} less {@code returned} that withdrawals have taken
  * @param position the site's own-ID charges are included up to this {@link Position}
  * @param unsettled the own-ID spending of each generation that may be unsettled, less its returned
  *     duplicates. The first is that of the position's generation, and earlier ones follow
  */
-public record Totals(long sold, long spent, long returned, long position, List<Long> unsettled) {
+public record Totals(
+    long sold,
+    long spent,
+    long returned,
+    long refunded,
+    long withdrawn,
+    long position,
+    List<Long> unsettled) {
   static final Totals ZERO = ofSold(0);
 
   /** Older generations are added to the last figure, which can only enlarge a write-off. */
@@ -31,6 +41,13 @@ public record Totals(long sold, long spent, long returned, long position, List<L
   private static final int SOLD = 4;
   private static final int RETURNED = 8;
   private static final int UNSETTLED = 16;
+  private static final int REFUNDED = 32;
+  private static final int WITHDRAWN = 64;
+
+  /** The totals of a site that has made no refund or withdrawal. */
+  public Totals(long sold, long spent, long returned, long position, List<Long> unsettled) {
+    this(sold, spent, returned, 0, 0, position, unsettled);
+  }
 
   static Totals ofSold(long sold) {
     return new Totals(sold, 0, 0, Position.START, List.of());
@@ -38,15 +55,27 @@ public record Totals(long sold, long spent, long returned, long position, List<L
 
   /** What the site would hold if no rights had ever moved. */
   public long unspent() {
-    return sold + returned - spent;
+    return sold + returned + refunded - spent;
   }
 
   /** Sales are also told by themselves. The other figures are true only together. */
   public Totals max(Totals other) {
-    boolean isLater = other.spent > spent || (other.spent == spent && other.returned > returned);
-    Totals later = isLater ? other : this;
+    Totals later = precedes(other) ? other : this;
     return new Totals(
-        Math.max(sold, other.sold), later.spent, later.returned, later.position, later.unsettled);
+        Math.max(sold, other.sold),
+        later.spent,
+        later.returned,
+        later.refunded,
+        later.withdrawn,
+        later.position,
+        later.unsettled);
+  }
+
+  private boolean precedes(Totals other) {
+    if (spent != other.spent) {
+      return spent < other.spent;
+    }
+    return returned != other.returned ? returned < other.returned : refunded < other.refunded;
   }
 
   /** Drops the separate figures of this generation and the earlier ones. */
@@ -54,7 +83,8 @@ public record Totals(long sold, long spent, long returned, long position, List<L
     int kept = Math.clamp(ageOf(generation), 0, unsettled.size());
     return kept == unsettled.size()
         ? this
-        : new Totals(sold, spent, returned, position, unsettled.subList(0, kept));
+        : new Totals(
+            sold, spent, returned, refunded, withdrawn, position, unsettled.subList(0, kept));
   }
 
   /** Adds own-ID charges of one generation, of which the last has that position. */
@@ -66,7 +96,7 @@ public record Totals(long sold, long spent, long returned, long position, List<L
     for (int age = 0; age < unsettled.size(); age++) {
       add(figures, age + shift, unsettled.get(age));
     }
-    return new Totals(sold, spent + units, returned, last, figures);
+    return new Totals(sold, spent + units, returned, refunded, withdrawn, last, figures);
   }
 
   /** Takes back units of an included charge of that generation. */
@@ -75,7 +105,7 @@ public record Totals(long sold, long spent, long returned, long position, List<L
     if (isUnsettled(generation)) {
       add(figures, ageOf(generation), -units);
     }
-    return new Totals(sold, spent, returned + units, position, figures);
+    return new Totals(sold, spent, returned + units, refunded, withdrawn, position, figures);
   }
 
   /** Whether the included charges of that generation are part of {@link #unsettled}. */
@@ -89,7 +119,8 @@ public record Totals(long sold, long spent, long returned, long position, List<L
       return this;
     }
     long start = Position.of(Position.generation(position) - unsettled.size() + 1, 0);
-    return new Totals(sold, spent, returned + unsettledUnits(), start, List.of());
+    return new Totals(
+        sold, spent, returned + unsettledUnits(), refunded, withdrawn, start, List.of());
   }
 
   public long unsettledUnits() {
@@ -111,10 +142,14 @@ public record Totals(long sold, long spent, long returned, long position, List<L
             | (position == Position.START ? 0 : POSITION)
             | (sold == 0 ? 0 : SOLD)
             | (returned == 0 ? 0 : RETURNED)
+            | (refunded == 0 ? 0 : REFUNDED)
+            | (withdrawn == 0 ? 0 : WITHDRAWN)
             | (unsettled.isEmpty() ? 0 : UNSETTLED));
     encodeUnlessZero(sold, out);
     encodeUnlessZero(spent, out);
     encodeUnlessZero(returned, out);
+    encodeUnlessZero(refunded, out);
+    encodeUnlessZero(withdrawn, out);
     if (position != Position.START) {
       out.count(Position.generation(position)).count(Position.sequence(position));
     }
@@ -128,12 +163,14 @@ public record Totals(long sold, long spent, long returned, long position, List<L
   }
 
   static Totals decode(Decoder in) {
-    int present = in.below(2 * UNSETTLED);
+    int present = in.below(2 * WITHDRAWN);
     var totals =
         new Totals(
             (present & SOLD) == 0 ? 0 : in.count(),
             (present & SPENT) == 0 ? 0 : in.count(),
             (present & RETURNED) == 0 ? 0 : in.count(),
+            (present & REFUNDED) == 0 ? 0 : in.count(),
+            (present & WITHDRAWN) == 0 ? 0 : in.count(),
             (present & POSITION) == 0 ? Position.START : Position.of(in.count(), in.count()),
             (present & UNSETTLED) == 0 ? List.of() : in.all(in::count));
     if (totals.unsettled.size() > Math.min(MAX_UNSETTLED, totals.ageOf(-1))) {
@@ -147,6 +184,8 @@ public record Totals(long sold, long spent, long returned, long position, List<L
         .setSold(sold)
         .setSpent(spent)
         .setReturned(returned)
+        .setRefunded(refunded)
+        .setWithdrawn(withdrawn)
         .setPosition(position)
         .addAllUnsettled(unsettled)
         .build();
@@ -157,6 +196,8 @@ public record Totals(long sold, long spent, long returned, long position, List<L
         saved.getSold(),
         saved.getSpent(),
         saved.getReturned(),
+        saved.getRefunded(),
+        saved.getWithdrawn(),
         saved.getPosition(),
         List.copyOf(saved.getUnsettledList()));
   }

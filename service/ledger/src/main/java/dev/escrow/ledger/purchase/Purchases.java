@@ -13,6 +13,7 @@ import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.ids.PurchaseIds;
 import dev.escrow.ledger.membership.Losses;
 import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
@@ -244,7 +245,7 @@ public final class Purchases implements Component {
   }
 
   private Answer credit(Purchase request, boolean disksFull) {
-    Answer objection = suspensions.objectionTo(request);
+    Answer objection = suspensions.objectionTo(request.account(), request.id());
     if (objection != null) {
       return objection;
     }
@@ -414,6 +415,24 @@ public final class Purchases implements Component {
     }
     site.streams.rush(witness, 0);
     copies.onAttested(purchase.sale, witness);
+  }
+
+  /**
+   * A purchase is not shown before its yes may be given, since it could yet be lost with this site.
+   */
+  public Answer lookUp(Request.PurchaseLookup lookup) {
+    RequestId id = lookup.id();
+    Charge credit = ids.find(id);
+    if (credit != null) {
+      return unheard.containsKey(id.key())
+          ? Answer.No.UNDECIDED
+          : Answer.replay(credit, credit.units());
+    }
+    if (ids.expired(id)) {
+      return Answer.No.EXPIRED;
+    }
+    Answer doubt = suspensions.objectionTo(lookup.account(), id);
+    return doubt != null ? doubt : Answer.No.NO_SUCH_PURCHASE;
   }
 
   public boolean isParked(long ticket, Purchase request) {

@@ -8,9 +8,11 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.SuspensionsState;
 import dev.escrow.ledger.proto.SuspensionsState.Suspension;
@@ -99,15 +101,15 @@ public final class Suspensions implements Component {
   }
 
   /** Why a purchase that this site has no record of must not be credited, or null if it may be. */
-  @Nullable No objectionTo(Request.Purchase purchase) {
-    if (purchase.id().minted()) {
+  @Nullable No objectionTo(Key account, RequestId id) {
+    if (id.minted()) {
       return null;
     }
-    if (site.topology.roster().isFenced(site.topology.firstStewardOf(purchase.account()))
-        && ids.isBlocked(purchase.id())) {
+    if (site.topology.roster().isFenced(site.topology.firstStewardOf(account))
+        && ids.isBlocked(id)) {
       return No.BLOCKED;
     }
-    return holdsToken(site.topology.slotOf(purchase.account())) ? null : No.SUSPENDED;
+    return holdsToken(site.topology.slotOf(account)) ? null : No.SUSPENDED;
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * One balance or lookup at its steward, and the figures that follow from the replies to its poll.
@@ -80,13 +81,18 @@ final class Read {
 
   /** The book's remainder, without what each site has spent or taken back since its poll. */
   long remainder(Book book) {
-    long left = book.remainder();
+    return book.remainder() - riseSincePoll(book, totals -> totals.unspent() - totals.sold());
+  }
+
+  /** How far a figure of the sites' totals has risen in the book since they replied. */
+  long riseSincePoll(Book book, ToLongFunction<Totals> figure) {
+    long rise = 0;
     for (var reply : replies.entrySet()) {
-      Totals then = reply.getValue().polled.totals();
-      Totals now = book.totals(reply.getKey());
-      left += (now.spent() - then.spent()) - (now.returned() - then.returned());
+      rise +=
+          figure.applyAsLong(book.totals(reply.getKey()))
+              - figure.applyAsLong(reply.getValue().polled.totals());
     }
-    return left;
+    return rise;
   }
 
   /**
@@ -166,7 +172,8 @@ final class Read {
             .setLastReplyMillis(lastReplyMillis)
             .setAsk(ask)
             .setIndexedUnits(indexed.units())
-            .setIndexedPayer(indexed.site());
+            .setIndexedPayer(indexed.site())
+            .setIndexedGeneration(indexed.generation());
     replies.forEach(
         (site, reply) -> {
           reply.polled.encode(out);
@@ -190,7 +197,12 @@ final class Read {
             state.getReachesAll());
     read.lastReplyMillis = state.getLastReplyMillis();
     read.ask = state.getAsk();
-    read.indexed = new Cost(state.getIndexedUnits(), state.getIndexedPayer(), /* voided= */ false);
+    read.indexed =
+        new Cost(
+            state.getIndexedUnits(),
+            state.getIndexedPayer(),
+            state.getIndexedGeneration(),
+            /* voided= */ false);
     for (ReadsState.Reply each : state.getRepliesList()) {
       Polled polled = Polled.decode(new Decoder(each.getPolled().toByteArray()));
       read.replies.put(each.getSite(), new Reply(each.getNumber(), polled));

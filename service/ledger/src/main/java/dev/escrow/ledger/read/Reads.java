@@ -58,6 +58,11 @@ public final class Reads implements Component {
    */
   private static final long INDEX_WAIT_MILLIS = 1_000;
 
+  /** Takes the largest charge of the ID that a refund names. */
+  public interface RefundTaker {
+    void onFound(long ticket, Request.Refund request, Cost charge);
+  }
+
   private record AskPlace(int slot, long position) {}
 
   private final LedgerContext site;
@@ -104,16 +109,15 @@ public final class Reads implements Component {
   }
 
   /** All of the rights at this site, those in holds included. */
-  public Answer.Held localBalance(Key account) {
-    long reserved = holdings.reserved(account);
-    return new Answer.Held(heldHere(account) + reserved, reserved);
+  public long rightsHere(Key account) {
+    return heldHere(account) + holdings.reserved(account);
   }
 
   /** A balance for when the steward is out of reach: only what this site can vouch for. */
   public Answer partialBalance(Key account) {
     List<Long> held =
         new ArrayList<>(Collections.nCopies(site.topology.size(), Answer.Balance.UNKNOWN));
-    held.set(site.self, localBalance(account).units());
+    held.set(site.self, rightsHere(account));
     return new Answer.Balance(0, held, false);
   }
 
@@ -127,7 +131,7 @@ public final class Reads implements Component {
 
   private void begin(long ticket, Request request) {
     var read = new Read(++lastNumber, ticket, request, site.uncutSites(), !site.partitioned());
-    Key id = request instanceof Request.Lookup lookup ? lookup.id().key() : null;
+    Key id = request.id() == null ? null : request.id().key();
     add(read);
     site.sendToAll(read.awaitedSites, new Poll(request.account(), read.number, id));
   }
@@ -199,7 +203,7 @@ public final class Reads implements Component {
     Charge charge = ids.find(RequestId.own(id));
     return charge == null
         ? Cost.NONE
-        : new Cost(charge.units(), charge.site(), ids.isVoided(id, charge));
+        : new Cost(charge.units(), charge.site(), charge.generation(), ids.isVoided(id, charge));
   }
 
   public void onPolled(int from, Polled polled) {
@@ -236,7 +240,7 @@ public final class Reads implements Component {
 
   public void onVoided(int payer, Voided reply) {
     RecentVoids recent = recentVoids.get(reply.account());
-    if (recent != null && reply.units() > 0) {
+    if (recent != null && (reply.units() > 0 || reply.reclassifies())) {
       recent.onVoided(++lastNumber, payer, reply);
     }
   }
@@ -247,25 +251,33 @@ public final class Reads implements Component {
     if (read != null) {
       // A member's charge may have followed its poll. If not, its reply knows whether it has stood.
       boolean mayBeVoided = site.topology.roster().has(charge.payer());
-      read.indexed = read.indexed.orLarger(new Cost(charge.units(), charge.payer(), mayBeVoided));
+      read.indexed =
+          read.indexed.orLarger(
+              new Cost(charge.units(), charge.payer(), charge.generation(), mayBeVoided));
     }
   }
 
   /** Answers the reads that have nothing left to wait for. It comes at the end of an entry. */
-  public void flush() {
+  public void flush(RefundTaker refunds) {
     if (replied.isEmpty()) {
       return;
     }
     for (Read read : List.copyOf(replied.values())) {
       boolean mayWait = site.nowMillis - read.lastReplyMillis < INDEX_WAIT_MILLIS;
-      Answer answer =
-          read.request instanceof Request.Lookup lookup
-              ? lookUp(read, lookup.id().key(), mayWait)
-              : balance(read, mayWait);
+      RequestId id = read.request.id();
+      Answer answer = id != null ? lookUp(read, id.key(), mayWait) : balance(read, mayWait);
       if (answer != null) {
         remove(read);
-        site.answer(read.ticket, answer);
+        conclude(read, answer, refunds);
       }
+    }
+  }
+
+  private void conclude(Read read, Answer answer, RefundTaker refunds) {
+    if (read.request instanceof Request.Refund refund && answer instanceof Answer.Yes) {
+      refunds.onFound(read.ticket, refund, read.largestCharge());
+    } else {
+      site.answer(read.ticket, answer);
     }
   }
 
@@ -305,7 +317,7 @@ public final class Reads implements Component {
       return null; // A member may yet pass on a lost site's sale.
     }
     if (!read.reachesAll || !handover.isReceived()) {
-      long here = localBalance(book.account).units();
+      long here = rightsHere(book.account);
       return new Answer.Balance(book.purchased(), read.heldAsReported(book, here), false);
     }
     long unchecked = uncomparedUnits(read, book);
@@ -315,13 +327,22 @@ public final class Reads implements Component {
     if (unchecked > 0 && mayWait) {
       return null;
     }
+    if (unchecked == 0 && recentVoidsOf(read).reclassifiesFor(read)) {
+      // The replies do not show whether they include the refunds that such a void has met.
+      remove(read);
+      begin(read.ticket, read.request);
+      return null;
+    }
     long remaining = read.remainder(book) + recentVoidsOf(read).returnedFor(read);
+    long laterRefunds = read.riseSincePoll(book, Totals::refunded);
     return new Answer.Balance(
-        book.purchased(),
+        book.purchased() - laterRefunds,
         read.allot(book, remaining),
         unchecked == 0,
         unchecked,
-        Math.min(read.reserved(), Math.max(0, remaining)));
+        Math.min(read.reserved(), Math.max(0, remaining)),
+        book.refunded() - laterRefunds,
+        book.withdrawn() - read.riseSincePoll(book, Totals::withdrawn));
   }
 
   /** The spending in the read's replies that the index has yet to compare. */

@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Message.Voided;
 import dev.escrow.ledger.proto.ReadsState;
 import dev.escrow.ledger.proto.ReadsState.Rise;
 import dev.escrow.ledger.steward.Voids;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ final class RecentVoids {
             .setPosition(reply.position())
             .setFrom(reply.upTo() - reply.units())
             .setTo(reply.upTo())
+            .setReclassifies(reply.reclassifies())
             .build());
   }
 
@@ -74,20 +76,30 @@ final class RecentVoids {
 
   /** The units that have come back for those duplicates. */
   long returnedFor(Read read) {
+    return risesFor(read).stream().mapToLong(rise -> rise.getTo() - rise.getFrom()).sum();
+  }
+
+  /** Whether any of those duplicates was a withdrawal, or had been refunded. */
+  boolean reclassifiesFor(Read read) {
+    return risesFor(read).stream().anyMatch(Rise::getReclassifies);
+  }
+
+  /** The voids that followed their payers' replies, as far as those duplicates account for them. */
+  private List<Rise> risesFor(Read read) {
     Map<Place, Long> covered = new HashMap<>();
     for (Match match : countedBy(read)) {
       var place = new Place(match.later().payer(), match.later().position());
       covered.merge(place, Voids.unitsOf(match), Math::max);
     }
-    long units = 0;
+    List<Rise> counted = new ArrayList<>();
     for (Rise rise : rises.tailMap(read.number).values()) {
       Read.Reply reply = read.replies.get(rise.getPayer());
-      if (reply != null && reply.number() < rise.getNumber()) {
-        long upTo = covered.getOrDefault(new Place(rise.getPayer(), rise.getPosition()), 0L);
-        units += Math.clamp(upTo, rise.getFrom(), rise.getTo()) - rise.getFrom();
+      Long upTo = covered.get(new Place(rise.getPayer(), rise.getPosition()));
+      if (upTo != null && reply != null && reply.number() < rise.getNumber()) {
+        counted.add(rise.toBuilder().setTo(Math.clamp(upTo, rise.getFrom(), rise.getTo())).build());
       }
     }
-    return units;
+    return counted;
   }
 
   ReadsState.RecentVoids save(Key account) {

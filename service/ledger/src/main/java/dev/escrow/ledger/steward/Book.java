@@ -55,7 +55,9 @@ public final class Book {
 
   private static final int IN_HOLDS = 6;
   private static final int DECLARED = 7;
-  private static final int UNSETTLED = 8;
+  private static final int REFUNDED = 8;
+  private static final int WITHDRAWN = 9;
+  private static final int UNSETTLED = 10;
 
   private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
 
@@ -236,6 +238,8 @@ public final class Book {
             sold(holder),
             get(SPENT, holder),
             get(RETURNED, holder),
+            get(REFUNDED, holder),
+            get(WITHDRAWN, holder),
             get(POSITION, holder),
             books.unsettled.read(account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder))
         .settledThrough(site.generations.settled(site.topology.slotOf(account)));
@@ -262,6 +266,8 @@ public final class Book {
     row.set(SOLD + holder, totals.sold());
     set(SPENT, holder, totals.spent());
     set(RETURNED, holder, totals.returned());
+    set(REFUNDED, holder, totals.refunded());
+    set(WITHDRAWN, holder, totals.withdrawn());
     set(POSITION, holder, totals.position());
     if (!totals.unsettled().isEmpty()) {
       row.set(IS_WIDE, 1);
@@ -286,7 +292,13 @@ public final class Book {
   public long remainder() {
     return poolsNetFromFenced()
         + sum(
-            members(), at -> sold(at) + get(RETURNED, at) - get(SPENT, at) + get(FROM_FENCED, at));
+            members(),
+            at ->
+                sold(at)
+                    + get(REFUNDED, at)
+                    + get(RETURNED, at)
+                    - get(SPENT, at)
+                    + get(FROM_FENCED, at));
   }
 
   /** The rights that were in the site's open holds at its latest report. */
@@ -336,8 +348,21 @@ public final class Book {
     return sum(members(), at -> Long.signum(get(POSITION, at))) > 0;
   }
 
-  /** All that the sites are known to have sold. */
+  /** All that the sites are known to have sold or refunded. A refund counts as a new credit. */
   public long purchased() {
+    return sales() + refunded();
+  }
+
+  public long refunded() {
+    return sum((1 << sites()) - 1, at -> get(REFUNDED, at));
+  }
+
+  public long withdrawn() {
+    return sum((1 << sites()) - 1, at -> get(WITHDRAWN, at));
+  }
+
+  /** All that the sites are known to have sold. */
+  public long sales() {
     long units = forgottenSales();
     for (int seller = sites() - 1; seller >= 0; seller--) {
       units += sold(seller);

@@ -63,10 +63,10 @@ class OwnIdsTest {
   void voidsReturnOnlyTheirRiseAndNeverMoreThanWasCharged() {
     ChargeRecord charge = charge(10);
 
-    assertThat(ids.applyVoid(charge, 4)).isEqualTo(4);
-    assertThat(ids.applyVoid(charge, 4)).isZero();
-    assertThat(ids.applyVoid(charge, 3)).isZero();
-    assertThat(ids.applyVoid(charge, 99)).isEqualTo(6);
+    assertThat(ids.applyVoid(charge, 4).units()).isEqualTo(4);
+    assertThat(ids.applyVoid(charge, 4).units()).isZero();
+    assertThat(ids.applyVoid(charge, 3).units()).isZero();
+    assertThat(ids.applyVoid(charge, 99).units()).isEqualTo(6);
     assertThat(ids.settled(JOB, 10)).isEqualTo(new Yes(10, SELF, true));
   }
 
@@ -76,9 +76,9 @@ class OwnIdsTest {
     ChargeRecord second = charge(5);
 
     assertThat(ChargeRecord.ORDER.compare(first, second)).isNegative();
-    assertThat(ids.applyVoid(second, 5)).isEqualTo(5);
-    assertThat(ids.applyVoid(first, 2)).isEqualTo(2);
-    assertThat(ids.applyVoid(second, 5)).isZero();
+    assertThat(ids.applyVoid(second, 5).units()).isEqualTo(5);
+    assertThat(ids.applyVoid(first, 2).units()).isEqualTo(2);
+    assertThat(ids.applyVoid(second, 5).units()).isZero();
   }
 
   @Test
@@ -87,34 +87,34 @@ class OwnIdsTest {
     enter(30);
     charge(7);
 
-    assertThat(ids.applyVoid(old, 5)).isEqualTo(5);
+    assertThat(ids.applyVoid(old, 5).units()).isEqualTo(5);
     assertThat(ids.settled(JOB, 5)).isEqualTo(No.ID_REUSED);
   }
 
   @Test
   void aRepeatedVoidReturnsNothingBeforeOrAfterItsChargeIsForgotten() {
     ChargeRecord charge = charge(5);
-    assertThat(ids.applyVoid(charge, 5)).isEqualTo(5);
+    assertThat(ids.applyVoid(charge, 5).units()).isEqualTo(5);
 
     for (int generation = 1; generation < 40; generation++) {
       enter(generation);
       settle(0, generation - 1);
       settle(1, generation - 1);
-      assertThat(ids.applyVoid(charge, 5)).isZero();
+      assertThat(ids.applyVoid(charge, 5).units()).isZero();
     }
 
-    assertThat(storage.charges(IdKind.OWN).get(OwnIds.returnedKey(charge))).isNull();
+    assertThat(storage.charges(IdKind.OWN).get(OwnIds.noteKey(charge))).isNull();
   }
 
   @Test
   void anotherSlotsSettlingDropsNoNoteOfAVoid() {
     ChargeRecord charge = charge(5);
-    assertThat(ids.applyVoid(charge, 3)).isEqualTo(3);
+    assertThat(ids.applyVoid(charge, 3).units()).isEqualTo(3);
     enter(40);
 
     settle(1 - slot, 39);
 
-    assertThat(ids.applyVoid(charge, 5)).isEqualTo(2);
+    assertThat(ids.applyVoid(charge, 5).units()).isEqualTo(2);
   }
 
   @Test
@@ -160,7 +160,7 @@ class OwnIdsTest {
     Frame frame = streams.outbox(SELF, Lane.URGENT).frame(0, Integer.MAX_VALUE);
 
     assertThat(new EntryIds(List.of(frame), List.of(), List.of()).of(IdKind.OWN))
-        .containsExactly(OwnIds.returnedKey(charge));
+        .containsExactly(OwnIds.noteKey(charge));
   }
 
   private ChargeRecord charge(long units) {

@@ -46,7 +46,8 @@ record EventTexts(String site, Translator translator) {
     Call.Kind kind =
         switch (type) {
           case PURCHASE -> Call.Kind.PURCHASE;
-          case REDEMPTION, DUPLICATE, REFUND, HOLD_TIMED_OUT, WITHDRAWAL -> Call.Kind.REDEEM;
+          case REDEMPTION, DUPLICATE, REFUND, HOLD_TIMED_OUT -> Call.Kind.REDEEM;
+          case WITHDRAWAL -> Call.Kind.WITHDRAW;
           case CREDIT, WRITE_OFF -> null;
         };
     return kind == null

@@ -39,7 +39,10 @@ public record UnavailableDetail(
           + " later, or at a site that can reach it"
           + (ownPurchase ? "; other purchases can go ahead here under minted IDs" : "");
     }
-    if (request instanceof Request.Lookup l && !l.id().minted() && !sitesNotUp().isEmpty()) {
+    boolean asksEverySite =
+        (request instanceof Request.Lookup lookup && !lookup.id().minted())
+            || (request instanceof Request.Refund refund && !refund.id().minted());
+    if (asksEverySite && !sitesNotUp().isEmpty()) {
       return "this ID may have been charged at a site that is out of reach ("
           + sitesNotUp()
           + ")"

@@ -320,8 +320,8 @@ public final class Leader {
         && ledger.mayRefuseFor(decider);
   }
 
-  private void forward(Attempt attempt) {
-    links.forward(attempt.request.decidedBy(ledger.topology(), self), attempt);
+  private void forward(Attempt attempt, int decider) {
+    links.forward(decider, attempt);
   }
 
   private void enqueue(Attempt attempt) {

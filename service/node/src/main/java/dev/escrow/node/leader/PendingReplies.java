@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Hands the ledger's answers to the attempts that wait for them at the leader. The ledger knows a
@@ -30,7 +31,7 @@ final class PendingReplies {
   private final StaleAttempts stale;
   private final TopUpDelays delays;
   private final Consumer<Attempt> retry;
-  private final Consumer<Attempt> forward;
+  private final ObjIntConsumer<Attempt> forward;
   private final LongSupplier doubtNanos;
   private final long firstOwnTicket;
   private final Map<Long, Attempt> parked = new HashMap<>();
@@ -64,7 +65,7 @@ final class PendingReplies {
       StaleAttempts stale,
       TopUpDelays delays,
       Consumer<Attempt> retry,
-      Consumer<Attempt> forward,
+      ObjIntConsumer<Attempt> forward,
       LongSupplier doubtNanos) {
     this.doubtNanos = doubtNanos;
     this.ledger = ledger;
@@ -138,7 +139,11 @@ final class PendingReplies {
       refusedEarly.add(attempt);
       attempts.hold(attempt, doubtNanos.getAsLong());
     } else if (answer == Answer.No.UNDECIDED && isForAnotherSite(attempt)) {
-      forward.accept(attempt);
+      forward.accept(attempt, attempt.request.decidedBy(ledger.topology(), self));
+    } else if (answer == Answer.No.FOR_THE_STEWARD
+        && !attempt.done
+        && attempt.source != Attempt.Source.OTHER_SITE) {
+      forward.accept(attempt, ledger.topology().stewardOf(attempt.request.account()));
     } else if (answer == Answer.No.CUT_OFF
         && attempt.request instanceof Request.Redeem redeem
         && ledger.wasRefusedAgain(redeem)) {

@@ -4,6 +4,7 @@ import dev.escrow.api.Behind;
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.context.Quota;
 import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Request;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.config.Timing;
 import java.util.ArrayDeque;
@@ -38,6 +39,8 @@ public final class Attempts {
 
   /** One account's reads must not fill the windows to the leader and to the steward. */
   private final Quota reads = Quota.forReads();
+
+  private final Quota refunds = Quota.forRefunds();
 
   private final Quota awaitedDecisions = Quota.forAwaitedDecisions();
 
@@ -78,14 +81,18 @@ public final class Attempts {
               && awaitedDecisions.hasRoomFor(attempt.request.account());
       beginAwaiting(attempt);
     }
-    boolean overQuota = attempt.isRead() && !reads.hasRoomFor(attempt.request.account());
+    boolean overQuota = attempt.isRead() && !quotaOf(attempt).hasRoomFor(attempt.request.account());
     if (attempt.isRead()) {
-      reads.take(attempt.request.account());
+      quotaOf(attempt).take(attempt.request.account());
     }
     if (++waiting > MAX_WAITING || overQuota) {
       answer(attempt, Answer.No.OVERLOADED);
     }
     return !attempt.done;
+  }
+
+  private Quota quotaOf(Attempt read) {
+    return read.request instanceof Request.Refund ? refunds : reads;
   }
 
   public void answer(Attempt attempt, Answer answer) {
@@ -220,7 +227,7 @@ public final class Attempts {
     waiting--;
     endAwaiting(attempt);
     if (attempt.isRead()) {
-      reads.release(attempt.request.account());
+      quotaOf(attempt).release(attempt.request.account());
     }
   }
 

@@ -19,6 +19,7 @@ final class Fingerprints {
   private static final byte ACCOUNT = 0;
   private static final byte PURCHASE = 1;
   private static final byte REDEMPTION = 2;
+  private static final byte WITHDRAWAL = 3;
 
   /** Where the kind goes in an input, between the secret and the text. */
   private static final int KIND_AT = 2 * Long.BYTES;
@@ -57,6 +58,11 @@ final class Fingerprints {
    */
   Key redemption(Key account, String id) {
     return HASHER.get().hash(account, REDEMPTION, id).shortened();
+  }
+
+  /** The ledger stores it among the redemptions. */
+  Key withdrawal(Key account, String id) {
+    return HASHER.get().hash(account, WITHDRAWAL, id).shortened();
   }
 
   private static final class Hasher {

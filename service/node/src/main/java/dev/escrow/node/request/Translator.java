@@ -99,7 +99,7 @@ public final class Translator {
         switch (call.kind()) {
           case REDEEM -> new Request.Redeem(account, id(account, call, minted), call.units());
           case PURCHASE -> purchase(account, call, id(account, call, minted));
-          case LOOKUP -> new Request.Lookup(account, id(account, call, minted));
+          case LOOKUP, LOOKUP_WITHDRAWAL -> new Request.Lookup(account, id(account, call, minted));
           case BALANCE -> new Request.Balance(account);
           case LOCAL_BALANCE -> new Request.LocalBalance(account);
           case HOLD ->
@@ -110,6 +110,11 @@ public final class Translator {
           case EXTEND ->
               holdCall(account, call, minted, HoldCall.Action.EXTEND, call.timeoutSeconds());
           case GET_HOLD -> holdCall(account, call, minted, HoldCall.Action.READ, 0);
+          case REFUND -> new Request.Refund(account, id(account, call, minted), call.units());
+          case WITHDRAW ->
+              Request.Redeem.ofWithdrawal(account, id(account, call, minted), call.units());
+          case FREEZE, UNFREEZE -> new Request.Freeze(account, call.kind() == Call.Kind.FREEZE);
+          case LOOKUP_PURCHASE -> new Request.PurchaseLookup(account, id(account, call, minted));
         },
         call.awaitsDecision(),
         call.retry());
@@ -149,9 +154,11 @@ public final class Translator {
 
   /** The fingerprint of the ID of a call of that kind. */
   public Key requestKey(Call.Kind kind, Key account, String id) {
-    return kind == Call.Kind.PURCHASE
-        ? fingerprints.purchase(account, id)
-        : fingerprints.redemption(account, id);
+    return switch (kind) {
+      case PURCHASE, LOOKUP_PURCHASE -> fingerprints.purchase(account, id);
+      case WITHDRAW, LOOKUP_WITHDRAWAL -> fingerprints.withdrawal(account, id);
+      default -> fingerprints.redemption(account, id);
+    };
   }
 
   private RequestId id(Key account, Call call, @Nullable MintedId minted) {
@@ -167,9 +174,19 @@ public final class Translator {
       case Answer.Yes yes -> yes(yes);
       case No no -> problems[no.ordinal()];
       case Answer.Held held ->
-          new Reply.LocalBalance(sites.get(here), held.units(), held.reserved());
+          new Reply.LocalBalance(sites.get(here), held.units(), held.reserved(), held.frozen());
+      case Answer.Refunded refund ->
+          new Reply.Refund(refund.totalUnits(), refund.complete(), refund.replayed());
+      case Answer.Applied applied -> new Reply.Freeze(names(applied.sites()), applied.complete());
       case Answer.Balance balance -> balance(balance, roster);
     };
+  }
+
+  private List<String> names(int siteBits) {
+    return IntStream.range(0, Topology.MAX_SITES)
+        .filter(site -> (siteBits >> site & 1) != 0)
+        .mapToObj(this::name)
+        .toList();
   }
 
   private Reply yes(Answer.Yes yes) {
@@ -199,15 +216,19 @@ public final class Translator {
     }
     long remaining = held.values().stream().mapToLong(Long::longValue).sum();
     long redeemed = Math.max(0, balance.purchased() - remaining);
+    long withdrawn = Math.min(redeemed, balance.withdrawn());
     if (balance.complete()) {
-      return new Reply.Balance(balance.purchased(), redeemed, held, balance.reserved());
+      return new Reply.Balance(
+          balance.purchased(), redeemed, held, balance.reserved(), balance.refunded(), withdrawn);
     }
     var totals =
         new Reply.UncheckedTotals(
             balance.purchased(),
             redeemed,
             Math.min(redeemed, balance.unchecked()),
-            balance.reserved());
+            balance.reserved(),
+            balance.refunded(),
+            withdrawn);
     return new Reply.PartialBalance(held, Optional.of(totals));
   }
 
@@ -281,7 +302,18 @@ public final class Translator {
       case HOLD_AT_FENCED ->
           new Reply.Problem(
               Code.EXPIRED, "this hold's site is lost, and its units have been written off");
-      case STALE, UNDECIDED ->
+      case FROZEN ->
+          new Reply.Problem(Code.FROZEN, "the account takes no new redemptions or holds");
+      case EXCEEDS_CHARGE ->
+          new Reply.Problem(
+              Code.EXCEEDS,
+              "this ID was charged fewer units; a refund states the total to have been given back");
+      case NOT_REFUNDABLE ->
+          new Reply.Problem(
+              Code.EXPIRED,
+              "this charge is too old, was migrated or was made at a site that is lost; give back what has not been refunded by a purchase");
+      case NO_SUCH_PURCHASE -> Reply.Problem.NO_SUCH_PURCHASE;
+      case STALE, UNDECIDED, FOR_THE_STEWARD ->
           new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");
     };
   }

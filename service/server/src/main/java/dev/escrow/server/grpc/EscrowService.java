@@ -14,6 +14,8 @@ import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.CaptureRequest;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.ExtendRequest;
+import dev.escrow.api.v1.FreezeReceipt;
+import dev.escrow.api.v1.FreezeRequest;
 import dev.escrow.api.v1.GetHoldRequest;
 import dev.escrow.api.v1.HoldReceipt;
 import dev.escrow.api.v1.HoldRequest;
@@ -22,10 +24,13 @@ import dev.escrow.api.v1.LookupRequest;
 import dev.escrow.api.v1.PurchaseRequest;
 import dev.escrow.api.v1.Receipt;
 import dev.escrow.api.v1.RedeemRequest;
+import dev.escrow.api.v1.RefundReceipt;
+import dev.escrow.api.v1.RefundRequest;
 import dev.escrow.api.v1.ReleaseRequest;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.StatusRequest;
 import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.api.v1.WithdrawRequest;
 import dev.escrow.server.config.Release;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.View;
@@ -90,6 +95,42 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   @Override
   public void getHold(GetHoldRequest request, StreamObserver<HoldReceipt> out) {
     answer(HoldMessages.toCall(request), request.getWaitSeconds(), out, EscrowService::holdReceipt);
+  }
+
+  @Override
+  public void refund(RefundRequest request, StreamObserver<RefundReceipt> out) {
+    Call call = Call.refund(request.getAccount(), request.getId(), request.getUnits());
+    answer(call, request.getWaitSeconds(), out, reply -> Messages.toMessage((Reply.Refund) reply));
+  }
+
+  @Override
+  public void withdraw(WithdrawRequest request, StreamObserver<Receipt> out) {
+    Call call = Call.withdraw(request.getAccount(), request.getId(), request.getUnits());
+    answer(call, request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void lookupWithdrawal(LookupRequest request, StreamObserver<Receipt> out) {
+    Call call = Call.lookupWithdrawal(request.getAccount(), request.getId());
+    answer(call, request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void lookupPurchase(LookupRequest request, StreamObserver<Receipt> out) {
+    Call call = Call.lookupPurchase(request.getAccount(), request.getId());
+    answer(call, request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void freeze(FreezeRequest request, StreamObserver<FreezeReceipt> out) {
+    Call call = Call.freeze(request.getAccount());
+    answer(call, 0, out, reply -> Messages.toMessage((Reply.Freeze) reply));
+  }
+
+  @Override
+  public void unfreeze(FreezeRequest request, StreamObserver<FreezeReceipt> out) {
+    Call call = Call.unfreeze(request.getAccount());
+    answer(call, 0, out, reply -> Messages.toMessage((Reply.Freeze) reply));
   }
 
   @Override

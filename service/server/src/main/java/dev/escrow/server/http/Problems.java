@@ -104,7 +104,8 @@ final class Problems {
       case FORBIDDEN -> "The token does not allow this";
       case TOO_LARGE -> "The request is too large";
       case CLOSED -> "The hold is closed";
-      case EXCEEDS -> "The hold has fewer units";
+      case EXCEEDS -> "The hold or the charge has fewer units";
+      case FROZEN -> "The account is frozen";
     };
   }
 

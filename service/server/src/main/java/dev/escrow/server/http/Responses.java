@@ -54,7 +54,7 @@ final class Responses {
           json(
               out -> {
                 out.writeNumberField("units", yes.units());
-                if (kind != Call.Kind.PURCHASE) {
+                if (kind != Call.Kind.PURCHASE && kind != Call.Kind.LOOKUP_PURCHASE) {
                   out.writeStringField("site", yes.site());
                 }
                 out.writeBooleanField("replayed", yes.replayed());
@@ -70,6 +70,19 @@ final class Responses {
                   out.writeBooleanField("replayed", hold.replayed());
                 }
               });
+      case Reply.Refund refund ->
+          json(
+              out -> {
+                out.writeNumberField("units", refund.units());
+                out.writeBooleanField("complete", refund.complete());
+                out.writeBooleanField("replayed", refund.replayed());
+              });
+      case Reply.Freeze freeze ->
+          json(
+              out -> {
+                out.writeObjectField("sites", freeze.sites());
+                out.writeBooleanField("complete", freeze.complete());
+              });
       case Reply.Balance balance ->
           json(
               out -> {
@@ -78,6 +91,8 @@ final class Responses {
                 out.writeNumberField("remaining", balance.remaining());
                 out.writeNumberField("reserved", balance.reserved());
                 out.writeNumberField("available", balance.available());
+                out.writeNumberField("refunded", balance.refunded());
+                out.writeNumberField("withdrawn", balance.withdrawn());
                 out.writeObjectField("held", balance.held());
                 out.writeBooleanField("complete", true);
               });
@@ -91,6 +106,8 @@ final class Responses {
                   out.writeNumberField("remaining", totals.remaining());
                   out.writeNumberField("reserved", totals.reserved());
                   out.writeNumberField("available", totals.available());
+                  out.writeNumberField("refunded", totals.refunded());
+                  out.writeNumberField("withdrawn", totals.withdrawn());
                   out.writeNumberField("unchecked", totals.unchecked());
                 }
                 out.writeObjectField("held", partial.held());
@@ -102,6 +119,7 @@ final class Responses {
                 out.writeStringField("site", local.site());
                 out.writeNumberField("held", local.held());
                 out.writeNumberField("reserved", local.reserved());
+                out.writeBooleanField("frozen", local.frozen());
               });
     };
   }

@@ -194,11 +194,15 @@ final class Router {
     }
     boolean endsHere = request.depth() == 2;
     return switch (request.action()) {
-      case "redemptions" -> redemptions(request);
+      case "redemptions" ->
+          namesRefund(request)
+              ? refund(request)
+              : writeOrLookUp(Call.Kind.REDEEM, Call.Kind.LOOKUP, request);
+      case "purchases" -> writeOrLookUp(Call.Kind.PURCHASE, Call.Kind.LOOKUP_PURCHASE, request);
+      case "withdrawals" -> writeOrLookUp(Call.Kind.WITHDRAW, Call.Kind.LOOKUP_WITHDRAWAL, request);
       case "holds" -> holds(request);
       case "blocked-purchases" -> blockedPurchase(request);
-      case String action when endsHere && action.equals("purchases") ->
-          request.is(HttpMethod.POST) ? write(Call.Kind.PURCHASE, request) : wrongMethod("POST");
+      case String action when endsHere && action.equals("freeze") -> freeze(request);
       case String action when endsHere && action.equals("credit") ->
           order(
               request, () -> AdminRoutes.credit(request.name(), RequestBodies.units(request.body)));
@@ -219,19 +223,56 @@ final class Router {
     };
   }
 
-  private Route redemptions(Request request) {
+  /** A GET of such a path may be the lookup of an ID whose slash a proxy has decoded. */
+  private static boolean namesRefund(Request request) {
+    return request.depth() > 3
+        && !reads(request.head)
+        && request.target.segments().getLast().equals("refund");
+  }
+
+  private Route refund(Request request) {
+    if (!request.is(HttpMethod.PUT)) {
+      return wrongMethod("PUT");
+    }
+    return call(
+        Call.Kind.REFUND,
+        request,
+        () -> {
+          Target target = request.target;
+          if (request.depth() > 4 || target.query() != null || target.path().contains("#")) {
+            throw new InvalidRequestException(
+                "a refund takes no query parameters; percent-encode any '/', '?' or '#' in its ID");
+          }
+          return new ToNode(
+              Call.refund(request.name(), target.segment(4), RequestBodies.units(request.body)));
+        });
+  }
+
+  private Route freeze(Request request) {
+    if (!request.is(HttpMethod.PUT) && !request.is(HttpMethod.DELETE)) {
+      return wrongMethod("PUT, DELETE");
+    }
+    Call call =
+        request.is(HttpMethod.PUT) ? Call.freeze(request.name()) : Call.unfreeze(request.name());
+    return call(
+        call.kind(),
+        request,
+        () -> {
+          refuseParameters(request);
+          RequestBodies.requireEmpty(request.body);
+          return new ToNode(call);
+        });
+  }
+
+  private Route writeOrLookUp(Call.Kind write, Call.Kind lookup, Request request) {
     if (reads(request.head)) {
       return call(
-          Call.Kind.LOOKUP,
-          request,
-          () -> new ToNode(Call.lookup(request.name(), namedId(request))));
+          lookup, request, () -> new ToNode(new Call(lookup, request.name(), namedId(request), 0)));
     }
     if (request.depth() > 2) {
       return wrongMethod("GET, HEAD");
     }
-    return request.is(HttpMethod.POST)
-        ? write(Call.Kind.REDEEM, request)
-        : wrongMethod("GET, HEAD, POST");
+    return request.is(HttpMethod.POST) ? write(write, request) : wrongMethod("GET, HEAD, POST");
   }
 
   private Route write(Call.Kind kind, Request request) {

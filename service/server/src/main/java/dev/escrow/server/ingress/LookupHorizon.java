@@ -15,7 +15,8 @@ public final class LookupHorizon {
   public static boolean appliesTo(Reply reply) {
     return reply instanceof Reply.Problem problem
         && problem.code() == Code.NOT_FOUND
-        && !problem.equals(Reply.Problem.NO_SUCH_HOLD);
+        && !problem.equals(Reply.Problem.NO_SUCH_HOLD)
+        && !problem.equals(Reply.Problem.NO_SUCH_PURCHASE);
   }
 
   /** The ledger's {@code not_found} as callers get it. */

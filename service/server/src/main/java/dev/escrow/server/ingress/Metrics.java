@@ -96,7 +96,8 @@ public final class Metrics {
     boolean replayed =
         reply instanceof Reply.Yes yes
             ? yes.replayed()
-            : reply instanceof Reply.Hold hold && hold.replayed();
+            : (reply instanceof Reply.Hold hold && hold.replayed())
+                || (reply instanceof Reply.Refund refund && refund.replayed());
     return replayed ? REPLAYED : OK;
   }
 

@@ -14,8 +14,20 @@ public enum Role {
   /** Includes lookups, which a redeemer needs to settle an attempt that got no answer. */
   REDEEM(
       Kind.REDEEM, Kind.LOOKUP, Kind.HOLD, Kind.CAPTURE, Kind.RELEASE, Kind.EXTEND, Kind.GET_HOLD),
-  PURCHASE(Kind.PURCHASE),
-  READ(Kind.LOOKUP, Kind.BALANCE, Kind.LOCAL_BALANCE, Kind.GET_HOLD),
+  PURCHASE(Kind.PURCHASE, Kind.LOOKUP_PURCHASE),
+
+  /** Includes lookups, which tell how much can be refunded. */
+  REFUND(Kind.REFUND, Kind.LOOKUP),
+
+  /** Includes balances, which tell how much can be withdrawn. */
+  WITHDRAW(Kind.WITHDRAW, Kind.LOOKUP_WITHDRAWAL, Kind.FREEZE, Kind.UNFREEZE, Kind.BALANCE),
+  READ(
+      Kind.LOOKUP,
+      Kind.LOOKUP_PURCHASE,
+      Kind.LOOKUP_WITHDRAWAL,
+      Kind.BALANCE,
+      Kind.LOCAL_BALANCE,
+      Kind.GET_HOLD),
   ADMIN(Kind.values());
 
   @SuppressWarnings("ImmutableEnumChecker") // It never changes.

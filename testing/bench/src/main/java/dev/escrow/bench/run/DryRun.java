@@ -10,6 +10,7 @@ import dev.escrow.workload.load.Driver;
 import dev.escrow.workload.load.Shard;
 import dev.escrow.workload.model.Workload;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
@@ -66,6 +67,11 @@ final class DryRun {
     Call call = attempt.call();
     if (attempt.request().isAboutHold()) {
       return replyAboutHold(call);
+    }
+    if (attempt.request().isCorrection()) {
+      return call.kind() == Call.Kind.REFUND
+          ? new Reply.Refund(call.units(), true, false)
+          : new Reply.Freeze(List.of(), true);
     }
     return switch (call.kind() == Call.Kind.REDEEM ? ++redemptions % 100 : 0) {
       case 1 -> new Reply.Problem(Code.UNAVAILABLE, "");

@@ -15,6 +15,7 @@ final class Bugs {
               RightsBugs.ALL,
               HoldBugs.ALL,
               FeedBugs.ALL,
+              BillingBugs.ALL,
               ReplicationBugs.ALL)
           .flatMap(List::stream)
           .toList();

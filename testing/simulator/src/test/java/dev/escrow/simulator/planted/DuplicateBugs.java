@@ -14,14 +14,14 @@ final class DuplicateBugs {
               "An ID charged at two sites is paid for twice",
               "ledger/holder/Holdings",
               "ids.applyVoid(charge, order.upTo())",
-              "0",
+              "new VoidEffect(0, 0, 0)",
               new Seeds("rights were lost")),
           new Bug(
               "void-adds",
               "A repeated void returns its units again",
               "ledger/ids/OwnIds",
               "Math.min(upTo, charge.units())",
-              "Math.min(before + upTo, charge.units())",
+              "Math.min(before.voided() + upTo, charge.units())",
               ORACLE),
           new Bug(
               "void-in-full",

@@ -27,7 +27,10 @@ public class Attempt {
   /** Null while pending, and after a timeout. */
   @Nullable Reply reply;
 
-  /** The account's acknowledged purchases when this was sent, and what its holds had freed. */
+  /**
+   * The account's acknowledged purchases when this was sent, and what its holds and refunds had
+   * freed.
+   */
   long boughtWhenSent;
 
   /** Whether its {@code unavailable} was put down to rights being fetched. */
@@ -97,7 +100,14 @@ public class Attempt {
   }
 
   public final boolean isYes() {
-    return reply instanceof Reply.Yes || reply instanceof Reply.Hold;
+    return reply instanceof Reply.Yes
+        || reply instanceof Reply.Hold
+        || reply instanceof Reply.Refund
+        || (reply instanceof Reply.Freeze freeze && freeze.complete());
+  }
+
+  public final boolean isLookup() {
+    return call.kind() == Call.Kind.LOOKUP || call.kind() == Call.Kind.LOOKUP_WITHDRAWAL;
   }
 
   public final boolean got(Code code) {
@@ -105,7 +115,11 @@ public class Attempt {
   }
 
   public final boolean isRefusal() {
-    return got(Code.INSUFFICIENT) || got(Code.CUT_OFF) || got(Code.ID_REUSED) || got(Code.CLOSED);
+    return got(Code.INSUFFICIENT)
+        || got(Code.CUT_OFF)
+        || got(Code.ID_REUSED)
+        || got(Code.CLOSED)
+        || got(Code.FROZEN);
   }
 
   /** Whether it ended in a yes or a refusal. */
@@ -130,7 +144,7 @@ public class Attempt {
 
   /** Whether it is a lookup that found no charge. */
   final boolean foundNoCharge() {
-    return call.kind() == Call.Kind.LOOKUP && got(Code.NOT_FOUND);
+    return isLookup() && got(Code.NOT_FOUND);
   }
 
   /**

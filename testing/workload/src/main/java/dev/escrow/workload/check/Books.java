@@ -1,5 +1,7 @@
 package dev.escrow.workload.check;
 
+import dev.escrow.api.Call;
+
 /**
  * What clients know of each account's totals, with each ID counted once at its largest amount. An
  * account's columns sit side by side, so that a request costs one cache miss.
@@ -10,7 +12,9 @@ final class Books {
   private static final int REDEEMED = 2;
   private static final int SET_ASIDE = 3;
   private static final int FREED = 4;
-  private static final int COLUMNS = 5;
+  private static final int REFUNDED = 5;
+  private static final int WITHDRAWN = 6;
+  private static final int COLUMNS = 7;
 
   private final long[] cells;
   private final int shards;
@@ -21,7 +25,7 @@ final class Books {
     cells = new long[Math.multiplyExact(Math.ceilDiv(accounts, shards), COLUMNS)];
   }
 
-  /** The purchases that have been sent, whether acknowledged or not. */
+  /** The purchases and refunds that have been sent, whether acknowledged or not. */
   long offered(int account) {
     return cells[row(account) + OFFERED];
   }
@@ -39,9 +43,31 @@ final class Books {
     return cells[row(account) + SET_ASIDE];
   }
 
-  /** The part of that which closed holds have given back. */
+  /** What closed holds and complete refunds have given back. */
   long freed(int account) {
     return cells[row(account) + FREED];
+  }
+
+  /** The acknowledged refunds, which {@link #bought} leaves out. */
+  long refunded(int account) {
+    return cells[row(account) + REFUNDED];
+  }
+
+  /** The part of {@link #redeemed} that withdrawals have taken. */
+  long withdrawn(int account) {
+    return cells[row(account) + WITHDRAWN];
+  }
+
+  void offerRefund(int account, long units) {
+    cells[row(account) + OFFERED] += units;
+  }
+
+  void countRefund(int account, long units) {
+    cells[row(account) + REFUNDED] += units;
+  }
+
+  void completeRefund(int account, long units) {
+    cells[row(account) + FREED] += units;
   }
 
   void reserve(int account, long units) {
@@ -74,6 +100,7 @@ final class Books {
       cells[row + OFFERED] += request.countedUnits == 0 ? units - request.askedUnits : added;
     }
     cells[row + (request.isPurchase() ? BOUGHT : REDEEMED)] += added;
+    cells[row + WITHDRAWN] += request.call.kind() == Call.Kind.WITHDRAW ? added : 0;
     request.countedUnits = units;
     return added;
   }

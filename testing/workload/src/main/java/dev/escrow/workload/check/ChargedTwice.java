@@ -42,7 +42,7 @@ final class ChargedTwice {
   void settled(Attempt read, Reply.Balance balance) {
     long bought = books.bought(read.request.account);
     long redeemed = books.redeemed(read.request.account);
-    if (balance.purchased() > bought || balance.redeemed() > redeemed) {
+    if (balance.purchased() - balance.refunded() > bought || balance.redeemed() > redeemed) {
       String why =
           "counting each ID once, %d were bought and %d redeemed".formatted(bought, redeemed);
       verdicts.violation(Check.CHARGED_TWICE, read, why);

@@ -1,6 +1,5 @@
 package dev.escrow.workload.check;
 
-import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.workload.faults.Timeline;
@@ -31,6 +30,7 @@ public final class Checker {
   private final WrongRefusal wrongRefusal;
   private final Late late;
   private final HoldAnswers holdAnswers;
+  private final Corrections corrections;
   private final Unsettled unsettled;
 
   /** A checker for one of every {@code shards} consecutive accounts. */
@@ -47,6 +47,7 @@ public final class Checker {
     enoughRights = new EnoughRights(workload, past, verdicts);
     wrongRefusal = new WrongRefusal(past, verdicts, enoughBalance, enoughRights);
     holdAnswers = new HoldAnswers(books, verdicts, overspent, enoughBalance, wrongRefusal);
+    corrections = new Corrections(books, verdicts, timeline, enoughBalance, enoughRights);
     late = new Late(past, verdicts);
     unsettled = new Unsettled(verdicts);
   }
@@ -57,6 +58,10 @@ public final class Checker {
     attempt.boughtWhenSent = books.bought(request.account) + books.freed(request.account);
     attempt.previous = request.latest;
     request.latest = attempt;
+    if (request.isCorrection()) {
+      corrections.sent(attempt);
+      return;
+    }
     if (request.isAboutHold()) {
       enoughRights.sentAboutHold(attempt);
     } else {
@@ -76,7 +81,10 @@ public final class Checker {
     }
     attempt.reply = reply instanceof Reply.Problem problem ? retries.shared(problem) : reply;
     attempt.endedNanos = nowNanos;
-    if (attempt.request.isAboutHold()) {
+    corrections.judgeByFreeze(attempt);
+    if (attempt.request.isCorrection()) {
+      corrections.ended(attempt);
+    } else if (attempt.request.isAboutHold()) {
       holdAnswers.ended(attempt);
       enoughRights.endedAboutHold(attempt);
       if (attempt.request.hold == null && !attempt.isYes() && attempt.mayCount()) {
@@ -85,7 +93,7 @@ public final class Checker {
     } else if (attempt.isWrite()) {
       written(attempt);
       RepeatedRetries.shorten(attempt);
-    } else if (attempt.call().kind() == Call.Kind.LOOKUP) {
+    } else if (attempt.isLookup()) {
       lookedUp(attempt);
     } else if (reply instanceof Reply.LocalBalance balance) {
       enoughRights.read(attempt, balance);
@@ -94,7 +102,11 @@ public final class Checker {
 
   /** Judges how long an attempt that has ended took. Only the workload's own are held to this. */
   public void time(Attempt attempt) {
-    late.judge(attempt);
+    if (attempt.request.isCorrection()) {
+      corrections.time(attempt);
+    } else {
+      late.judge(attempt);
+    }
   }
 
   /** Whether a read of the local balance could show this {@code cut_off} to be wrong. */
@@ -102,9 +114,9 @@ public final class Checker {
     return enoughRights.isWatching(refusal);
   }
 
-  /** The units bought less the units redeemed, as far as clients know. */
+  /** The units bought or refunded less the units redeemed, as far as clients know. */
   public long remaining(int account) {
-    return books.bought(account) - books.redeemed(account);
+    return books.bought(account) + books.refunded(account) - books.redeemed(account);
   }
 
   /** How long the audit may wait for a backlog: 0 unless a cut was very long and very busy. */
@@ -128,6 +140,7 @@ public final class Checker {
     if (read.reply instanceof Reply.Balance balance) {
       lost.settled(read, balance);
       chargedTwice.settled(read, balance);
+      corrections.settled(read, balance);
       unsettled.settled(read, balance);
     } else if (read.reply instanceof Reply.PartialBalance partial) {
       unsettled.incomplete(read, partial);

@@ -41,7 +41,7 @@ final class Lost {
   void settled(Attempt read, Reply.Balance balance) {
     long bought = books.bought(read.request.account);
     long redeemed = books.redeemed(read.request.account);
-    if (balance.purchased() < bought || balance.redeemed() < redeemed) {
+    if (balance.purchased() - balance.refunded() < bought || balance.redeemed() < redeemed) {
       String why = "clients had yeses for %d bought and %d redeemed".formatted(bought, redeemed);
       verdicts.violation(Check.LOST, read, why);
     }

@@ -56,6 +56,20 @@ public class Request {
     return call.kind() == Call.Kind.HOLD || call.namesSite();
   }
 
+  /** Whether it is a refund, a freeze or a freeze's end. Those have no ID of their own. */
+  public final boolean isCorrection() {
+    return call.kind() == Call.Kind.REFUND
+        || call.kind() == Call.Kind.FREEZE
+        || call.kind() == Call.Kind.UNFREEZE;
+  }
+
+  /** The call that finds what this redemption or withdrawal was charged. */
+  public final Call lookup() {
+    return call.kind() == Call.Kind.WITHDRAW
+        ? Call.lookupWithdrawal(call.account(), call.id())
+        : Call.lookup(call.account(), call.id());
+  }
+
   public final int account() {
     return account;
   }

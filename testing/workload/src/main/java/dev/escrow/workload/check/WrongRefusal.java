@@ -4,7 +4,8 @@ import dev.escrow.api.Code;
 
 /**
  * Counts refusals whose stated reason was not true. What can be told from one ID's own history is
- * judged here; {@link EnoughBalance} and {@link EnoughRights} follow whole accounts.
+ * judged here; {@link EnoughBalance} and {@link EnoughRights} follow whole accounts, and {@link
+ * Corrections} judges {@code frozen}.
  */
 final class WrongRefusal {
   private final Past past;
@@ -26,7 +27,7 @@ final class WrongRefusal {
       wrong(attempt, "a purchase needs no balance");
     } else if (attempt.got(Code.INSUFFICIENT)) {
       insufficient(attempt);
-    } else {
+    } else if (!attempt.got(Code.FROZEN)) {
       cutOff(attempt);
     }
   }

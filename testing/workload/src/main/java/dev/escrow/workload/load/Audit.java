@@ -185,12 +185,11 @@ final class Audit {
   }
 
   private static Errand lookUp(Job job, Consumer<Attempt> done) {
-    return new Errand(
-        job, Call.lookup(job.call().account(), job.call().id()), job.site, false, done);
+    return new Errand(job, job.lookup(), job.site, false, done);
   }
 
   private void requireAnswer(Attempt attempt) {
-    if (attempt.call().kind() == Call.Kind.LOOKUP) {
+    if (attempt.isLookup()) {
       checker.settledLookup(attempt);
     } else if (!attempt.isFinal()) {
       checker.unanswered(attempt);

@@ -32,11 +32,19 @@ final class Job extends Request {
   boolean waitedOnWan;
 
   Job(Stream stream, Place place, int account, int site, long dueNanos, Call call) {
+    this(stream, place, account, site, site, dueNanos, call);
+  }
+
+  /**
+   * @param home the site that the job's first request was sent to
+   */
+  private Job(
+      Stream stream, Place place, int account, int home, int site, long dueNanos, Call call) {
     super(
         account,
         stream.group(),
         stream.id() == Stream.IdForm.MINTED || call.kind() == Call.Kind.HOLD || call.namesSite()
-            ? site
+            ? home
             : OWN_ID,
         call);
     this.stream = stream;
@@ -56,8 +64,8 @@ final class Job extends Request {
   }
 
   /** A request that takes the same job on from that time. */
-  Job followedBy(Call next, long nextDueNanos) {
-    return new Job(stream, place, account(), site, nextDueNanos, next);
+  Job followedBy(Call next, int nextSite, long nextDueNanos) {
+    return new Job(stream, place, account(), site, nextSite, nextDueNanos, next);
   }
 
   int firstNode() {

@@ -1,5 +1,6 @@
 package dev.escrow.workload.load;
 
+import dev.escrow.api.Reply;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.faults.Timeline;
 import java.util.ArrayList;
@@ -56,6 +57,9 @@ final class Keepsakes {
   }
 
   void yes(Attempt attempt) {
+    if (attempt.reply() instanceof Reply.Freeze) {
+      return; // It would not replay, but take effect again.
+    }
     keepLastIfFaultsChanged();
     yeses.offer(attempt);
     int site = attempt.site();
@@ -64,6 +68,9 @@ final class Keepsakes {
   }
 
   void finished(Job job) {
+    if (job.isCorrection()) {
+      return;
+    }
     if (!job.doubtfulUnits().isEmpty()) {
       doubts.add(job);
     } else if (!job.hadYes && !job.isPurchase() && !job.isAboutHold()) {

@@ -17,6 +17,7 @@ import dev.escrow.workload.model.Target;
 import dev.escrow.workload.model.Weights;
 import dev.escrow.workload.model.Workload;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -30,6 +31,8 @@ final class Load {
   /** The first argument of the draws about a job's hold, in {@code FORMAT.md}. */
   private static final int HOLD_DRAWS = 13;
 
+  private static final int REFUND_DRAWS = 14;
+
   private final Workload workload;
   private final Accounts accounts;
   private final Dispatcher dispatcher;
@@ -41,6 +44,9 @@ final class Load {
   private final Arrivals[] streams;
   private final Consumer<Attempt> onAttemptEnd = this::attemptEnded;
   private final Consumer<Attempt> onRepeatEnd = this::repeatEnded;
+
+  /** The accounts from when a freeze is sent until its end is complete. */
+  private final BitSet freezing = new BitSet();
 
   private @Nullable Arrivals soonest;
   private long stoppedNanos;
@@ -78,14 +84,17 @@ final class Load {
   void sendNextArrival() {
     Arrivals arrival = Objects.requireNonNull(soonest);
     Stream stream = arrival.stream;
-    Call.Kind kind = stream.op() == Stream.Op.BUY ? Call.Kind.PURCHASE : Call.Kind.REDEEM;
+
     String account = accounts.name(arrival.account());
     int site = arrival.site();
     for (long j = 0, batch = arrival.batch(); j < batch; j++) {
       var place = new Job.Place(arrival.position, arrival.number(), j);
       long requestHash = place.hash(workload.seed(), 6);
       long units = stream.units().draw(uniform(requestHash, 0));
-      Call call = new Call(kind, account, ids.of(arrival, j, site, requestHash), units);
+      Call call = callOf(stream.op(), account, ids.of(arrival, j, site, requestHash), units);
+      if (call.kind() == Call.Kind.FREEZE && !beginFreeze(arrival.account())) {
+        continue;
+      }
       Job job =
           new Job(
               stream,
@@ -94,7 +103,7 @@ final class Load {
               site,
               arrival.dueNanos(),
               holdOr(call, arrival, place));
-      if (!job.isAboutHold()) {
+      if (!job.isAboutHold() && !job.isCorrection()) {
         planRepeats(job);
       }
       start(job);
@@ -102,6 +111,22 @@ final class Load {
     stoppedNanos = Math.max(stoppedNanos, dispatcher.loadTime());
     arrival.next();
     findSoonest();
+  }
+
+  private static Call callOf(Stream.Op op, String account, String id, long units) {
+    return switch (op) {
+      case REDEEM -> Call.redeem(account, id, units);
+      case BUY -> Call.purchase(account, id, units);
+      case WITHDRAW -> Call.withdraw(account, id, units);
+      case FREEZE -> Call.freeze(account);
+    };
+  }
+
+  /** An account has one freeze at a time, so that it ends up unfrozen. */
+  private boolean beginFreeze(int account) {
+    boolean isFirst = !freezing.get(account);
+    freezing.set(account);
+    return isFirst;
   }
 
   /** The hold with which the job begins, or its redemption if it has none. */
@@ -134,18 +159,48 @@ final class Load {
         uniform(draws, 3) < holds.releaseP()
             ? Call.release(account, site, hold.call().id())
             : Call.capture(account, site, hold.call().id(), cost);
-    long nowNanos = dispatcher.loadTime();
+    follow(hold, call, hold.site, jobNanos(holds, draws)).closes(hold);
+  }
 
-    long delayNanos = Math.max(0, Math.min(jobNanos(holds, draws), durationNanos - nowNanos));
-    Job close = hold.followedBy(call, nowNanos + delayNanos);
-    close.closes(hold);
-    hold.unfinished++;
+  private void planRefund(Job charged, Stream.Refunds refunds, long units) {
+    long draws = charged.place.hash(workload.seed(), REFUND_DRAWS);
+    long afterNanos = refunds.afterMs().draw(uniform(draws, 1)) * 1_000_000;
+    if (uniform(draws, 0) >= refunds.p() || dispatcher.loadTime() + afterNanos >= durationNanos) {
+      return;
+    }
+    long total =
+        uniform(draws, 2) < refunds.partP() ? 1 + (long) (uniform(draws, 3) * units) : units;
+    int site =
+        uniform(draws, 4) < refunds.elsewhereP()
+            ? other(charged.site, workload.sites(), uniform(draws, 5))
+            : charged.site;
+    follow(
+        charged,
+        Call.refund(charged.call().account(), charged.call().id(), total),
+        site,
+        afterNanos);
+  }
+
+  private void planUnfreeze(Job freeze) {
+    long millis = freeze.stream.units().draw(uniform(freeze.place.hash(workload.seed(), 6), 0));
+    follow(freeze, Call.unfreeze(freeze.call().account()), freeze.site, millis * 1_000_000);
+  }
+
+  /**
+   * Starts a further request of the same job after so long, or as the load ends if that is sooner.
+   */
+  private Job follow(Job earlier, Call call, int site, long afterNanos) {
+    long nowNanos = dispatcher.loadTime();
+    long delayNanos = Math.max(0, Math.min(afterNanos, durationNanos - nowNanos));
+    Job next = earlier.followedBy(call, site, nowNanos + delayNanos);
+    earlier.unfinished++;
     dispatcher.after(
         delayNanos,
         () -> {
-          start(close);
-          finish(hold);
+          start(next);
+          finish(earlier);
         });
+    return next;
   }
 
   private void findSoonest() {
@@ -252,6 +307,12 @@ final class Load {
       keepsakes.yes(attempt);
       if (job.call().kind() == Call.Kind.HOLD) {
         planClose(job);
+      } else if (job.call().kind() == Call.Kind.FREEZE) {
+        planUnfreeze(job);
+      } else if (job.call().kind() == Call.Kind.UNFREEZE) {
+        freezing.clear(job.account());
+      } else if (job.stream.refunds() != null && job.charges()) {
+        planRefund(job, job.stream.refunds(), attempt.call().units());
       }
       Weights thenRedeemAt = job.stream.thenRedeemAt();
       if (thenRedeemAt != null && job.isPurchase() && dispatcher.loadTime() < durationNanos) {
@@ -261,7 +322,9 @@ final class Load {
       Call call = job.call();
       start(
           job.followedBy(
-              Call.redeem(call.account(), call.id(), call.units()), dispatcher.loadTime()));
+              Call.redeem(call.account(), call.id(), call.units()),
+              job.site,
+              dispatcher.loadTime()));
     } else if (attempt.got(Code.CUT_OFF)) {
       maybeProbe(attempt);
     }

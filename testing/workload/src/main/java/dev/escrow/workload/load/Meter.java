@@ -1,5 +1,6 @@
 package dev.escrow.workload.load;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.check.Findings;
@@ -14,7 +15,10 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Counts and times a shard's load, group by group. It judges nothing. */
+/**
+ * Counts and times a shard's load, group by group. It judges nothing. No job waits for a refund or
+ * a freeze, so those are not among the requests and their waits.
+ */
 final class Meter {
   /** A request sent this long after it was due shows that the driver could not keep the rate. */
   private static final long BEHIND_NANOS = 100_000_000;
@@ -62,6 +66,9 @@ final class Meter {
   }
 
   void started(Job job, long nowNanos) {
+    if (job.isCorrection()) {
+      return;
+    }
     add(job, Count.REQUESTS, true);
     add(job, Count.TIMED_REQUESTS, job.dueNanos >= warmupNanos);
     add(job, Count.SENT_BEHIND, nowNanos - job.dueNanos > BEHIND_NANOS);
@@ -79,6 +86,9 @@ final class Meter {
 
   void ended(Attempt attempt) {
     Job job = (Job) attempt.request();
+    if (job.isCorrection()) {
+      return;
+    }
     add(job, Count.ATTEMPTS, true);
     if (!attempt.isYes()) {
       add(job, Count.INSUFFICIENT, attempt.got(Code.INSUFFICIENT));
@@ -95,6 +105,10 @@ final class Meter {
 
   /** The first final answer to a request or a retry. */
   void answered(Job job, boolean yes, long nowNanos) {
+    if (job.isCorrection()) {
+      countRefund(job, yes && job.call().kind() == Call.Kind.REFUND);
+      return;
+    }
     long waitNanos = nowNanos - job.dueNanos;
     slowestNanos = Math.max(slowestNanos, waitNanos);
     if (job.waitedOnWan) {
@@ -109,6 +123,13 @@ final class Meter {
       (yes ? yesWaits : noWaits)[job.group()].record(waitNanos);
       add(job, yes ? Count.WAN_YESES : Count.WAN_REFUSALS, job.waitedOnWan);
       (job.waitedOnWan ? wanWaits : localWaits)[job.group()].record(waitNanos);
+    }
+  }
+
+  private void countRefund(Job job, boolean isRefunded) {
+    add(job, Count.REFUNDS, isRefunded);
+    if (isRefunded && ideal != null) {
+      ideal.buy(job.account(), job.call().units());
     }
   }
 

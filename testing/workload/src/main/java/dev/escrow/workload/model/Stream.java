@@ -4,6 +4,7 @@ import static dev.escrow.workload.model.InvalidWorkloadException.require;
 
 import dev.escrow.api.Call;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** An open-loop stream of requests to the accounts of the group at position {@code group}. */
@@ -19,11 +20,18 @@ public record Stream(
     IdForm id,
     @Nullable Weights thenRedeemAt,
     List<Repeat> repeats,
-    @Nullable Holds holds) {
+    @Nullable Holds holds,
+    @Nullable Refunds refunds) {
 
   public enum Op {
     REDEEM,
-    BUY
+    BUY,
+    WITHDRAW,
+
+    /**
+     * Freezes the account, and unfreezes it after as many milliseconds as the request has units.
+     */
+    FREEZE
   }
 
   public enum IdForm {
@@ -75,6 +83,19 @@ public record Stream(
     }
   }
 
+  /**
+   * A share {@code p} of the jobs that are charged are refunded, {@code afterMs} later. With the
+   * chance {@code partP} that is for a part of the units, and with {@code elsewhereP} at another
+   * site.
+   */
+  public record Refunds(double p, Dist afterMs, double partP, double elsewhereP) {
+    public Refunds {
+      require(
+          DoubleStream.of(p, partP, elsewhereP).allMatch(chance -> chance >= 0 && chance <= 1),
+          "p, part_p and elsewhere_p must be from 0 to 1");
+    }
+  }
+
   public Stream {
     phases = List.copyOf(phases);
     repeats = List.copyOf(repeats);
@@ -83,9 +104,10 @@ public record Stream(
     require(units.isPositive() && batch.isPositive(), "units and batch must be at least 1");
     require(thenRedeemAt == null || op == Op.BUY, "then_redeem_at is only for a buy");
     require(holds == null || op == Op.REDEEM, "holds are only for a redeem");
+    require(refunds == null || op == Op.REDEEM, "refunds are only for a redeem");
   }
 
-  /** A stream without holds. */
+  /** A stream without holds or refunds. */
   public Stream(
       int group,
       Op op,
@@ -110,6 +132,7 @@ public record Stream(
         id,
         thenRedeemAt,
         repeats,
+        null,
         null);
   }
 
@@ -126,6 +149,24 @@ public record Stream(
         id,
         thenRedeemAt,
         repeats,
+        others,
+        refunds);
+  }
+
+  public Stream withRefunds(@Nullable Refunds others) {
+    return new Stream(
+        group,
+        op,
+        phases,
+        fromS,
+        untilS,
+        popularity,
+        batch,
+        units,
+        id,
+        thenRedeemAt,
+        repeats,
+        holds,
         others);
   }
 
@@ -175,6 +216,7 @@ public record Stream(
         id,
         thenRedeemAt,
         repeats,
-        holds);
+        holds,
+        refunds);
   }
 }

@@ -103,6 +103,7 @@ public final class WorkloadFile {
 
   private Stream stream(Json json) {
     Json holds = json.find("holds");
+    Json refunds = json.find("refunds");
     return new Stream(
         groupNamed(json.get("group")),
         json.get("op").oneOf(Stream.Op.values()),
@@ -118,7 +119,16 @@ public final class WorkloadFile {
         json.get("id").oneOf(Stream.IdForm.values()),
         optionalSites(json.find("then_redeem_at")),
         json.get("repeats", list -> list.objects(WorkloadFile::repeat), List.of()),
-        holds == null ? null : holds.object(WorkloadFile::holds));
+        holds == null ? null : holds.object(WorkloadFile::holds),
+        refunds == null ? null : refunds.object(WorkloadFile::refunds));
+  }
+
+  private static Stream.Refunds refunds(Json json) {
+    return new Stream.Refunds(
+        json.get("p").number(),
+        dist(json.get("after_ms")),
+        json.get("part_p", Json::number, 0.0),
+        json.get("elsewhere_p", Json::number, 0.0));
   }
 
   private static Stream.Holds holds(Json json) {

@@ -11,6 +11,9 @@ public enum Count {
   REDEEMED_IDS,
   UNITS_SPENT,
 
+  /** Refunds that had a yes. They are not among the requests. */
+  REFUNDS,
+
   /** First attempts, retries and repeats, and how those that got no yes ended. */
   ATTEMPTS,
   INSUFFICIENT,

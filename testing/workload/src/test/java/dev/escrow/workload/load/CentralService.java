@@ -43,7 +43,7 @@ class CentralService {
       case BALANCE -> balance(account);
       case LOCAL_BALANCE ->
           new Reply.LocalBalance("hub", reaches ? account.purchased - account.redeemed : 0);
-      case HOLD, CAPTURE, RELEASE, EXTEND, GET_HOLD -> problem(Code.INVALID);
+      default -> problem(Code.INVALID);
     };
   }
 

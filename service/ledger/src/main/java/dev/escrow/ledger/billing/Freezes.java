@@ -1,0 +1,192 @@
+package dev.escrow.ledger.billing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.FreezeState;
+import dev.escrow.ledger.model.Message.SetFreeze;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.proto.FreezesState;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.state.Table;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Which accounts are frozen at this site, and the calls that freeze or unfreeze one at every site
+ * in reach.
+ *
+ * <p>A fault can hold a call up for hours, and it must not then undo a later one. So a call has two
+ * rounds. The first reads each site's version of the freeze, and ends any opposite call that is
+ * open there. The second sets the freeze wherever the version is unchanged.
+ */
+public final class Freezes implements Component {
+  private static final int FROZEN = 0;
+
+  /** How many orders have been applied. */
+  private static final int VERSION = 1;
+
+  /** Its sets of sites have a bit for each. */
+  private static final class Call {
+    final Request.Freeze request;
+    int awaitedSites;
+    int appliedSites;
+    boolean isSetting;
+    final Map<Integer, Long> versions = new TreeMap<>();
+
+    Call(Request.Freeze request, int awaitedSites) {
+      this.request = request;
+      this.awaitedSites = awaitedSites;
+    }
+  }
+
+  private final LedgerContext site;
+  private final Table table = new Table();
+  private final Map<Long, Call> byTicket = new LinkedHashMap<>();
+  private final Quota quota = Quota.forReads();
+
+  public Freezes(LedgerContext site) {
+    this.site = site;
+  }
+
+  public boolean isFrozen(Key account) {
+    return table.size() > 0 && table.findOrBlank(account).get(FROZEN) != 0;
+  }
+
+  public void decide(long ticket, Request.Freeze request) {
+    if (site.disks == Entry.Disks.CRITICAL) {
+      site.answer(ticket, Answer.No.DISKS_FULL);
+    } else if (!quota.hasRoomFor(request.account())) {
+      site.answer(ticket, Answer.No.OVERLOADED);
+    } else {
+      add(ticket, new Call(request, site.uncutSites()));
+      site.sendToAll(
+          site.uncutSites(),
+          new SetFreeze(request.account(), ticket, request.frozen(), SetFreeze.NO_VERSION));
+    }
+  }
+
+  private void add(long ticket, Call call) {
+    byTicket.put(ticket, call);
+    quota.take(call.request.account());
+  }
+
+  public void onSetFreeze(int from, SetFreeze order) {
+    long version = table.findOrBlank(order.account()).get(VERSION);
+    if (order.version() == version) {
+      Table.Row row = table.findOrAdd(order.account());
+      row.set(FROZEN, order.frozen() ? 1 : 0);
+      row.set(VERSION, ++version);
+    } else if (order.version() == SetFreeze.NO_VERSION) {
+      var opposite = new Request.Freeze(order.account(), !order.frozen());
+      new LinkedHashMap<>(byTicket)
+          .forEach(
+              (ticket, call) -> {
+                if (call.request.equals(opposite)) {
+                  end(ticket, call, Answer.No.UNDECIDED);
+                }
+              });
+    }
+    site.send(from, new FreezeState(order.ticket(), isFrozen(order.account()), version));
+  }
+
+  public void onFreezeState(int from, FreezeState state) {
+    Call call = byTicket.get(state.ticket());
+    int sender = 1 << from;
+    if (call == null || (call.awaitedSites & sender) == 0) {
+      return;
+    }
+    if (!call.isSetting) {
+      call.versions.put(from, state.version());
+    } else if (state.frozen() == call.request.frozen()) {
+      call.appliedSites |= sender;
+    }
+    stopAwaiting(state.ticket(), call, sender);
+  }
+
+  public void viewChanged() {
+    new LinkedHashMap<>(byTicket)
+        .forEach((ticket, call) -> stopAwaiting(ticket, call, site.missingSites()));
+  }
+
+  @Override
+  public void onReconfigured(Topology before) {
+    viewChanged();
+  }
+
+  private void stopAwaiting(long ticket, Call call, int sites) {
+    call.awaitedSites &= ~sites;
+    if (call.awaitedSites != 0) {
+      return;
+    }
+    if (call.isSetting) {
+      int members = site.topology.roster().members();
+      end(
+          ticket,
+          call,
+          new Answer.Applied(call.appliedSites & members, (members & ~call.appliedSites) == 0));
+      return;
+    }
+    call.isSetting = true;
+    call.versions.forEach(
+        (to, version) -> {
+          if ((site.uncutSites() >> to & 1) != 0) {
+            call.awaitedSites |= 1 << to;
+            site.send(
+                to, new SetFreeze(call.request.account(), ticket, call.request.frozen(), version));
+          }
+        });
+  }
+
+  private void end(long ticket, Call call, Answer answer) {
+    byTicket.remove(ticket);
+    quota.release(call.request.account());
+    site.answer(ticket, answer);
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(table);
+  }
+
+  @Override
+  public FreezesState save() {
+    var state = FreezesState.newBuilder();
+    byTicket.forEach(
+        (ticket, call) ->
+            state
+                .addCallsBuilder()
+                .setTicket(ticket)
+                .setAccount(call.request.account().toProto())
+                .setFrozen(call.request.frozen())
+                .setAwaitedSites(call.awaitedSites)
+                .setIsSetting(call.isSetting)
+                .addAllReadSites(call.versions.keySet())
+                .addAllVersions(call.versions.values())
+                .setAppliedSites(call.appliedSites));
+    return state.build();
+  }
+
+  @Override
+  public void load(ByteString bytes) throws InvalidProtocolBufferException {
+    for (FreezesState.Call saved : FreezesState.parseFrom(bytes).getCallsList()) {
+      var call =
+          new Call(
+              new Request.Freeze(Key.of(saved.getAccount()), saved.getFrozen()),
+              saved.getAwaitedSites());
+      call.isSetting = saved.getIsSetting();
+      for (int i = 0; i < saved.getVersionsCount(); i++) {
+        call.versions.put(saved.getReadSites(i), saved.getVersions(i));
+      }
+      call.appliedSites = saved.getAppliedSites();
+      add(saved.getTicket(), call);
+    }
+  }
+}

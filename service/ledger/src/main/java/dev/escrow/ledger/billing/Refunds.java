@@ -1,0 +1,183 @@
+package dev.escrow.ledger.billing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Charge;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.ChargeRefunded;
+import dev.escrow.ledger.model.Message.Polled.Cost;
+import dev.escrow.ledger.model.Message.RefundCharge;
+import dev.escrow.ledger.model.Request.Refund;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.proto.RefundsState;
+import dev.escrow.ledger.read.Reads;
+import dev.escrow.ledger.state.Component;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the refunds that callers ask this site for.
+ *
+ * <p>A refund begins with a charge that covers it. A minted ID's is at its own site. If this site
+ * knows of none for an own ID, the call goes to the steward, which looks the ID up. Any site may
+ * have a duplicate of that charge, and which of them stands may not be known yet. So every member
+ * is told to refund its own, and the call waits for those in reach. See journal/refunds.md.
+ */
+public final class Refunds implements Component {
+  private final LedgerContext site;
+  private final RequestIds ids;
+  private final Reads reads;
+  private final RefundPayer payer;
+  private final Quota quota = Quota.forRefunds();
+
+  /** By ticket, with the oldest first. */
+  private final Map<Long, RefundCall> open = new LinkedHashMap<>();
+
+  public Refunds(LedgerContext site, RequestIds ids, Reads reads, RefundPayer payer) {
+    this.site = site;
+    this.ids = ids;
+    this.reads = reads;
+    this.payer = payer;
+  }
+
+  /**
+   * @param found the answer to a lookup of the ID
+   */
+  public void refundMinted(long ticket, Refund request, Answer found) {
+    if (!(found instanceof Answer.Yes charge)) {
+      site.answer(ticket, found);
+    } else if (begin(ticket, request, charge.units(), site.self, 1 << site.self)) {
+      payer.refundMinted(ticket, request);
+    }
+  }
+
+  public void refundOwn(long ticket, Refund request) {
+    Charge known = ids.find(request.id());
+    if (known != null && known.units() >= request.totalUnits()) {
+      onFound(
+          ticket,
+          request,
+          new Cost(known.units(), known.site(), known.generation(), /* voided= */ false));
+    } else if (site.partitioned()) {
+      site.answer(ticket, No.UNDECIDED);
+    } else if (site.topology.stewardOf(request.account()) == site.self) {
+      reads.poll(ticket, request);
+    } else {
+      site.answer(ticket, No.FOR_THE_STEWARD);
+    }
+  }
+
+  /** Goes on with an own ID's refund, given a charge that covers it or else the ID's largest. */
+  public void onFound(long ticket, Refund request, Cost charge) {
+    int members = site.topology.roster().members();
+    if (site.generations.isImported(charge.generation())) {
+      // The earlier release let several sites record a charge for one shared grant.
+      site.answer(ticket, No.NOT_REFUNDABLE);
+    } else if (begin(ticket, request, charge.units(), charge.site(), members)) {
+      site.sendInBulk(site.uncutSites(), orderFor(request, charge, ticket));
+      site.sendInBulk(
+          members & ~site.uncutSites(), orderFor(request, charge, RefundCharge.NO_REPLY));
+    }
+  }
+
+  private static RefundCharge orderFor(Refund request, Cost charge, long ticket) {
+    return new RefundCharge(
+        request.account(), request.id().key(), charge.generation(), request.totalUnits(), ticket);
+  }
+
+  /** Awaits those sites' replies, or else refuses the call and returns false. */
+  private boolean begin(long ticket, Refund request, long chargedUnits, int chargedAt, int sites) {
+    No objection =
+        request.totalUnits() > chargedUnits ? No.EXCEEDS_CHARGE : lackOfRoom(request.account());
+    if (objection != null) {
+      site.answer(ticket, objection);
+      return false;
+    }
+    var call =
+        new RefundCall(
+            ticket, request.account(), request.totalUnits(), chargedAt, site.nowMillis, sites);
+    call.awaitOnly(site.uncutSites());
+    add(call);
+    return true;
+  }
+
+  private @Nullable No lackOfRoom(Key account) {
+    if (site.disks != Entry.Disks.AMPLE) {
+      return No.DISKS_FULL;
+    }
+    int steward = site.topology.stewardOf(account);
+    return quota.hasRoomFor(account)
+            && site.backpressure.admits(1 << steward, quota.isModest(account))
+        ? null
+        : No.OVERLOADED;
+  }
+
+  private void add(RefundCall call) {
+    open.put(call.ticket, call);
+    quota.take(call.account);
+  }
+
+  public void onReply(int from, ChargeRefunded reply) {
+    RefundCall call = open.get(reply.ticket());
+    if (call != null) {
+      call.onReply(from, reply);
+      answerIfDue(call);
+    }
+  }
+
+  public void beginEntry() {
+    payer.endForMissingStewards();
+    if (!open.isEmpty()) {
+      open.values().stream()
+          .takeWhile(call -> call.isOverdue(site.nowMillis))
+          .toList()
+          .forEach(this::answerIfDue);
+    }
+  }
+
+  public void viewChanged() {
+    for (RefundCall call : List.copyOf(open.values())) {
+      call.awaitOnly(site.uncutSites());
+      answerIfDue(call);
+    }
+  }
+
+  @Override
+  public void onReconfigured(Topology before) {
+    viewChanged();
+  }
+
+  private void answerIfDue(RefundCall call) {
+    Answer answer = call.answer(site.nowMillis, site.topology.roster());
+    if (answer != null) {
+      open.remove(call.ticket);
+      quota.release(call.account);
+      site.answer(call.ticket, answer);
+    }
+  }
+
+  @Override
+  public boolean wantsTicks() {
+    return !open.isEmpty();
+  }
+
+  @Override
+  public RefundsState save() {
+    return RefundsState.newBuilder()
+        .addAllCalls(open.values().stream().map(RefundCall::save).toList())
+        .build();
+  }
+
+  @Override
+  public void load(ByteString saved) throws InvalidProtocolBufferException {
+    RefundsState.parseFrom(saved).getCallsList().forEach(each -> add(RefundCall.load(each)));
+  }
+}

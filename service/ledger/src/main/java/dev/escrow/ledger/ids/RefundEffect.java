@@ -1,0 +1,24 @@
+package dev.escrow.ledger.ids;
+
+/**
+ * What one refund has changed at one site.
+ *
+ * @param earlierTotal the highest total of the ID's refunds that the site knew of before
+ * @param total the highest that it has applied to its own charges, now or before
+ * @param share how much of the total the site has given back, now or before
+ * @param freed how much of that it gives back now
+ * @param isFull whether it has left a charge as it was, since the account has no room for the units
+ */
+public record RefundEffect(long earlierTotal, long total, long share, long freed, boolean isFull) {
+  static final RefundEffect NONE = new RefundEffect(0, 0, 0, 0, false);
+  static final RefundEffect FULL = new RefundEffect(0, 0, 0, 0, true);
+
+  RefundEffect and(RefundEffect other) {
+    return new RefundEffect(
+        Math.max(earlierTotal, other.earlierTotal),
+        Math.max(total, other.total),
+        share + other.share,
+        freed + other.freed,
+        isFull || other.isFull);
+  }
+}

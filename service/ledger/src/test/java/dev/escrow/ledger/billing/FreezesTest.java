@@ -1,0 +1,132 @@
+package dev.escrow.ledger.billing;
+
+import static dev.escrow.ledger.Sites.own;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.ledger.NoLoans;
+import dev.escrow.ledger.Sites;
+import dev.escrow.ledger.Sites.Pending;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Answer.Yes;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Request.Redeem;
+import dev.escrow.ledger.model.RequestId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a freeze refuses and what it lets through, withdrawals included. */
+class FreezesTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+  private static final RequestId JOB = own("job");
+
+  private final Sites sites = new Sites(3, 50, new NoLoans());
+
+  @BeforeEach
+  void buyFiftyUnitsAtEastAndAtWest() {
+    for (int site : List.of(EAST, WEST)) {
+      sites.settle(
+          site, new Request.Purchase(ACME, "acme", sites.minted("at " + site, site), 50, site));
+    }
+  }
+
+  private Answer.Balance balance() {
+    var balance = (Answer.Balance) requireNonNull(sites.settle(STEWARD, new Request.Balance(ACME)));
+    assertThat(balance.complete()).isTrue();
+    return balance;
+  }
+
+  private @Nullable Answer setFrozen(int site, boolean frozen) {
+    return sites.settle(site, new Request.Freeze(ACME, frozen));
+  }
+
+  @Test
+  void aFrozenAccountRefusesNewRedemptionsAndHoldsAndServesEverythingElse() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.settle(EAST, Redeem.hold(ACME, own("held"), 20, 60));
+
+    assertThat(setFrozen(WEST, true)).isEqualTo(new Answer.Applied(0b111, true));
+    sites.reload(EAST);
+
+    assertThat(sites.settle(EAST, new Redeem(ACME, own("new"), 1))).isEqualTo(No.FROZEN);
+    assertThat(sites.settle(STEWARD, Redeem.hold(ACME, own("new"), 1, 60))).isEqualTo(No.FROZEN);
+    assertThat(sites.settle(EAST, new Redeem(ACME, JOB, 10))).isEqualTo(new Yes(10, EAST, true));
+    assertThat(sites.settle(WEST, Redeem.ofWithdrawal(ACME, own("out"), 71)))
+        .isEqualTo(No.INSUFFICIENT);
+    assertThat(sites.settle(WEST, Redeem.ofWithdrawal(ACME, own("out"), 70)))
+        .isInstanceOf(Yes.class);
+    var capture = new Request.HoldCall(ACME, own("held"), EAST, Request.HoldCall.Action.CAPTURE, 5);
+    assertThat(sites.settle(EAST, capture)).isInstanceOf(Yes.class);
+    assertThat(balance().withdrawn()).isEqualTo(70);
+
+    setFrozen(STEWARD, false);
+    assertThat(sites.settle(EAST, new Redeem(ACME, own("new"), 15))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aFreezeInACutListsOnlyTheSitesInReachAndTheOthersGoOnSpending() {
+    sites.isolate(WEST);
+
+    assertThat(setFrozen(EAST, true)).isEqualTo(new Answer.Applied(0b011, false));
+
+    assertThat(sites.settle(WEST, new Redeem(ACME, JOB, 1))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void anUnfreezeThatACutHasHeldUpDoesNotUndoALaterFreeze() {
+    sites.send(WEST, new Request.Freeze(ACME, false));
+    for (int other : List.of(STEWARD, EAST)) {
+      sites.deliver(WEST, other, Lane.URGENT);
+      sites.deliver(other, WEST, Lane.URGENT);
+    }
+    sites.isolate(WEST);
+    setFrozen(EAST, true);
+
+    sites.heal();
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(EAST, new Redeem(ACME, JOB, 1))).isEqualTo(No.FROZEN);
+  }
+
+  @Test
+  void aFreezeEndsAnUnfreezeThatIsStillOpenAtAnotherSite() {
+    Pending unfreeze = sites.send(WEST, new Request.Freeze(ACME, false));
+    freezeWhileOnlyTheStewardsLinksWork(); // Each of the two ends the other.
+    assertThat(freezeWhileOnlyTheStewardsLinksWork().answer)
+        .isEqualTo(new Answer.Applied(0b111, true));
+
+    sites.runUntilQuiet();
+
+    assertThat(unfreeze.answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.settle(EAST, new Redeem(ACME, JOB, 1))).isEqualTo(No.FROZEN);
+  }
+
+  private Pending freezeWhileOnlyTheStewardsLinksWork() {
+    Pending freeze = sites.send(STEWARD, new Request.Freeze(ACME, true));
+    for (int other : List.of(EAST, WEST, EAST, WEST)) {
+      sites.deliver(STEWARD, other, Lane.URGENT);
+      sites.deliver(other, STEWARD, Lane.URGENT);
+    }
+    return freeze;
+  }
+
+  @Test
+  void aWithdrawalThatIsMadeAtTwoSitesIsWithdrawnOnce() {
+    sites.isolate(WEST);
+    sites.settle(EAST, Redeem.ofWithdrawal(ACME, JOB, 30));
+    sites.settle(WEST, Redeem.ofWithdrawal(ACME, JOB, 30));
+
+    sites.heal();
+
+    assertThat(balance().withdrawn()).isEqualTo(30);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(70);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.escrow.simulator.planted;
+
+import java.util.List;
+
+/** Mistakes in refunds, withdrawals and freezes. */
+final class BillingBugs {
+  private static final TestClass BILLING_ORACLE = new TestClass("ledger/BillingOracleTest");
+  private static final TestClass REFUNDS = new TestClass("ledger/billing/RefundsTest");
+  private static final TestClass FREEZES = new TestClass("ledger/billing/FreezesTest");
+
+  static final List<Bug> ALL =
+      List.of(
+          new Bug(
+              "refund-adds",
+              "A repeated refund is added to the last",
+              "ledger/ids/ChargeNote",
+              "Math.max(refunded, units)",
+              "refunded + units",
+              BILLING_ORACLE),
+          new Bug(
+              "void-ignores-refund",
+              "A void gives back units that a refund has given back already",
+              "ledger/ids/ChargeNote",
+              "Math.max(0, refunded - voided)",
+              "refunded",
+              BILLING_ORACLE),
+          new Bug(
+              "refund-above-duplicate",
+              "A smaller duplicate is refunded by the whole total",
+              "ledger/ids/OwnIds",
+              "Math.min(order.totalUnits(), charge.units())",
+              "order.totalUnits()",
+              BILLING_ORACLE),
+          new Bug(
+              "minted-refund-forgotten",
+              "A minted ID is refunded again by each retry",
+              "ledger/ids/MintedRefunds",
+              "stored == null ? 0 : stored.units()",
+              "0",
+              BILLING_ORACLE),
+          new Bug(
+              "refund-exceeds",
+              "A refund may be for more than was charged",
+              "ledger/billing/Refunds",
+              "request.totalUnits() > chargedUnits",
+              "false",
+              BILLING_ORACLE),
+          new Bug(
+              "refund-skips-cut-sites",
+              "A payer that is cut off never hears of a refund",
+              "ledger/billing/Refunds",
+              "members & ~site.uncutSites()",
+              "0",
+              REFUNDS),
+          new Bug(
+              "refund-of-any-use",
+              "A refund also gives back an earlier use of its ID",
+              "ledger/ids/OwnIds",
+              "Math.abs(charge.generation() - order.generation()) <= ChargeRecord.WINDOW",
+              "true",
+              REFUNDS),
+          new Bug(
+              "refund-unheard",
+              "A refund is acknowledged before the steward has heard of it",
+              "ledger/billing/RefundPayer",
+              "waiting == null",
+              "true",
+              BILLING_ORACLE),
+          new Bug(
+              "imported-charge-refundable",
+              "A refund of a migrated charge is acknowledged and paid",
+              "ledger/context/Generations",
+              "firstIsImported && generation == 0",
+              "false",
+              new TestClass("ledger/LedgerImportTest")),
+          new Bug(
+              "refund-counted-at-both",
+              "A balance counts the refund of a duplicate twice",
+              "ledger/read/Reads",
+              "unchecked == 0 && recentVoidsOf(read).reclassifiesFor(read)",
+              "false",
+              REFUNDS),
+          new Bug(
+              "duplicate-stays-withdrawn",
+              "A voided withdrawal still counts as withdrawn",
+              "ledger/holder/Holdings",
+              "row.add(WITHDRAWN, -effect.withdrawn());",
+              "",
+              BILLING_ORACLE),
+          new Bug(
+              "freeze-stops-withdrawals",
+              "A frozen account cannot be withdrawn from",
+              "ledger/RequestRouter",
+              "&& !request.withdrawal()",
+              "",
+              BILLING_ORACLE),
+          new Bug(
+              "freeze-spares-holds",
+              "A frozen account makes new holds",
+              "ledger/hold/Holds",
+              "isFrozen ? No.FROZEN : shortage",
+              "shortage",
+              BILLING_ORACLE),
+          new Bug(
+              "stale-freeze-applies",
+              "An order that a cut has held up undoes a later one",
+              "ledger/billing/Freezes",
+              "order.version() == version",
+              "order.version() >= 0",
+              FREEZES),
+          new Bug(
+              "open-freeze-outlives-rival",
+              "A call that is still open undoes a later one that was complete",
+              "ledger/billing/Freezes",
+              "call.request.equals(opposite)",
+              "false",
+              FREEZES));
+
+  private BillingBugs() {}
+}

@@ -1,0 +1,133 @@
+package dev.escrow.workload.check;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.workload.faults.Timeline;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/** Judges refunds and freezes, and what a balance says of refunds and withdrawals. */
+final class Corrections {
+  private static final long ALLOWED_NANOS = 2_000_000_000;
+
+  /** An account's latest freeze. It has only one at a time. */
+  private static final class Freeze {
+    long completeNanos = Attempt.PENDING;
+    long endSentNanos = Attempt.PENDING;
+    long endedNanos = Attempt.PENDING;
+  }
+
+  private final Books books;
+  private final Verdicts verdicts;
+  private final Timeline timeline;
+  private final EnoughBalance enoughBalance;
+  private final EnoughRights enoughRights;
+  private final Int2ObjectMap<Freeze> freezes = new Int2ObjectOpenHashMap<>();
+
+  Corrections(
+      Books books,
+      Verdicts verdicts,
+      Timeline timeline,
+      EnoughBalance enoughBalance,
+      EnoughRights enoughRights) {
+    this.books = books;
+    this.verdicts = verdicts;
+    this.timeline = timeline;
+    this.enoughBalance = enoughBalance;
+    this.enoughRights = enoughRights;
+  }
+
+  void sent(Attempt attempt) {
+    int account = attempt.request.account;
+    Call.Kind kind = attempt.call().kind();
+    boolean isFirst = attempt.previous == null;
+    if (kind == Call.Kind.REFUND) {
+      books.offerRefund(account, isFirst ? attempt.call().units() : 0);
+      enoughRights.gaining(attempt, attempt.sentNanos);
+    } else if (isFirst && kind == Call.Kind.FREEZE) {
+      freezes.put(account, new Freeze());
+    } else if (isFirst) {
+      freezes.get(account).endSentNanos = attempt.sentNanos;
+    }
+  }
+
+  void ended(Attempt attempt) {
+    if (attempt.call().kind() == Call.Kind.REFUND) {
+      refundEnded(attempt);
+    } else if (attempt.isYes() && attempt.call().kind() == Call.Kind.FREEZE) {
+      freezes.get(attempt.request.account).completeNanos = attempt.endedNanos;
+    } else if (attempt.isYes()) {
+      freezes.get(attempt.request.account).endedNanos = attempt.endedNanos;
+    }
+  }
+
+  /** The load refunds only what has had a yes, and each ID for one total. */
+  private void refundEnded(Attempt attempt) {
+    Request request = attempt.request;
+    long total = attempt.call().units();
+    enoughRights.gaining(attempt, attempt.endedNanos);
+    if (attempt.reply instanceof Reply.Problem problem && !problem.code().unresolved()) {
+      verdicts.violation(Check.WRONG_REFUSAL, attempt, "a charge that had a yes is not refunded");
+    }
+    if (!(attempt.reply instanceof Reply.Refund refund)) {
+      return;
+    }
+    boolean wasComplete =
+        request.earliest(
+                other ->
+                    !other.equals(attempt)
+                        && other.reply instanceof Reply.Refund earlier
+                        && earlier.complete())
+            != null;
+    if (refund.units() != total) {
+      verdicts.violation(Check.LOST, attempt, "a refund states a total that nobody asked for");
+    } else if (wasComplete && refund.complete() && !refund.replayed()) {
+      verdicts.violation(Check.CHARGED_TWICE, attempt, "a complete refund counted afresh");
+    }
+    books.countRefund(request.account, total - request.countedUnits);
+    request.countedUnits = total;
+    if (refund.complete() && !wasComplete) {
+      books.completeRefund(request.account, total);
+      enoughBalance.bought(attempt);
+    }
+  }
+
+  /** Holds the answer to a redemption, a withdrawal or a call about a hold against the freeze. */
+  void judgeByFreeze(Attempt attempt) {
+    Call.Kind kind = attempt.call().kind();
+    boolean canBeFrozen =
+        !freezes.isEmpty() && (kind == Call.Kind.REDEEM || kind == Call.Kind.HOLD);
+    Freeze freeze = canBeFrozen ? freezes.get(attempt.request.account) : null;
+    if (attempt.got(Code.FROZEN) && (freeze == null || freeze.endedNanos < attempt.sentNanos)) {
+      verdicts.violation(Check.WRONG_REFUSAL, attempt, "frozen, though no freeze applies");
+    } else if (freeze != null
+        && (attempt.isFreshYes() || (attempt.reply instanceof Reply.Hold hold && !hold.replayed()))
+        && freeze.completeNanos < attempt.request.chargeableSinceNanos()
+        && attempt.endedNanos < freeze.endSentNanos) {
+      verdicts.violation(Check.OVERSPENT, attempt, "a frozen account has spent");
+    }
+  }
+
+  /** Each of these needs every site, so it is timed only until the first fault. */
+  void time(Attempt attempt) {
+    boolean isLate =
+        attempt.endedNanos - attempt.sentNanos > ALLOWED_NANOS
+            || (attempt.reply != null && !attempt.isFinal());
+    if (isLate && timeline.eras().size() == 1) {
+      verdicts.late(Cause.NO_FAULT, attempt, "no answer within 2000 ms");
+    }
+  }
+
+  void settled(Attempt read, Reply.Balance balance) {
+    long refunded = books.refunded(read.request.account);
+    long withdrawn = books.withdrawn(read.request.account);
+    if (balance.refunded() != refunded || balance.withdrawn() != withdrawn) {
+      boolean isTooMuch = balance.refunded() > refunded || balance.withdrawn() > withdrawn;
+      verdicts.violation(
+          isTooMuch ? Check.CHARGED_TWICE : Check.LOST,
+          read,
+          "clients had yeses for %d refunded and %d withdrawn".formatted(refunded, withdrawn));
+    }
+  }
+}
