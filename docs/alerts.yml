@@ -146,3 +146,9 @@ groups:
         annotations:
           summary: "A token in use at {{ $labels.instance }} runs out within 30 days"
           action: Delete tokens/ROLE and run `escrow init DIR`, or use `escrow token issue`, and give callers the new token.
+
+  # Keeps the previous release's name for dashboards that use it.
+  - name: escrow-renamed
+    rules:
+      - record: escrow_stalled_milliseconds_total
+        expr: 1000 * escrow_stalled_seconds_total

@@ -850,11 +850,17 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [uptime_ms, status, redemptions, waits, hottest]
+                required: [uptime_ms, status, requests, redemptions, waits, hottest]
                 additionalProperties: false
                 properties:
                   uptime_ms: {type: integer}
                   status: {$ref: "#/components/schemas/Status"}
+                  requests:
+                    type: object
+                    description: >-
+                      By kind of call, and then like `redemptions`. The kind `unread` has the calls
+                      and gRPC streams that were refused for their headers.
+                    additionalProperties: {type: object, additionalProperties: {type: integer}}
                   redemptions:
                     type: object
                     description: By result, which is `ok`, `replayed` or a problem's code.
@@ -1028,7 +1034,7 @@ components:
     Status:
       type: object
       required: [site, name, number, ready, version, leads, leader, term, applied_index, members,
-                 lag, reach, fenced, counting, alarms, counters]
+                 lag, reach, relayed, fenced, counting, alarms, counters]
       additionalProperties: false
       properties:
         site: {type: string}
@@ -1036,6 +1042,7 @@ components:
         number: {type: integer, description: "Its position in its site, from 0."}
         version: {type: string, description: "The release that the node runs."}
         ready: {type: boolean}
+        why_unready: {type: string, description: "The cause, if the node is not ready."}
         leads: {type: boolean}
         leader: {type: integer, description: "The number of the leader, or -1."}
         term: {type: integer}
@@ -1052,6 +1059,7 @@ components:
         reach:
           type: object
           additionalProperties: {type: string, enum: [up, silent, cut]}
+        relayed: {type: array, items: {type: string}, description: The sites that are heard only through a third. Only the leader knows.}
         fenced: {type: array, items: {type: string}, description: These are not in `reach`.}
         counting: {type: boolean, description: A fence or a new site is still being settled.}
         alarms: {type: array, items: {type: string}}

@@ -1,6 +1,6 @@
-// One account's rights, site by site. It takes local views only: a global read crosses the wide
-// area and may itself move rights.
+// One account's rights, site by site, from each site's local view.
 
+import { Books } from "./books.js";
 import { sleep } from "./cluster.js";
 import { History, bar, byId, html, show, siteColor, whole } from "./draw.js";
 
@@ -16,9 +16,13 @@ export class Account {
   /** For each site, its last answer and whether that is fresh. */
   #holdings = [];
   #cluster;
+  #books;
 
-  constructor(cluster, name) {
+  /** Totals are read only if asked for, since a global read crosses the wide area and may move rights. */
+  constructor(cluster, name, withTotals) {
     this.name = name;
+    this.#books = new Books(cluster, name);
+    if (withTotals) this.#books.follow(() => this.#watching);
     this.#cluster = cluster;
   }
 
@@ -28,15 +32,21 @@ export class Account {
 
   draw(sites) {
     sites.slice(this.#holdings.length).forEach(({ index }) => this.#follow(index));
-    // A site that does not answer gets no bar, since its last figure may no longer be true.
-    const held = this.#holdings.map(({ held, fresh }) => (fresh ? held : 0));
-    show(byId("holdings"), sites.map(({ name, index, fenced }) =>
-      html("div", { class: "bar", id: `held-${name}` },
-        ...bar(name, [[held[index], siteColor(index)]], Math.max(...held),
-          this.#holdings[index].fresh ? whole(held[index]) : fenced ? "fenced" : "unknown"))));
+    // The last figure of a site that does not answer may no longer be true, so it is not drawn.
+    const held = this.#holdings.map(({ held, fresh }) => (fresh ? held : undefined));
+    const most = Math.max(...held.map((units) => units ?? 0));
+    show(byId("holdings"), sites.map((site) => this.#row(site, most)));
+    this.#books.draw();
     show(byId("arrivals"), this.#arrivals.map((text) => html("li", {}, text)));
-    if (this.#holdings.some(({ fresh }) => fresh)) this.#history.add(held);
+    this.#history.add(held);
     this.#history.draw(byId("held"));
+  }
+
+  #row({ name, index, fenced }, most) {
+    const { held, reserved, fresh } = this.#holdings[index];
+    const parts = fresh ? [[held - reserved, siteColor(index)], [reserved, `${siteColor(index)}66`]] : [];
+    const figure = !fresh ? (fenced ? "fenced" : "unknown") : whole(held) + (reserved > 0 ? ` (${whole(reserved)} in holds)` : "");
+    return html("div", { class: "bar", id: `held-${name}` }, ...bar(name, parts, most, figure));
   }
 
   async #follow(index) {
@@ -50,7 +60,7 @@ export class Account {
       holding.fresh = Boolean(view);
       if (view) {
         if (view.held > holding.held) this.#noteArrival(site, view.held - holding.held);
-        holding.held = view.held;
+        Object.assign(holding, { held: view.held, reserved: view.reserved });
       }
     }
   }

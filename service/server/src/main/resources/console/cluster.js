@@ -15,9 +15,13 @@ export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 /** A node's own answer that the token will not do. */
 export class Refusal extends Error {}
 
-class Node {
+export class Node {
   /** Its answers of the last few seconds, oldest first; none while it does not answer. */
   samples = [];
+
+  /** When the question that it has yet to answer was sent, and how long the last one took. */
+  askedAt;
+  tookMs = 0;
 
   constructor({ name, number, http }) {
     Object.assign(this, { name, number, origin: `${location.protocol}//${http}` });
@@ -27,6 +31,11 @@ class Node {
     return this.samples.at(-1);
   }
 
+  /** For how much longer than usual it has kept the page waiting. */
+  get overdueMs() {
+    return this.askedAt === undefined ? 0 : Math.max(0, performance.now() - this.askedAt - this.tookMs);
+  }
+
   record(sample) {
     const age = (old) => sample.uptime_ms - old.uptime_ms;
     const restarted = this.latest && age(this.latest) <= 0;
@@ -34,17 +43,21 @@ class Node {
     this.samples.push(sample);
   }
 
-  /** How fast one of its running totals grows. */
+  /**
+   * How fast one of its running totals grows. The time for which it is overdue counts as idle: the
+   * callers of a frozen node move to others, where they are counted too.
+   */
   perSecond(total) {
-    const now = this.latest;
-    const then = this.samples.findLast((old) => now.uptime_ms - old.uptime_ms >= RATE_SPAN_MS) ?? this.samples[0];
-    return then === now ? 0 : (1000 * (total(now) - total(then))) / (now.uptime_ms - then.uptime_ms);
+    if (this.samples.length < 2) return 0;
+    const endMs = this.latest.uptime_ms + this.overdueMs;
+    const start = this.samples.findLast((old) => endMs - old.uptime_ms >= RATE_SPAN_MS) ?? this.samples[0];
+    return (1000 * (total(this.latest) - total(start))) / (endMs - start.uptime_ms);
   }
 }
 
 class Site {
-  constructor({ name, steward, fenced, rtt_ms }, index, nodes) {
-    Object.assign(this, { name, steward, fenced, rttMs: rtt_ms, index, nodes });
+  constructor({ name, steward, fenced, rtt_ms }, index, nodes, cluster) {
+    Object.assign(this, { name, steward, fenced, rttMs: rtt_ms, index, nodes, cluster });
   }
 
   get ready() {
@@ -58,9 +71,11 @@ class Site {
       .sort((a, b) => b.latest.status.term - a.latest.status.term)[0];
   }
 
-  /** How it sees another site: up, silent or cut. Without a leader it sees nothing. */
+  /** How it sees another site: up, relayed, silent or cut. Without a leader it sees nothing. */
   reach(other) {
-    return this.leader?.latest.status.reach[other.name];
+    const status = this.leader?.latest.status;
+    const reach = status?.reach[other.name];
+    return reach === "up" && status.relayed.includes(other.name) ? "relayed" : reach;
   }
 
   lag(node) {
@@ -68,7 +83,7 @@ class Site {
   }
 
   state(node) {
-    if (!node.latest) return "down";
+    if (!node.latest) return this.cluster.isUnseen ? "unknown" : "down";
     if (node === this.leader) return "leader";
     return node.latest.status.ready && this.lag(node) < LAGGING_ENTRIES ? "follower" : "lagging";
   }
@@ -76,9 +91,18 @@ class Site {
   perSecond(total) {
     return sum(this.nodes.map((node) => node.perSecond(total)));
   }
+
+  /** How much a running total has grown at its nodes in the last ten seconds. */
+  lately(total) {
+    return sum(this.nodes.filter((node) => node.latest).map((node) => total(node.latest) - total(node.samples[0])));
+  }
 }
 
-export const accepted = (sample) => sample.redemptions.ok;
+/** The running total of calls of every kind that had one of these results. */
+export const answered = (...results) => (sample) =>
+  sum(Object.values(sample.requests).flatMap((counts) => results.map((result) => counts[result] ?? 0)));
+
+export const accepted = ({ requests }) => requests.redeem.ok + requests.capture.ok;
 
 /** The nodes' recent waits together, as buckets of {up_to_ms, count}. The last has no bound. */
 export function waits(nodes) {
@@ -109,6 +133,11 @@ export class Cluster {
     return this.sites.flatMap((site) => site.nodes);
   }
 
+  /** If no node answers, the fault is more likely the browser's than that of them all. */
+  get isUnseen() {
+    return !this.nodes.some((node) => node.latest);
+  }
+
   /** Resolves once every node has been asked once, and then keeps asking. */
   async open(onRefusal) {
     await this.#readLayout(location.origin);
@@ -131,7 +160,7 @@ export class Cluster {
     const { sites } = await this.get(origin, "/v1/cluster");
     const known = new Map(this.nodes.map((node) => [node.name + node.origin, node]));
     const keep = (node) => known.get(node.name + node.origin) ?? node;
-    this.sites = sites.map((site, i) => new Site(site, i, site.fenced ? [] : site.nodes.map((node) => keep(new Node(node)))));
+    this.sites = sites.map((site, i) => new Site(site, i, site.fenced ? [] : site.nodes.map((node) => keep(new Node(node))), this));
   }
 
   async #followLayout() {
@@ -149,17 +178,18 @@ export class Cluster {
   async #followNodes() {
     for (;;) {
       await sleep(Math.max(500, (1000 * this.nodes.length) / MAX_POLLS_PER_SECOND));
-      if (!document.hidden) this.nodes.filter((node) => !node.asked).forEach((node) => this.#poll(node));
+      if (!document.hidden) this.nodes.filter((node) => node.askedAt === undefined).forEach((node) => this.#poll(node));
     }
   }
 
   async #poll(node) {
-    node.asked = true;
+    const askedAt = (node.askedAt = performance.now());
     try {
       node.record(await this.get(node.origin, "/v1/activity"));
+      node.tookMs = performance.now() - askedAt;
     } catch {
       node.samples = [];
     }
-    node.asked = false;
+    node.askedAt = undefined;
   }
 }

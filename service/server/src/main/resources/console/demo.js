@@ -1,40 +1,51 @@
 // The demo's buttons. They call the demo's own control port: a node has no way to harm itself.
 
-import { byId, html } from "./draw.js";
+import { byId, html, say } from "./draw.js";
 
-export function offerDemo(port, token, sites) {
+/** The account that the buttons use while the user has named none. */
+const FIRST_ACCOUNT = "acme";
+
+export function offerDemo(port, token, sites, watchAccount) {
+  const ask = (options) => fetch(`http://127.0.0.1:${port}/orders`, { headers: { Authorization: `Bearer ${token}` }, ...options });
   const target = byId("target");
-  const nameTarget = () => document.querySelectorAll(".target").forEach((span) => (span.textContent = target.value));
   target.append(...sites.map(({ name }) => html("option", {}, name)));
-  target.value = sites.at(-1).name;
-  target.onchange = nameTarget;
-  nameTarget();
+  target.value = (sites.find(({ name }) => name === sessionStorage.getItem("target")) ?? sites.at(-1)).name;
+  target.onchange = () => {
+    sessionStorage.setItem("target", target.value);
+    document.querySelectorAll(".target").forEach((span) => (span.textContent = target.value));
+  };
+  target.onchange();
 
-  async function give(order, moral) {
-    const story = byId("story");
+  async function give(order, moral = "") {
     try {
-      const response = await fetch(`http://127.0.0.1:${port}/orders`, {
-        method: "POST",
-        headers: { Authorization: `Bearer ${token}` },
-        body: JSON.stringify(order),
-      });
+      const response = await ask({ method: "POST", body: JSON.stringify(order) });
       const done = await response.text();
-      story.className = response.ok ? "" : "bad";
-      story.textContent = response.ok ? `${done[0].toUpperCase()}${done.slice(1)}. ${moral}` : done;
+      if (response.ok) say(byId("story"), `${done[0].toUpperCase()}${done.slice(1)}. ${moral}`);
+      else say(byId("story"), done, "bad");
       return response.ok;
     } catch {
-      story.className = "bad";
-      story.textContent = "The demo does not answer. If it was restarted, open the link that it printed.";
+      sayGone();
       return false;
     }
   }
 
   let loaded = false;
-  byId("load").onclick = async () => {
-    const moral = loaded ? "" : "Sites answer locally, and rights follow the demand.";
-    if (await give({ do: "load", on: !loaded }, moral)) loaded = !loaded;
-    byId("load").lastElementChild.textContent = loaded ? "Stop load" : "Start load";
+  const noteLoad = (on) => {
+    loaded = on;
+    byId("load").lastElementChild.textContent = on ? "Stop load" : "Start load";
   };
+  ask().then(async (response) => noteLoad((await response.text()) === "loading"), sayGone);
+  byId("load").onclick = async () => {
+    const on = !loaded;
+    if (await give({ do: "load", on }, on ? "Sites answer locally, and rights follow the demand." : "")) noteLoad(on);
+  };
+  for (const button of [byId("buy"), byId("redeem")]) {
+    button.onclick = () => {
+      const account = byId("account").value || FIRST_ACCOUNT;
+      watchAccount(account);
+      give({ do: button.id, site: target.value, account, units: Number(button.value) });
+    };
+  }
   byId("cut").onclick = () =>
     give({ do: "cut", a: target.value, b: "rest", one_way: false },
       "It sells from its own rights until they run out.");
@@ -44,4 +55,8 @@ export function offerDemo(port, token, sites) {
   byId("mend").onclick = () =>
     give({ do: "mend" }, "The sites settle by themselves.");
   byId("demo").hidden = false;
+}
+
+function sayGone() {
+  say(byId("story"), "The demo does not answer. If it was restarted, open the link that it printed.", "bad");
 }

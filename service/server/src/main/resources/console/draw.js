@@ -8,7 +8,7 @@ export const byId = (id) => document.getElementById(id);
 export const sum = (values) => values.reduce((a, b) => a + b, 0);
 export const whole = (value) => Math.round(value).toLocaleString("en-US");
 export const siteColor = (index) => COLORS[index % COLORS.length];
-const short = new Intl.NumberFormat("en-US", { notation: "compact" }).format;
+export const short = new Intl.NumberFormat("en-US", { notation: "compact" }).format;
 
 const maker = (namespace) => (tag, attributes, ...children) => {
   const element = document.createElementNS(namespace, tag);
@@ -29,21 +29,35 @@ export function show(parent, children) {
   while (parent.children.length > children.length) parent.lastElementChild.remove();
 }
 
+/** Changes a text only if it differs, since screen readers announce each change. */
+export function say(element, text, tone = "") {
+  element.className = tone;
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** Makes a unit of the drawing one pixel, so that its labels keep their size on any screen. */
+export function fit(drawing) {
+  const { width, height } = drawing.getBoundingClientRect();
+  drawing.setAttribute("viewBox", `0 0 ${width} ${height}`);
+  return { width, height };
+}
+
 /** A label, a bar of [value, color] parts on a scale up to `full`, and a figure. */
 export function bar(label, parts, full, figure) {
   let x = 0;
   const rects = parts.map(([value, fill]) => {
-    x += value;
-    return svg("rect", { x: x - value, width: value, height: 1, fill });
+    const width = value / (full || 1); // A share, since browsers clamp large coordinates.
+    x += width;
+    return svg("rect", { x: x - width, width, height: 1, fill });
   });
   return [
     html("span", { title: label }, label),
-    svg("svg", { viewBox: `0 0 ${full || 1} 1`, preserveAspectRatio: "none" }, ...rects),
+    svg("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none" }, ...rects),
     html("span", {}, figure),
   ];
 }
 
-/** The last minute of one figure for each site, drawn as a stack or as lines. */
+/** The last minute of one figure for each site, drawn as a stack, or as lines with gaps where it is unknown. */
 export class History {
   #points = [];
   #stacked;
@@ -59,7 +73,7 @@ export class History {
   }
 
   draw(chart) {
-    const { width, height } = chart.viewBox.baseVal;
+    const { width, height } = fit(chart);
     const [left, top, bottom] = [40, 8, height - 20];
     const last = this.#points.at(-1);
     const level = (bySite, site) => (this.#stacked ? sum(bySite.slice(0, site + 1)) : (bySite[site] ?? 0));
@@ -67,10 +81,14 @@ export class History {
     const x = (at) => width - ((last.at - at) / HISTORY_MS) * (width - left);
     const y = (value) => bottom - (value / ceiling) * (bottom - top);
     const edge = (site) => this.#points.map(({ at, bySite }) => `${x(at)},${y(level(bySite, site))}`);
+    const path = (site) => this.#points.map(({ at, bySite }, i) => {
+      const pen = this.#points[i - 1]?.bySite[site] === undefined ? "M" : "L";
+      return bySite[site] === undefined ? "" : `${pen}${x(at)},${y(bySite[site])}`;
+    });
     const shape = (site) =>
       this.#stacked
         ? svg("polygon", { fill: siteColor(site), points: [...edge(site), ...edge(site - 1).reverse()].join(" ") })
-        : svg("polyline", { stroke: siteColor(site), points: edge(site).join(" ") });
+        : svg("path", { stroke: siteColor(site), d: path(site).join("") });
     show(chart, [
       ...[0, ceiling / 2, ceiling].flatMap((value) => [
         svg("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),

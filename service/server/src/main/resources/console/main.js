@@ -29,17 +29,17 @@ function remember(token, demoPort) {
 }
 
 function askForToken(why) {
-  document.querySelector("main").hidden = byId("health").hidden = true;
+  document.querySelector("main").hidden = byId("health").hidden = byId("sign-out").hidden = true;
   byId("sign-in").hidden = false;
   byId("refusal").textContent = why;
 }
 
-function watch(cluster) {
+function watch(cluster, demoPort, token) {
   let account;
   let chosen = false;
   const follow = (name) => {
     account?.close();
-    account = new Account(cluster, name);
+    account = new Account(cluster, name, chosen || Boolean(demoPort));
     byId("account").value = name;
   };
   const choose = (name) => {
@@ -58,14 +58,16 @@ function watch(cluster) {
     const accounts = hottest(cluster.sites);
     const followedRate = accounts.find(({ name }) => name === account?.name)?.rate ?? 0;
     if (!chosen && accounts[0]?.rate > CLEARLY_HOTTER * followedRate) follow(accounts[0].name);
-    drawSites(cluster.sites);
+    drawSites(cluster);
     drawRates(cluster);
     drawHottest(accounts, account?.name);
     account?.draw(cluster.sites);
   };
-  redraw();
-  setInterval(redraw, REDRAW_MS);
+  if (demoPort) offerDemo(demoPort, token, cluster.sites, (name) => name === account?.name ? (chosen = true) : choose(name));
   document.querySelector("main").hidden = false;
+  byId("sign-out").hidden = !token;
+  redraw();
+  setInterval(() => document.querySelector("main").hidden || redraw(), REDRAW_MS);
 }
 
 takeLink();
@@ -75,12 +77,13 @@ byId("sign-in").onsubmit = (event) => {
   remember(byId("token").value.trim());
   location.reload();
 };
+byId("sign-out").onclick = () => {
+  sessionStorage.clear();
+  location.reload();
+};
 
 // A node that checks no tokens lets the page in without one.
 const { token = "", demoPort } = JSON.parse(sessionStorage.getItem("entry") ?? "{}");
 const cluster = new Cluster(token);
 const refuse = (error) => askForToken(token ? error.message : "");
-cluster.open(refuse).then(() => {
-  if (demoPort) offerDemo(demoPort, token, cluster.sites);
-  watch(cluster);
-}, refuse);
+cluster.open(refuse).then(() => watch(cluster, demoPort, token), refuse);

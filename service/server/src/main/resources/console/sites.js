@@ -1,42 +1,19 @@
-// The map of sites and links, the table under it, and the one line that sums them up.
+// The map of sites and links, and the table under it.
 
 import { accepted, quantile, waits } from "./cluster.js";
-import { byId, html, show, siteColor, svg, whole } from "./draw.js";
+import { byId, fit, html, say, show, siteColor, svg, whole } from "./draw.js";
+import { notesOn, summary, tone } from "./health.js";
 
 /** With more sites than this, labels on the links would cover each other. */
 const MAX_LABELLED_SITES = 4;
 
-export function drawSites(sites) {
+export function drawSites(cluster) {
+  const { sites } = cluster;
   drawMap(sites);
-  const notes = sites.map((site) => troubles(site, sites));
+  const notes = sites.map((site) => notesOn(site, cluster));
   show(byId("sites"), sites.map((site) => row(site, notes[site.index])));
-
-  const unwell = sites.filter((site) => notes[site.index].length > 0);
-  const health = byId("health");
-  health.className = unwell.length > 0 ? tone(notes.flat()) : "good";
-  const text = unwell.length > 0 ? `Needs attention: ${names(unwell)}` : "Every site is well";
-  if (health.textContent !== text) health.textContent = text;
-}
-
-const names = (things) => things.map(({ name }) => name).join(", ");
-const tone = (notes) => (notes.some((note) => note.tone === "bad") ? "bad" : "warn");
-
-function troubles(site, sites) {
-  const notes = [];
-  const note = (tone, text) => notes.push({ tone, text });
-  if (site.fenced) return notes;
-  const seenAs = (reach) => sites.filter((other) => site.reach(other) === reach);
-  const inState = (state) => site.nodes.filter((node) => site.state(node) === state);
-  if (!site.leader) note("bad", "no leader seen");
-  if (site.leader?.latest.status.counting) note("warn", "is counting its books, since the sites have changed");
-  if (seenAs("cut").length > 0) note("bad", `cut off from ${names(seenAs("cut"))}`);
-  if (seenAs("silent").length > 0) note("warn", `hears nothing from ${names(seenAs("silent"))}`);
-  if (inState("down").length > 0) note("warn", `no answer from ${names(inState("down"))}`);
-  for (const node of inState("lagging")) {
-    note("warn", `${node.name} ${node.latest.status.ready ? `lacks ${whole(site.lag(node))} entries` : "is catching up"}`);
-  }
-  new Set(site.nodes.flatMap((node) => node.latest?.status.alarms ?? [])).forEach((alarm) => note("bad", alarm));
-  return notes;
+  const health = summary(cluster, notes);
+  say(byId("health"), health.text, health.tone);
 }
 
 function row(site, notes) {
@@ -48,21 +25,21 @@ function row(site, notes) {
     html("td", {}, site.leader?.name ?? "–"),
     html("td", {}, `${site.ready.length} of ${site.nodes.length}`),
     html("td", {}, quantile(waits(site.nodes), 0.99)),
-    html("td", { class: notes.length > 0 ? tone(notes) : "quiet" }, notes.map(({ text }) => text).join("; ") || (site.fenced ? "fenced for ever" : "well")));
+    html("td", { class: tone(notes) }, notes.map(({ text }) => text).join("; ") || (site.fenced ? "fenced for ever" : "well")));
 }
 
 function drawMap(sites) {
   const few = sites.length <= MAX_LABELLED_SITES;
-  const radius = few ? 48 : Math.min(40, 340 / sites.length);
-  const places = spread(sites.length, radius + 12);
+  const size = fit(byId("map"));
+  const radius = few ? 42 : Math.min(36, 300 / sites.length);
+  const places = spread(sites.length, radius + 12, size);
   const members = sites.filter((site) => !site.fenced);
   const links = members.flatMap((a, i) => members.slice(i + 1).map((b) => link(a, b, places, few)));
   show(byId("map"), [...links, ...sites.map((site) => disc(site, places[site.index], radius, few))]);
 }
 
 /** Points on a circle, stretched to fill the map. */
-function spread(count, margin) {
-  const { width, height } = byId("map").viewBox.baseVal;
+function spread(count, margin, { width, height }) {
   const angles = Array.from({ length: count }, (_, i) => (2 * Math.PI * (i - 1 / 2)) / count);
   const stretch = (values, length) => {
     const [low, high] = [Math.min(...values), Math.max(...values)];
@@ -80,11 +57,12 @@ function link(a, b, places, labelled) {
   const seen = [a.reach(b) ?? b.reach(a) ?? "unknown", b.reach(a) ?? a.reach(b) ?? "unknown"];
   const halves = [from, to].map((end, i) =>
     svg("line", { class: seen[i], x1: end.x, y1: end.y, x2: middle.x, y2: middle.y }));
-  const cut = seen.includes("cut");
+  const fault = ["cut", "relayed"].find((state) => seen.includes(state));
   const rttMs = a.rttMs[b.index];
   // The diagonals of four sites cross in their middles.
   const { x, y } = places.length === 4 && b.index - a.index === 2 ? along(1 / 3) : middle;
-  const label = svg("text", { class: cut ? "rtt cut" : "rtt", x, y: y + 4 }, cut ? "✕ cut" : rttMs ? `${rttMs} ms` : "");
+  const text = { cut: "✕ cut", relayed: "✕ relayed" }[fault] ?? (rttMs ? `${rttMs} ms` : "");
+  const label = svg("text", { class: `rtt ${fault ?? ""}`, x, y: y + 4 }, text);
   return svg("g", { id: `link-${a.name}-${b.name}` }, ...halves, labelled ? label : "");
 }
 

@@ -21,7 +21,11 @@ final class Browser implements AutoCloseable {
   Browser() {
     var options = new ChromeOptions().setBinary(onPath("chromium"));
     options.addArguments(
-        "--headless", "--disable-gpu", "--disable-component-update", "--window-size=1440,1100");
+        "--headless",
+        "--disable-gpu",
+        "--disable-component-update",
+        "--disable-background-networking",
+        "--window-size=1440,1100");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // It does not start as root otherwise.
     }
@@ -48,8 +52,19 @@ final class Browser implements AutoCloseable {
     return String.valueOf(driver.getCurrentUrl());
   }
 
-  void run(String script) {
-    driver.executeScript(script);
+  /** Returns what the script returns, as text. A promise is awaited. */
+  String run(String script) {
+    return String.valueOf(driver.executeScript(script));
+  }
+
+  void reload() {
+    driver.navigate().refresh();
+  }
+
+  void becomePhone() {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 740, "deviceScaleFactor", 1, "mobile", true));
   }
 
   void click(String selector) {

@@ -2,7 +2,11 @@ package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
 import dev.escrow.bench.demo.Order;
+import dev.escrow.client.EscrowClient;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -93,5 +97,155 @@ final class ConsoleIT {
         };
         """);
     browser.await("#held-ord", "ord[0-9].*");
+  }
+
+  @Test
+  void afterSalesInACutAndAHealThePageSaysThatTheBooksBalance() throws Exception {
+    String account = demo.newAccount();
+    watch(account);
+    browser.await("#books", "No account of this name has bought anything.*");
+    browser.click("#buy");
+    browser.await("#total-purchased", "1,000");
+    SharedDemo.await("sin holds enough", () -> demo.held("sin", account) >= 130);
+
+    demo.cutOff("sin");
+    browser.await("#books", "The totals are not known.*");
+    browser.await("#health", "Needs attention: sin");
+    browser.await("#site-iad td.quiet", "cut off from sin");
+    browser.click("#redeem");
+    browser.await("#story", "Redeemed 100.*");
+    assertThat(demo.client("sin").hold(account, "job", 30, Duration.ofHours(1)))
+        .isInstanceOf(Reply.Hold.class);
+    browser.await("#held-sin", ".*30 in holds.*");
+
+    browser.click("#mend");
+    browser.await("#books", "The books balance.*");
+    browser.await("#totals", "Purchased1,000Redeemed100Remaining900In holds30Available870");
+  }
+
+  @Test
+  void aCutLinkThatAThirdSiteBridgesIsDrawnAsRelayed() throws Exception {
+    openWell();
+    demo.fault(new Order.Cut("iad", "sin", false));
+    browser.await("#link-iad-sin", ".*relayed");
+    browser.await("#site-iad", ".*hears sin only through another site.*");
+  }
+
+  @Test
+  void callersWithBadTokensAreCountedAndNamedAsTrouble() throws Exception {
+    openWell();
+    var stranger = new Http(demo.http("fra", 0).node(), "guess");
+    try (var library = EscrowClient.builder("sin", demo.grpc("sin")).token("guess").build()) {
+      SharedDemo.await(
+          "the page shows the refusals over HTTP and gRPC",
+          () -> {
+            stranger.buy("acme", "payment", 1);
+            library.redeem("acme", "job", 1);
+            return browser.text("#answers-purchase").contains("unauthenticated")
+                && browser.text("#answers-unread").contains("unauthenticated")
+                && browser.text("#site-sin").contains("bad token")
+                && browser.text("#health").matches("Needs attention: .*fra, sin");
+          });
+    }
+  }
+
+  @Test
+  void aSiteThatDoesNotAnswerLeavesAGapInTheChart() throws Exception {
+    watch(demo.accountSpreadWith(900));
+    browser.await("#held-sin", "sin[1-9].*");
+    demo.fault(new Order.Pause("sin", "all"));
+    browser.await("#held-sin", "sinunknown");
+    String touchesZero =
+        """
+        const line = document.querySelector("#held path:last-of-type").getBBox();
+        return line.y + line.height >= document.querySelector("#held line").y1.baseVal.value;
+        """;
+    assertThat(browser.run(touchesZero)).isEqualTo("false");
+  }
+
+  @Test
+  void aBrowserThatIsOfflineBlamesNoNode() throws Exception {
+    openWell();
+    browser.run("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'));");
+    browser.await("#health", "This browser reaches no node.*");
+    assertThat(browser.run("return document.querySelectorAll('#map .down').length")).isEqualTo("0");
+  }
+
+  @Test
+  void aFrozenNodesLastRateStopsCounting() throws Exception {
+    openWell();
+    String rates =
+        """
+        return import("/console/cluster.js").then(({ Node }) => {
+          const node = new Node({});
+          [0, 1000, 2000].forEach((ms) => node.record({ uptime_ms: ms, calls: ms }));
+          const lively = node.perSecond(({ calls }) => calls);
+          node.askedAt = performance.now() - 2100;
+          return [lively, node.perSecond(({ calls }) => calls)];
+        });
+        """;
+    assertThat(browser.run(rates)).isEqualTo("[1000, 0]");
+  }
+
+  @Test
+  void aNodeThatNeedsAnOperatorIsNamedWithItsAlarm() throws Exception {
+    openWell();
+    demo.fault(new Order.Pause("fra", "all"));
+    demo.fault(new Order.Restart("fra", "2", true));
+    browser.await("#site-fra", ".*fra-2 needs an operator.*fra-2: this node .*");
+    Http node = demo.http("fra", 2);
+    assertThat(node.sendOnce(node.request("GET", "/readyz", "", "")).body())
+        .contains("fra-2 needs an operator");
+  }
+
+  @Test
+  void onAPhoneLabelsStayLegibleAndTheLargestAccountFits() throws Exception {
+    browser.becomePhone();
+    watch(demo.accountSpreadWith(Call.MAX_UNITS));
+    browser.await("#total-purchased", "9,007,199,254,740,991");
+    browser.await("#holdings", "iad[1-9].*fra[1-9].*sin[1-9].*");
+    String faults =
+        """
+        const all = (selector) => [...document.querySelectorAll(selector)];
+        const box = (element) => element.getBoundingClientRect();
+        const longest = Math.max(...all("#holdings rect").map((part) => box(part).width));
+        return Object.entries({
+          "small labels": all("svg text").some((text) => text.textContent && box(text).height < 11),
+          "a wide page": document.documentElement.scrollWidth > 360,
+          "no full bar": Math.abs(longest - box(all("#holdings svg")[0]).width) > 1,
+        }).filter(([, found]) => found).map(([fault]) => fault);
+        """;
+    assertThat(browser.run(faults)).isEqualTo("[]");
+  }
+
+  @Test
+  void theDemosButtonsKeepTheirStateOverAReload() throws Exception {
+    openWell();
+    browser.click("#target option:nth-child(2)");
+    browser.click("#load");
+    browser.await("#load span", "Stop load");
+    browser.reload();
+    browser.await("#load span", "Stop load");
+    assertThat(browser.text("#cut")).endsWith("fra");
+  }
+
+  @Test
+  void theRootLeadsToTheConsoleAndSigningOutForgetsTheToken() throws Exception {
+    openWell();
+    browser.open(demo.console().resolve("/"));
+    browser.await("#sign-out", "Sign out");
+    browser.click("#sign-out");
+    browser.await("#sign-in h2", "Sign in");
+    assertThat(browser.run("return sessionStorage.length")).isEqualTo("0");
+  }
+
+  private void openWell() throws Exception {
+    browser.open(demo.console());
+    browser.await("#health", "Every site is well");
+  }
+
+  private void watch(String account) throws Exception {
+    openWell();
+    browser.enter("#account", account);
   }
 }

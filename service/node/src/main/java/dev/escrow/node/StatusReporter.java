@@ -12,6 +12,8 @@ import dev.escrow.node.leader.Leader;
 import dev.escrow.node.request.Translator;
 import dev.escrow.node.status.Counters;
 import dev.escrow.node.status.NodeStatus;
+import dev.escrow.node.status.Readiness;
+import dev.escrow.node.wire.Packet.Hearing;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.store.Store;
@@ -19,7 +21,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Says whether the node is ready, and words what its operator should know as alarms. */
@@ -96,16 +97,14 @@ final class StatusReporter {
           "the request IDs have outgrown this node's memory, so its lookups read the disk too often and callers wait; add nodes, or add memory to one node at a time (see `escrow size`)");
     }
     return new NodeStatus(
-        node.serving()
-            && hasBeacons
-            && !log.shortOfDisk()
-            && node.hadLeaderWithin(UNREADY_AFTER_NANOS),
+        readiness(ledger),
         log.leader(),
         log.fronts(),
         node.batchGapNanos(),
         log.term(),
         progress,
         reach,
+        relayed(roster),
         node.addedDelayNanos(),
         fenced,
         ledger.isCounting(),
@@ -113,6 +112,28 @@ final class StatusReporter {
         alarms,
         usage,
         counters.byName());
+  }
+
+  private Readiness readiness(Ledger ledger) {
+    if (ledger.stopped()) {
+      return ledger.isFenced() ? Readiness.FENCED : Readiness.STOPPED;
+    }
+    if (log.shortOfDisk()) {
+      return Readiness.DISK_FULL;
+    }
+    if (node.serving() && node.hadLeaderWithin(UNREADY_AFTER_NANOS)) {
+      return hasBeacons ? Readiness.READY : Readiness.AWAITING_UDP;
+    }
+    if (log.obstacle().isPresent()) {
+      return Readiness.OBSTRUCTED;
+    }
+    return log.leader() < 0 ? Readiness.NO_LEADER : Readiness.CATCHING_UP;
+  }
+
+  private List<String> relayed(Roster roster) {
+    Leader leader = node.leader();
+    Hearing hearing = leader == null ? Hearing.NONE : leader.links().reachability().hearing();
+    return names(hearing.anyhow() & ~hearing.direct() & roster.members());
   }
 
   private void addAlarmsOfSites(Ledger ledger, List<String> alarms) {
@@ -169,10 +190,14 @@ final class StatusReporter {
   }
 
   private String namesOf(int sites) {
+    return String.join(", ", names(sites));
+  }
+
+  private List<String> names(int sites) {
     return IntStream.range(0, Topology.MAX_SITES)
         .filter(other -> Reachability.has(sites, other))
         .mapToObj(translator::name)
-        .collect(Collectors.joining(", "));
+        .toList();
   }
 
   /**

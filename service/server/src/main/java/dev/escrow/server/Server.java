@@ -268,9 +268,6 @@ public final class Server {
     var system = DescriptorBudget.system();
     metrics.watch(
         "process_max_fds", "The most files that it may open.", system::getMaxFileDescriptorCount);
-    metrics.watchTotal(
-        "escrow_stalled_seconds_total",
-        () -> watch.view().counters().getOrDefault(NodeStatus.STALLED_MILLIS, 0L) / 1e3);
     metrics.watchTotal("process_cpu_seconds_total", () -> system.getProcessCpuTime() / 1e9);
     metrics.watch(
         "escrow_token_expiry_timestamp_seconds",

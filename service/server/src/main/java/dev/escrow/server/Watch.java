@@ -9,6 +9,7 @@ import dev.escrow.ledger.model.Reach;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.server.ingress.View;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ final class Watch {
   /** On the loop, before any other thread asks for a view. */
   void start() {
     latest = look.get().in(View.State.STALLED); // So that the first refresh logs if it is ready.
-    latest.alarms().forEach(LOG::error);
+    logAlarms(latest, List.of());
     tick();
   }
 
@@ -92,13 +93,9 @@ final class Watch {
 
   private void log(View before, View now) {
     if (now.ready() != before.ready()) {
-      LOG.info(
-          now.ready()
-              ? "{} is ready"
-              : "{} is not ready: it is catching up, or its site has no leader or has stopped",
-          now.name());
+      LOG.info("{}", now.ready() ? now.name() + " is ready" : "Not ready: " + now.whyUnready());
     }
-    now.alarms().stream().filter(alarm -> !before.alarms().contains(alarm)).forEach(LOG::error);
+    logAlarms(now, before.alarms());
     if (now.alarms().isEmpty() && !before.alarms().isEmpty()) {
       LOG.info("All alarms have cleared");
     }
@@ -107,6 +104,12 @@ final class Watch {
     if (now.leads()) {
       now.status().reach().forEach(this::logReach);
     }
+  }
+
+  private static void logAlarms(View view, List<String> logged) {
+    view.alarms().stream()
+        .filter(alarm -> !logged.contains(alarm))
+        .forEach(alarm -> LOG.error("{}: {}", view.name(), alarm));
   }
 
   /** A late answer can then be put down to its node and moment. */

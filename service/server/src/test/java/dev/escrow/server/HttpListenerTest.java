@@ -329,7 +329,11 @@ class HttpListenerTest {
         RawHttp https = secured.http()) {
       String metrics = https.get("/metrics").body();
 
-      assertThat(Pattern.compile("escrow_\\w+").matcher(alerts).results().map(MatchResult::group))
+      assertThat(
+              Pattern.compile("(?<!record: )escrow_\\w+")
+                  .matcher(alerts)
+                  .results()
+                  .map(MatchResult::group))
           .isNotEmpty()
           .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
     }

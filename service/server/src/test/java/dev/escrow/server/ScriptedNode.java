@@ -16,6 +16,7 @@ import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
 import dev.escrow.node.status.NodeStatus;
+import dev.escrow.node.status.Readiness;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.server.ingress.Backend;
@@ -234,13 +235,14 @@ public final class ScriptedNode implements Backend, AdminApi {
             42, Set.of(0, 1), Set.of(0, 1), Map.of(1, 5L), DiskSpace.VERY_LOW, DiskSpace.LOW);
     Map<String, Long> counters = Map.of("escrow_transfers_total", 7L);
     return new NodeStatus(
-        ready,
+        ready ? Readiness.READY : leader < 0 ? Readiness.NO_LEADER : Readiness.CATCHING_UP,
         leader,
         0,
         0,
         3,
         progress,
         Map.of("fra", Reach.UP),
+        List.of(),
         0,
         List.of(),
         false,

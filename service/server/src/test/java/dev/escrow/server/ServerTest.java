@@ -207,7 +207,7 @@ class ServerTest {
       server.drain();
       server.node.release();
 
-      assertThat(balancer.get("/readyz").body()).contains("503", "this node is stopping");
+      assertThat(balancer.get("/readyz").body()).contains("503", "iad-0 is stopping");
       assertThat(caller.read().headers()).doesNotContainKey("connection");
       RawHttp.Response last = caller.read();
       assertThat(last.status()).isEqualTo(200);

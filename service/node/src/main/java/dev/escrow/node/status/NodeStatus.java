@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param fronts see {@link ReplicatedLog#fronts}
  * @param batchGapNanos see {@link Node#batchGapNanos}
  * @param reach how this site sees each member of the cluster, by name
+ * @param relayed the sites that this one hears only through a third; only the leader knows
  * @param addedDelayNanos see {@link Node#addedDelayNanos}
  * @param fenced the sites that are fenced
  * @param counting whether a fence or a new site is still being settled
@@ -24,13 +25,14 @@ import java.util.Optional;
  * @param counters running totals since this process started, by metric name
  */
 public record NodeStatus(
-    boolean ready,
+    Readiness readiness,
     int leader,
     long fronts,
     long batchGapNanos,
     long term,
     ReplicatedLog.Progress progress,
     Map<String, Reach> reach,
+    List<String> relayed,
     long addedDelayNanos,
     List<String> fenced,
     boolean counting,
@@ -43,4 +45,8 @@ public record NodeStatus(
 
   /** The counter of time for which the loop was kept from its work. */
   public static final String STALLED_MILLIS = "escrow_stalled_milliseconds_total";
+
+  public boolean ready() {
+    return readiness == Readiness.READY;
+  }
 }

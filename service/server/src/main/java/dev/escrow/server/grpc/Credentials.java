@@ -3,6 +3,7 @@ package dev.escrow.server.grpc;
 import dev.escrow.api.Code;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
+import dev.escrow.server.ingress.Metrics;
 import dev.escrow.server.ingress.Shares;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.security.Access;
@@ -46,11 +47,13 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
       new Reply.Problem(Code.OVERLOADED, "this node is closing the connection to make room");
 
   private final Guard guard;
+  private final Metrics metrics;
   private final ConnectionLimit limit;
   private final Shares calls = new Shares((int) (ConnectionLimit.CALLERS_BYTES / CALL_BYTES));
 
-  Credentials(Guard guard, ConnectionLimit limit) {
+  Credentials(Guard guard, Metrics metrics, ConnectionLimit limit) {
     this.guard = guard;
+    this.metrics = metrics;
     this.limit = limit;
   }
 
@@ -114,7 +117,8 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
     };
   }
 
-  private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, Reply.Problem problem) {
+  private <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, Reply.Problem problem) {
+    metrics.countUnread(problem.code());
     StatusRuntimeException error = Messages.toError(problem);
     call.close(error.getStatus(), Objects.requireNonNull(error.getTrailers()));
     return new ServerCall.Listener<>() {};

@@ -43,7 +43,7 @@ public final class GrpcListener {
     var limit =
         DescriptorBudget.ofThisProcess(ingress.view().file())
             .limitFor(DescriptorBudget.Port.GRPC, Credentials::objectBytes);
-    var credentials = new Credentials(ingress.guard(), limit);
+    var credentials = new Credentials(ingress.guard(), ingress.metrics(), limit);
     var healthLimit = new HealthLimit();
     server =
         NettyServerBuilder.forAddress(address.resolve())

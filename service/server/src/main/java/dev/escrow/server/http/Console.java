@@ -40,9 +40,11 @@ final class Console {
               "icon.svg",
               "console.css",
               "account.js",
+              "books.js",
               "cluster.js",
               "demo.js",
               "draw.js",
+              "health.js",
               "main.js",
               "sites.js",
               "traffic.js")

@@ -201,6 +201,9 @@ final class Responses {
     out.writeNumberField("number", view.number());
     out.writeStringField("version", Release.VERSION);
     out.writeBooleanField("ready", view.ready());
+    if (!view.ready()) {
+      out.writeStringField("why_unready", view.whyUnready());
+    }
     out.writeBooleanField("leads", view.leads());
     out.writeNumberField("leader", view.status().leader());
     out.writeNumberField("term", view.status().term());
@@ -216,6 +219,7 @@ final class Responses {
       out.writeStringField(site.getKey(), site.getValue().name().toLowerCase(Locale.ROOT));
     }
     out.writeEndObject();
+    out.writeObjectField("relayed", view.status().relayed());
     out.writeObjectField("fenced", view.status().fenced());
     out.writeBooleanField("counting", view.status().counting());
     out.writeObjectField("alarms", view.alarms());
@@ -258,7 +262,9 @@ final class Responses {
           out.writeObjectFieldStart("status");
           writeStatus(ingress.view(), out);
           out.writeEndObject();
-          out.writeObjectField("redemptions", ingress.metrics().redemptions());
+          var requests = ingress.metrics().requests();
+          out.writeObjectField("requests", requests);
+          out.writeObjectField("redemptions", requests.get("redeem"));
           out.writeArrayFieldStart("waits");
           for (ClassicHistogramBucket bucket : ingress.metrics().redemptionWaits()) {
             out.writeStartObject();

@@ -62,14 +62,18 @@ final class Router {
     Target target = Target.of(request.uri());
     if (target.segment(0).equals("v1")) {
       Page objection = HeaderChecks.objection(request);
-      return objection == null ? api(new Request(request, target, body, access)) : objection;
+      if (objection != null) {
+        ingress.metrics().countUnread(Code.INVALID);
+        return objection;
+      }
+      return api(new Request(request, target, body, access));
     }
     String path = target.path();
     return switch (path) {
       case "/livez" -> get(request, new Page(this::liveness));
       case "/readyz" -> get(request, new Page(this::readiness));
       case "/metrics" -> get(request, new Page(this::metrics));
-      case "/console" -> get(request, new Page(Console::redirect));
+      case "/", "/console" -> get(request, new Page(Console::redirect));
       default ->
           Console.has(path) ? get(request, new Page(() -> Console.file(path))) : noSuchPath();
     };

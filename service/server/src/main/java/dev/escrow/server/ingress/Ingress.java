@@ -398,13 +398,14 @@ public final class Ingress {
         Call.Kind kind = tickets.kind(answered.getInt(start));
         long arrivedNanos = tickets.arrivedNanos(answered.getInt(start));
         int result = Metrics.result(replies.get(start));
+        double units = 0;
         while (end < replies.size()
             && tickets.kind(answered.getInt(end)) == kind
             && tickets.arrivedNanos(answered.getInt(end)) == arrivedNanos
             && Metrics.result(replies.get(end)) == result) {
-          end++;
+          units += Metrics.units(replies.get(end++));
         }
-        metrics.count(kind, replies.get(start), now - arrivedNanos, end - start);
+        metrics.count(kind, replies.get(start), now - arrivedNanos, end - start, units);
       }
     }
 

@@ -49,6 +49,9 @@ public final class Metrics {
   private static final int OK = RESULTS.indexOf("ok");
   private static final int REPLAYED = RESULTS.indexOf("replayed");
 
+  /** The kind of the calls that {@link #countUnread} counts. */
+  private static final String UNREAD = "unread";
+
   private static final double YEAR_SECONDS = 365 * 24 * 60 * 60;
   private static final int FRESH_SCRAPES_PER_SECOND = 20;
 
@@ -59,6 +62,9 @@ public final class Metrics {
           .labelNames("kind", "result")
           .withoutExemplars()
           .build();
+  private final Counter soldUnits = unitsCounter("sold", "purchases");
+  private final Counter spentUnits = unitsCounter("spent", "redemptions and captures");
+  private final List<CounterDataPoint> unreadRequests = byResult(UNREAD);
   private final List<List<CounterDataPoint>> requestsByKind = new ArrayList<>();
   private final List<Waits> waitsByKind = new ArrayList<>();
   private final List<Supplier<MetricSnapshot>> watched = new CopyOnWriteArrayList<>();
@@ -68,20 +74,55 @@ public final class Metrics {
 
   public Metrics() {
     for (Call.Kind kind : Call.Kind.values()) {
-      requestsByKind.add(
-          RESULTS.stream().map(result -> requests.labelValues(label(kind), result)).toList());
+      requestsByKind.add(byResult(label(kind)));
       waitsByKind.add(new Waits());
     }
+  }
+
+  private List<CounterDataPoint> byResult(String kind) {
+    return RESULTS.stream().map(result -> requests.labelValues(kind, result)).toList();
+  }
+
+  private static Counter unitsCounter(String name, String calls) {
+    return Counter.builder()
+        .name("escrow_" + name + "_units_total")
+        .help("Units in this node's yeses to " + calls + ", without replays. Not for billing.")
+        .withoutExemplars()
+        .build();
+  }
+
+  /** Counts a call or a stream that was refused for its headers, before its kind was read. */
+  public void countUnread(Code code) {
+    unreadRequests.get(RESULTS.indexOf(code.text())).inc();
   }
 
   public void count(Call.Kind kind, Reply reply) {
     counter(kind, reply).inc();
   }
 
-  /** Counts so many calls that got replies like this one, after the same wait. */
-  void count(Call.Kind kind, Reply reply, long waitedNanos, int calls) {
+  /**
+   * Counts so many calls that got replies like this one, after the same wait.
+   *
+   * @param units the sum of their replies' {@link #units}
+   */
+  void count(Call.Kind kind, Reply reply, long waitedNanos, int calls, double units) {
     counter(kind, reply).inc(calls);
     waitsByKind.get(kind.ordinal()).add(waitedNanos, calls);
+    if (result(reply) == OK) {
+      switch (kind) {
+        case PURCHASE -> soldUnits.inc(units);
+        case REDEEM, CAPTURE -> spentUnits.inc(units);
+        default -> {}
+      }
+    }
+  }
+
+  /** The units that a reply says were bought or charged. */
+  static double units(Reply reply) {
+    return (double)
+        (reply instanceof Reply.Yes yes
+            ? yes.units()
+            : reply instanceof Reply.Hold hold ? hold.captured() : 0);
   }
 
   private CounterDataPoint counter(Call.Kind kind, Reply reply) {
@@ -101,9 +142,17 @@ public final class Metrics {
     return replayed ? REPLAYED : OK;
   }
 
-  /** How many redemptions have had each result. */
-  public Map<String, Long> redemptions() {
-    List<CounterDataPoint> counts = requestsByKind.get(Call.Kind.REDEEM.ordinal());
+  /** How many calls of each kind have had each result. */
+  public Map<String, Map<String, Long>> requests() {
+    Map<String, Map<String, Long>> byKind = new LinkedHashMap<>();
+    for (Call.Kind kind : Call.Kind.values()) {
+      byKind.put(label(kind), totals(requestsByKind.get(kind.ordinal())));
+    }
+    byKind.put(UNREAD, totals(unreadRequests));
+    return byKind;
+  }
+
+  private static Map<String, Long> totals(List<CounterDataPoint> counts) {
     Map<String, Long> byResult = new LinkedHashMap<>();
     for (int result = 0; result < RESULTS.size(); result++) {
       byResult.put(RESULTS.get(result), counts.get(result).getLongValue());
@@ -141,7 +190,7 @@ public final class Metrics {
   private byte[] render(View view) {
     var all = new ArrayList<MetricSnapshot>(List.of(requests.collect(), waits()));
     watched.forEach(gauge -> all.add(gauge.get()));
-    view.counters().forEach((name, value) -> all.add(counter(name, value.doubleValue())));
+    view.counters().forEach((name, value) -> all.add(inBaseUnits(name, value.doubleValue())));
     all.addAll(describe(view));
     all.addAll(describe(view.status().store()));
     var text = new ByteArrayOutputStream();
@@ -249,6 +298,12 @@ public final class Metrics {
             Math.min(YEAR_SECONDS, store.secondsUntilDiskFull())),
         counter("escrow_id_reads_total", (double) store.reads()),
         counter("escrow_id_blocking_reads_total", (double) store.readsOnLoop()));
+  }
+
+  /** The node counts time in whole milliseconds, and Prometheus expects seconds. */
+  private static MetricSnapshot inBaseUnits(String name, double value) {
+    String inSeconds = name.replace("_milliseconds_", "_seconds_");
+    return counter(inSeconds, inSeconds.equals(name) ? value : value / 1e3);
   }
 
   private static MetricSnapshot counter(String name, double value) {

@@ -47,19 +47,15 @@ public record View(
 
   /** Callers without a token read this, so it repeats no alarm. */
   public String whyUnready() {
-    return switch (state) {
-      case STOPPING -> "this node is stopping";
-      case STALLED -> "this node has stalled; check its processor, heap and disk";
-      case HUNG -> "this node has done no work for a minute; check its disk, and restart it";
-      case RUNNING -> {
-        if (!alarms.isEmpty()) {
-          yield "this node is not ready, and has an alarm; see /v1/status";
-        }
-        yield status.leader() < 0
-            ? "this node knows of no leader in its site"
-            : "this node is catching up, or its new site is still waiting for UDP from another";
-      }
-    };
+    return name
+        + " "
+        + switch (state) {
+          case STOPPING -> "is stopping";
+          case STALLED -> "has stalled; check its processor, heap and disk";
+          case HUNG -> "has done no work for a minute; check its disk, and restart it";
+          case RUNNING ->
+              status.readiness().predicate() + (alarms.isEmpty() ? "" : "; see its alarms");
+        };
   }
 
   public ClusterFile.Site ownSite() {

@@ -22,7 +22,10 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.security.MessageDigest;
 
-/** The loopback HTTP port on which a demo takes orders as JSON, and answers in a line of text. */
+/**
+ * The loopback HTTP port on which a demo takes orders as JSON, and answers in a line of text. A GET
+ * tells whether the load is on.
+ */
 public final class ControlPort implements AutoCloseable {
   private static final int MAX_ORDER_BYTES = 4096;
   private static final ObjectMapper JSON =
@@ -83,6 +86,10 @@ public final class ControlPort implements AutoCloseable {
     String offered = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
     if (!MessageDigest.isEqual(authorization, offered.getBytes(UTF_8))) {
       answer(exchange, 401, "send the token of demo.json as 'Authorization: Bearer <token>'");
+      return;
+    }
+    if (exchange.getRequestMethod().equals("GET")) {
+      answer(exchange, 200, saboteur.isLoading() ? "loading" : "idle");
       return;
     }
     try {

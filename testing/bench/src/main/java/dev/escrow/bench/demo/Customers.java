@@ -47,6 +47,20 @@ final class Customers implements AutoCloseable {
     return cluster.credentials().applyTo(EscrowClient.builder(site, nodes)).build();
   }
 
+  /** Buys or redeems under a new ID, and says so. It throws if the answer is not a yes. */
+  static String callOnce(
+      LocalCluster cluster, String site, Call.Kind kind, String account, long units) {
+    try (EscrowClient client = connect(cluster, site)) {
+      Reply reply = client.callAsync(new Call(kind, account, client.newId(), units)).join();
+      if (reply instanceof Reply.Problem problem) {
+        throw new IllegalArgumentException(
+            "%s answered %s: %s".formatted(site, problem.code().text(), problem.detail()));
+      }
+      String verb = kind == Call.Kind.PURCHASE ? "bought" : "redeemed";
+      return "%s %d for %s at %s".formatted(verb, units, account, site);
+    }
+  }
+
   private void tick() {
     elapsedMillis += TICK_MILLIS;
     customers.forEach(Customer::tick);

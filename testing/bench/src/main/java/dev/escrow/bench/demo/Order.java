@@ -14,6 +14,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = Order.Restart.class, name = "restart"),
   @JsonSubTypes.Type(value = Order.Mend.class, name = "mend"),
   @JsonSubTypes.Type(value = Order.Load.class, name = "load"),
+  @JsonSubTypes.Type(value = Order.Buy.class, name = "buy"),
+  @JsonSubTypes.Type(value = Order.Redeem.class, name = "redeem"),
 })
 public sealed interface Order {
   /** Each side is a list of sites with commas between them, and {@code b} may be "rest". */
@@ -36,4 +38,9 @@ public sealed interface Order {
 
   /** Starts or stops a light load. */
   record Load(boolean on) implements Order {}
+
+  /** The console buys and redeems through the demo, since nodes let a page only read. */
+  record Buy(String site, String account, long units) implements Order {}
+
+  record Redeem(String site, String account, long units) implements Order {}
 }

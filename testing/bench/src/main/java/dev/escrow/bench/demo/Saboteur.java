@@ -3,6 +3,7 @@ package dev.escrow.bench.demo;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import dev.escrow.api.Call;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.wan.Impairment;
@@ -46,7 +47,15 @@ final class Saboteur implements AutoCloseable {
       case Order.Restart restart -> restart(restart);
       case Order.Mend _ -> mend();
       case Order.Load(boolean on) -> load(on);
+      case Order.Buy(var site, var account, long units) ->
+          Customers.callOnce(cluster, site, Call.Kind.PURCHASE, account, units);
+      case Order.Redeem(var site, var account, long units) ->
+          Customers.callOnce(cluster, site, Call.Kind.REDEEM, account, units);
     };
+  }
+
+  synchronized boolean isLoading() {
+    return customers != null;
   }
 
   @Override
