@@ -286,6 +286,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Converting the previous release's data](migration.md) | Stands |
 | [Nodes on restricted machines](restricted-machines.md) | Stands |
 | [The console](console.md) | Stands |
+| [Libraries for Python and TypeScript, and failing over between sites](client-libraries.md) | Stands |
 | [Auditing an account that is in use](auditing-under-load.md) | Stands |
 | Bug: [After a renewal, the operator's commands could not reach a node until it restarted](bug-commands-after-a-renewal.md) | Fixed |
 | Bug: [The operator's commands skipped members that the file retires](bug-commands-skipped-retired-members.md) | Fixed |

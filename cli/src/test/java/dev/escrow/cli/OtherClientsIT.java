@@ -1,5 +1,12 @@
 package dev.escrow.cli;
 
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.bench.demo.Order;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.local.DemoFile;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,7 +20,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Callers that do not share our runtime. */
+/** The libraries, the examples and a stock gRPC client, as callers install and run them. */
 @ExtendWith(SharedDemo.Provider.class)
 @Tag("online")
 class OtherClientsIT {
@@ -67,6 +74,61 @@ class OtherClientsIT {
                 demo.token(),
                 demo.newAccount()));
     assertThat(run.out()).as(run.err()).isEqualTo("3 left on Java 17\n");
+  }
+
+  @Test
+  void thePythonLibraryInstallsAndPassesItsTestsAndTheExamples() throws Exception {
+    check("python");
+  }
+
+  @Test
+  void theTypeScriptLibraryInstallsAndPassesItsTests() throws Exception {
+    check("typescript");
+  }
+
+  @Test
+  void whenItsHomeSiteIsFrozenTheJavaLibraryFailsOverOnlyAnOwnId() throws Exception {
+    String account = demo.accountSpreadWith(900);
+    try (EscrowClient escrow =
+        EscrowClient.builder("sin", demo.grpc("sin"))
+            .otherSite("fra", demo.grpc("fra"))
+            .failoverAfter(Duration.ofSeconds(1))
+            .timeout(SharedDemo.PATIENCE)
+            .token(demo.token())
+            .build()) {
+      demo.fault(new Order.Pause("sin", "all"));
+
+      assertThat(escrow.redeem(account, "job", 5))
+          .isInstanceOfSatisfying(Reply.Yes.class, yes -> assertThat(yes.site()).isEqualTo("fra"));
+      assertThat(escrow.hold(account, "held", 9, Duration.ofHours(1)))
+          .isInstanceOf(Reply.Hold.class);
+      assertThat(escrow.capture(account, "fra", "held", 2)).isInstanceOf(Reply.Hold.class);
+      assertThat(escrow.redeem(account, demo.client("fra").newId(), 1))
+          .isInstanceOf(Reply.Yes.class);
+      assertUndecided(escrow.redeem(account, "refused-at-fra", 901));
+      assertUndecided(escrow.call(Call.redeem(account, escrow.newId(), 1), Duration.ofSeconds(2)));
+      assertUndecided(escrow.call(Call.localBalance(account), Duration.ofSeconds(2)));
+    }
+    demo.mend();
+    SharedDemo.await(
+        "each yes has been paid once",
+        () ->
+            demo.client("iad").balance(account) instanceof Reply.Balance all
+                && all.redeemed() == 8);
+  }
+
+  private static void assertUndecided(Reply reply) {
+    assertThat(reply)
+        .isInstanceOfSatisfying(
+            Reply.Problem.class, problem -> assertThat(problem.code()).isEqualTo(Code.UNAVAILABLE));
+  }
+
+  private void check(String language) throws Exception {
+    var script = new ProcessBuilder(Run.HOME.resolve("clients/" + language + "/check").toString());
+    script.environment().put("ESCROW_DEMO", DemoFile.in(demo.folder).toString());
+    Run run = Run.of(script);
+    Tools.require(run.exit() != 127, run.err()); // The shell's code for a missing program.
+    assertThat(run.exit()).as(run.out() + run.err()).isZero();
   }
 
   /** Looks where this JDK is installed, and where Linux keeps them. */

@@ -12,6 +12,7 @@ import dev.escrow.api.v1.StatusResponse;
 import dev.escrow.client.core.AttemptListener;
 import dev.escrow.client.core.Dispatcher;
 import dev.escrow.client.core.Retrier;
+import dev.escrow.client.core.SiteRouter;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.TlsChannelCredentials;
@@ -23,7 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +36,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A caller's way into one site. Make one for the process, and share it between threads.
+ * A caller's way into a cluster, through its home site. Make one for the process, and share it
+ * between threads.
  *
  * <pre>{@code
  * try (var escrow = EscrowClient.builder("iad", List.of("10.0.0.1:8200", "10.0.0.2:8200"))
@@ -65,38 +70,49 @@ public final class EscrowClient implements AutoCloseable {
   private final Duration timeout;
   private final SecureRandom idRandom = new SecureRandom();
   private final ClientThread thread;
-  private final NodeAddresses addresses;
   private final ClientThread lookups;
   private final Inbox inbox;
-  private final GrpcConnector connector;
-  private final Dispatcher dispatcher;
-  private final Retrier retrier;
+  private final List<Site> sites = new ArrayList<>();
+  private final Site home;
+  private final SiteRouter router;
   private final FeedCalls feed;
+
+  private record Site(NodeAddresses addresses, GrpcConnector connector, Dispatcher dispatcher) {}
 
   private EscrowClient(Builder settings) {
     site = settings.site;
-    nodeCount = settings.addresses.size();
+    nodeCount = Objects.requireNonNull(settings.sites.get(site)).size();
     timeout = settings.timeout;
     thread = new ClientThread("escrow-client-" + site);
-    addresses = new NodeAddresses(settings.addresses, settings.resolver);
-    connector = new GrpcConnector(addresses, settings.credentials, settings.tokens, thread);
-    var random = new SplittableRandom(idRandom.nextLong());
-    dispatcher =
-        CompletableFuture.supplyAsync(
-                () -> new Dispatcher(site, nodeCount, connector, thread, random), thread)
-            .join();
-    inbox = new Inbox(thread, settings.maxUnfinished, dispatcher::batchGapNanos);
-    feed = new FeedCalls(connector, addresses, idRandom.nextInt(nodeCount));
-    retrier = new Retrier(dispatcher, thread, random);
+    Map<String, Retrier> retriers = new LinkedHashMap<>();
+    settings.sites.forEach((name, nodes) -> retriers.put(name, connect(name, nodes, settings)));
+    router = new SiteRouter(retriers, thread, nanosOf(settings.failoverAfter));
+    home = sites.get(0);
+    inbox = new Inbox(thread, settings.maxUnfinished, home.dispatcher::batchGapNanos);
+    feed = new FeedCalls(home.connector, home.addresses, idRandom.nextInt(nodeCount));
     lookups = new ClientThread("escrow-names-" + site);
     lookups.execute(this::followNames);
+  }
+
+  private Retrier connect(String name, List<String> nodes, Builder settings) {
+    var addresses = new NodeAddresses(nodes, settings.resolver);
+    var connector = new GrpcConnector(addresses, settings.credentials, settings.tokens, thread);
+    var random = new SplittableRandom(idRandom.nextLong());
+    Dispatcher dispatcher =
+        CompletableFuture.supplyAsync(
+                () -> new Dispatcher(name, nodes.size(), connector, thread, random), thread)
+            .join();
+    sites.add(new Site(addresses, connector, dispatcher));
+    return new Retrier(dispatcher, thread, random);
   }
 
   /** It has a thread of its own, so that no call waits for a name server. */
   private void followNames() {
     lookups.schedule(LOOKUP_GAP.toNanos(), this::followNames);
-    addresses.refresh();
-    thread.execute(() -> dispatcher.growTo(addresses.count()));
+    for (Site each : sites) {
+      each.addresses.refresh();
+      thread.execute(() -> each.dispatcher.growTo(each.addresses.count()));
+    }
   }
 
   /**
@@ -267,7 +283,7 @@ public final class EscrowClient implements AutoCloseable {
     var future = new CompletableFuture<Reply>();
     Runnable start =
         () ->
-            retrier.call(
+            router.call(
                 call,
                 deadlineNanos,
                 reply -> {
@@ -284,8 +300,8 @@ public final class EscrowClient implements AutoCloseable {
   }
 
   /**
-   * Sends a call once, with no retry, for callers that have a policy of their own. An invalid call
-   * is answered without being sent.
+   * Sends a call once to the home site, with no retry, for callers that have a policy of their own.
+   * An invalid call is answered without being sent.
    *
    * @param node a position in the list of addresses, or {@link #ANY_NODE}
    * @return false if the client is closed or has too many calls open; the listener then hears
@@ -309,7 +325,7 @@ public final class EscrowClient implements AutoCloseable {
 
   /** Asks one node about itself. The future fails with gRPC's error if the node does not say. */
   public CompletableFuture<StatusResponse> status(int node) {
-    return connector.status(Objects.checkIndex(node, nodeCount), nanosOf(timeout));
+    return home.connector.status(Objects.checkIndex(node, nodeCount), nanosOf(timeout));
   }
 
   /**
@@ -327,7 +343,7 @@ public final class EscrowClient implements AutoCloseable {
           thread.stop();
           closed.complete(true);
         };
-    if (inbox.close(() -> retrier.close(stop)) && !thread.isCurrent()) {
+    if (inbox.close(() -> router.close(stop)) && !thread.isCurrent()) {
       closed.join();
     }
   }
@@ -350,7 +366,7 @@ public final class EscrowClient implements AutoCloseable {
     @Override
     public void run() {
       if (problem == null) {
-        dispatcher.attempt(call, pinnedNode, deadlineNanos, this);
+        home.dispatcher.attempt(call, pinnedNode, deadlineNanos, this);
       } else {
         answered(pinnedNode == ANY_NODE ? 0 : pinnedNode, new Reply.Problem(Code.INVALID, problem));
       }
@@ -369,7 +385,7 @@ public final class EscrowClient implements AutoCloseable {
     public void answered(int node, Reply reply) {
       inbox.finish();
       try {
-        listener.answered(addresses.position(node), reply);
+        listener.answered(home.addresses.position(node), reply);
       } catch (RuntimeException failure) {
         ClientThread.report(failure);
       }
@@ -379,7 +395,7 @@ public final class EscrowClient implements AutoCloseable {
     public void unanswered(int node, Silence why) {
       inbox.finish();
       try {
-        listener.unanswered(addresses.position(node), why);
+        listener.unanswered(home.addresses.position(node), why);
       } catch (RuntimeException failure) {
         ClientThread.report(failure);
       }
@@ -392,14 +408,40 @@ public final class EscrowClient implements AutoCloseable {
         Pattern.compile("([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]):[0-9]{1,5}");
 
     private final String site;
-    private final List<String> addresses;
+    private final Map<String, List<String>> sites = new LinkedHashMap<>();
     private TokenSource tokens = new TokenSource(() -> "");
     private NodeAddresses.Resolver resolver = InetAddress::getAllByName;
     private ChannelCredentials credentials = InsecureChannelCredentials.create();
     private Duration timeout = Duration.ofSeconds(10);
+    private Duration failoverAfter = Duration.ofSeconds(4);
     private int maxUnfinished = 100_000;
 
     private Builder(String site, List<String> addresses) {
+      this.site = site;
+      sites.put(site, checked(addresses));
+    }
+
+    /**
+     * Adds a site, to be tried after the earlier ones. A call under the caller's own ID moves there
+     * if they give no decision. A call about that site's minted ID or hold goes straight there.
+     */
+    public Builder otherSite(String name, List<String> addresses) {
+      if (sites.putIfAbsent(name, checked(addresses)) != null) {
+        throw new IllegalArgumentException("the site '" + name + "' is given twice");
+      }
+      return this;
+    }
+
+    /** How long each site gets to decide a call that the next could decide too. 4 s by default. */
+    public Builder failoverAfter(Duration time) {
+      if (nanosOf(time) == 0) {
+        throw new IllegalArgumentException("give each site some time, not " + time);
+      }
+      failoverAfter = time;
+      return this;
+    }
+
+    private static List<String> checked(List<String> addresses) {
       if (addresses.isEmpty()) {
         throw new IllegalArgumentException("give the address of at least one node");
       }
@@ -409,8 +451,7 @@ public final class EscrowClient implements AutoCloseable {
         }
         checkHostAndPort(address);
       }
-      this.site = site;
-      this.addresses = List.copyOf(addresses);
+      return List.copyOf(addresses);
     }
 
     /** gRPC would object only on dialling the node, which may be at any later time. */

@@ -1,0 +1,93 @@
+package dev.escrow.client.core;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the sites that a call goes to. A call that only one site can decide goes there. Any other
+ * starts at the home site, and moves on to the next, with the same ID, while it gets no decision.
+ */
+public final class SiteRouter {
+  private final Map<String, Retrier> byName;
+  private final List<Retrier> inOrder;
+  private final String homeName;
+  private final Timers timers;
+  private final long turnNanos;
+  private boolean closed;
+  private int closedSites;
+
+  /**
+   * @param sites in order, from the home site
+   * @param turnNanos how long each site gets
+   */
+  public SiteRouter(Map<String, Retrier> sites, Timers timers, long turnNanos) {
+    byName = Map.copyOf(sites);
+    inOrder = List.copyOf(sites.values());
+    homeName = sites.keySet().iterator().next();
+    this.timers = timers;
+    this.turnNanos = turnNanos;
+  }
+
+  /** Gives {@code done} one reply, as {@link Retrier#call} does. */
+  public void call(Call call, long deadlineNanos, Consumer<Reply> done) {
+    String decider = inOrder.size() == 1 ? homeName : onlyDecider(call);
+    if (decider == null) {
+      takeTurn(0, call, deadlineNanos, done);
+    } else {
+      byName.getOrDefault(decider, inOrder.get(0)).call(call, deadlineNanos, done);
+    }
+  }
+
+  /** See {@link Retrier#close}. */
+  public void close(Runnable whenClosed) {
+    closed = true;
+    for (Retrier site : inOrder) {
+      site.close(
+          () -> {
+            if (++closedSites == inOrder.size()) {
+              whenClosed.run();
+            }
+          });
+    }
+  }
+
+  private @Nullable String onlyDecider(Call call) {
+    if (call.namesSite()) {
+      return call.site();
+    }
+    if (call.kind() == Call.Kind.LOCAL_BALANCE) {
+      return homeName;
+    }
+    MintedId minted = MintedId.parse(call.id());
+    return minted == null ? null : minted.site();
+  }
+
+  private void takeTurn(int turn, Call call, long deadlineNanos, Consumer<Reply> done) {
+    long nowNanos = timers.nanos();
+    Consumer<Reply> judge =
+        reply -> {
+          if (!(reply instanceof Reply.Problem problem)) {
+            done.accept(reply);
+          } else if (problem.code().unresolved() && !closed && deadlineNanos - timers.nanos() > 0) {
+            takeTurn(turn + 1, call, deadlineNanos, done);
+          } else {
+            done.accept(turn > 0 && call.writes() ? stillUndecided(problem) : problem);
+          }
+        };
+    long endNanos = nowNanos + Math.min(turnNanos, deadlineNanos - nowNanos);
+    inOrder.get(turn % inOrder.size()).call(call, endNanos, judge);
+  }
+
+  /** A refusal covers only its own site's attempts, and an earlier site may have charged the ID. */
+  private static Reply stillUndecided(Reply.Problem last) {
+    return new Reply.Problem(
+        Code.UNAVAILABLE,
+        "one site gave no decision, and another said " + last.code().text() + ": " + last.detail());
+  }
+}

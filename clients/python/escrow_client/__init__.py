@@ -1,0 +1,7 @@
+"""A client for escrow's HTTP API. Start with `Client`."""
+
+from ._tokens import token_file
+from .client import Client
+from .results import Balance, Hold, LocalBalance, PartialBalance, Problem, Yes
+
+__all__ = ["Balance", "Client", "Hold", "LocalBalance", "PartialBalance", "Problem", "Yes", "token_file"]

@@ -1,0 +1,96 @@
+"""Picks a site's nodes, and retries there until a call is decided or its time is up."""
+
+import random
+import threading
+import time
+
+from ._node import Members, Node, Request
+from ._tokens import Tokens
+from .results import Problem
+
+_TRAVEL_S = 0.5
+"""What an attempt is allowed beyond the time that its node may take."""
+_AVOID_S = 10.0
+_FIRST_PAUSE_S = 0.02
+_LONGEST_PAUSE_S = 1.0
+"""It is also what an overloaded node asks for in Retry-After."""
+
+
+class RetryBudget:
+    """A token bucket that holds retries to a tenth of the calls, so that a failing site can recover."""
+
+    _PER_CALL = 0.1
+    _PER_SECOND = 10.0
+    _MOST = 100.0
+
+    def __init__(self, now: float) -> None:
+        self._lock = threading.Lock()
+        self._retries = self._MOST
+        self._counted = now
+
+    def note_call(self) -> None:
+        with self._lock:
+            self._retries = min(self._MOST, self._retries + self._PER_CALL)
+
+    def take(self, now: float) -> bool:
+        with self._lock:
+            self._retries = min(self._MOST, self._retries + (now - self._counted) * self._PER_SECOND)
+            self._counted = now
+            if self._retries < 1:
+                return False
+            self._retries -= 1
+            return True
+
+
+class Site:
+    def __init__(self, nodes: list[Node], tokens: Tokens) -> None:
+        self._avoided_until = dict.fromkeys(nodes, 0.0)
+        self._tokens = tokens
+        self._budget = RetryBudget(time.monotonic())
+
+    def call(self, request: Request, deadline: float) -> Members | Problem:
+        self._budget.note_call()
+        last: Problem | None = None
+        in_doubt: Problem | None = None  # The answer to an attempt that may have counted.
+        pause_s = _FIRST_PAUSE_S
+        while (now := time.monotonic()) < deadline:
+            if last is None or self._budget.take(now):
+                answer = self._attempt(request, deadline)
+                if not isinstance(answer, Problem):
+                    return answer
+                if answer.code in ("unauthenticated", "forbidden") and in_doubt is not None:
+                    return Problem("unavailable", f"{in_doubt.detail}; its retry was refused: {answer.detail}")
+                if not answer.undecided:
+                    return answer
+                last = answer
+                if answer.code == "overloaded":
+                    pause_s = _LONGEST_PAUSE_S
+                else:
+                    in_doubt = answer
+            time.sleep(max(0, min(pause_s * random.uniform(1, 1.5), deadline - time.monotonic())))
+            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+        if in_doubt is not None:
+            return in_doubt
+        return Problem("unavailable", "the call's time was up") if last is None else last
+
+    def close(self) -> None:
+        for node in self._avoided_until:
+            node.close()
+
+    def _attempt(self, request: Request, deadline: float, may_renew: bool = True) -> Members | Problem:
+        node, token = self._pick(), self._tokens.current
+        timeout_s = max(0.001, min(request.wait_s + _TRAVEL_S, deadline - time.monotonic()))
+        answer = node.send(request, token, timeout_s)
+        if isinstance(answer, OSError):
+            answer = Problem("unavailable", str(answer))
+        if isinstance(answer, Problem):
+            if answer.undecided:
+                self._avoided_until[node] = time.monotonic() + _AVOID_S
+            elif answer.code == "unauthenticated" and may_renew and self._tokens.renew(token):
+                return self._attempt(request, deadline, may_renew=False)
+        return answer
+
+    def _pick(self) -> Node:
+        """Any node that has not failed lately, or else the one that failed longest ago."""
+        now = time.monotonic()
+        return min(self._avoided_until, key=lambda node: (max(self._avoided_until[node], now), random.random()))

@@ -1,0 +1,121 @@
+"""The calls."""
+
+import os
+import re
+import ssl
+from collections.abc import Callable, Mapping, Sequence
+from urllib.parse import quote
+
+from . import _ids
+from ._node import Members, Node, Request, T, build
+from ._router import Router
+from ._site import Site
+from ._tokens import Tokens
+from .results import Balance, Hold, LocalBalance, PartialBalance, Problem, Yes
+
+
+class Client:
+    """A caller's way into a cluster. Make one for the process, and share it between threads.
+
+    A call blocks, and is retried with the same ID until it is decided or its time is up. A refusal or
+    a failure of the network is returned as a `Problem`. If that is `undecided`, the call may have
+    counted: keep the ID, and send it again.
+    """
+
+    def __init__(
+        self,
+        sites: Mapping[str, Sequence[str]],
+        *,
+        token: str | Callable[[], str] = "",
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 10,
+        failover_after_s: float = 4,
+    ) -> None:
+        """
+        :param sites: the URLs of some or all nodes of each site. The first site is the home site
+        :param token: a bearer token, or a function that is asked for one now and whenever a node refuses the last
+        :param ca_file: the authorities to trust for https, in place of the system's
+        :param timeout_s: how long a call may take, retries included
+        :param failover_after_s: how long each site gets to decide a call that the next could decide too
+        """
+        if not sites or not all(sites.values()):
+            raise ValueError("give at least one site, and at least one node's URL for each")
+        tls = ssl.create_default_context(cafile=ca_file)
+        tokens = Tokens(token)
+        self._home = next(iter(sites))
+        by_name = {name: Site([Node(url, tls) for url in urls], tokens) for name, urls in sites.items()}
+        self._router = Router(by_name, timeout_s, failover_after_s)
+
+    def new_id(self) -> str:
+        """Mints an ID that only the home site decides. Store it with the job before you send it."""
+        return _ids.mint(self._home)
+
+    def purchase(self, account: str, id: str, units: int) -> Yes | Problem:
+        """Adds units to an account. The first purchase opens it."""
+        return self._call(Yes, _keyed("POST", _path(account, "purchases"), id, {"units": units}))
+
+    def redeem(self, account: str, id: str, units: int) -> Yes | Problem:
+        """Spends all of the units or none."""
+        return self._call(Yes, _keyed("POST", _path(account, "redemptions"), id, {"units": units}))
+
+    def lookup(self, account: str, id: str) -> Yes | Problem:
+        """Finds a redemption's charge, or says `not_found`."""
+        return self._call(Yes, _keyed("GET", _path(account, "redemptions"), id))
+
+    def hold(self, account: str, id: str, units: int, timeout_s: int = 3600) -> Hold | Problem:
+        """Reserves units for a job whose cost is not yet known. Start the job only if the state is `open`."""
+        return self._call(Hold, _keyed("POST", _path(account, "holds"), id, {"units": units, "timeout_s": timeout_s}))
+
+    def capture(self, account: str, site: str, id: str, units: int) -> Hold | Problem:
+        """Redeems some of a hold's units under its ID, and frees the rest."""
+        return self._change_hold(account, site, id, "capture", {"units": units})
+
+    def release(self, account: str, site: str, id: str) -> Hold | Problem:
+        """Frees all of a hold's units."""
+        return self._change_hold(account, site, id, "release", None)
+
+    def extend(self, account: str, site: str, id: str, timeout_s: int) -> Hold | Problem:
+        """Keeps a hold open for at least so long from now."""
+        return self._change_hold(account, site, id, "extend", {"timeout_s": timeout_s})
+
+    def get_hold(self, account: str, site: str, id: str) -> Hold | Problem:
+        return self._call(Hold, Request("GET", _path(account, "holds", site, id), site=site))
+
+    def balance(self, account: str) -> Balance | PartialBalance | Problem:
+        """Asks every site, so it is far slower than a redemption."""
+        answer = self._router.call(Request("GET", _path(account), wait_s=2))
+        if isinstance(answer, Problem):
+            return answer
+        return build(Balance, answer) if answer["complete"] else build(PartialBalance, answer)
+
+    def local_balance(self, account: str) -> LocalBalance | Problem:
+        """The home site's share of the account."""
+        return self._call(LocalBalance, Request("GET", _path(account) + "?view=local", site=self._home))
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        for site in self._router.sites.values():
+            site.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _change_hold(self, account: str, site: str, id: str, action: str, body: Members | None) -> Hold | Problem:
+        return self._call(Hold, Request("POST", _path(account, "holds", site, id, action), body=body, site=site))
+
+    def _call(self, result: type[T], request: Request) -> T | Problem:
+        if request.id is not None and not re.fullmatch("[!-~]{1,255}", request.id):
+            return Problem("invalid", "a request ID is 1 to 255 visible ASCII characters")
+        answer = self._router.call(request)
+        return answer if isinstance(answer, Problem) else build(result, answer)
+
+
+def _keyed(method: str, path: str, id: str, body: Members | None = None) -> Request:
+    return Request(method, path, id, body, _ids.site_of(id))
+
+
+def _path(account: str, *rest: str) -> str:
+    return "/v1/accounts/" + "/".join(quote(segment, safe="") for segment in (account, *rest))

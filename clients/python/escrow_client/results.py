@@ -1,0 +1,82 @@
+"""What calls return. Each class has the members of the HTTP answer that it stands for."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+HoldState = Literal["open", "captured", "released", "timed_out"]
+
+
+@dataclass(frozen=True)
+class Problem:
+    """A refusal, or a call that got no decision. Act on `code`; `detail` is for people."""
+
+    code: str
+    detail: str
+    state: HoldState | None = None
+    """How the hold was closed, if the code is `closed`."""
+    within_s: int | None = None
+    """How many seconds back a lookup's `not_found` holds."""
+
+    @property
+    def undecided(self) -> bool:
+        """Whether the call must be sent again, with the same ID, to learn its outcome."""
+        return self.code in ("unavailable", "overloaded")
+
+    def __bool__(self) -> bool:
+        """A problem is false, so that `if client.redeem(...)` never starts an unpaid job."""
+        return False
+
+
+@dataclass(frozen=True)
+class Yes:
+    """A request that counts. `replayed` can be true on an ID's first use, if the library retried."""
+
+    units: int
+    replayed: bool
+    site: str | None = None
+    """The site that decided it. A purchase's answer has none."""
+
+
+@dataclass(frozen=True)
+class Hold:
+    """A hold as it stands after the call. Every later call about it must name `site`."""
+
+    site: str
+    units: int
+    state: HoldState
+    captured: int
+    replayed: bool = False
+
+
+@dataclass(frozen=True)
+class Balance:
+    """An account's exact totals, with each site's rights in `held`."""
+
+    purchased: int
+    redeemed: int
+    remaining: int
+    reserved: int
+    available: int
+    held: dict[str, int]
+
+
+@dataclass(frozen=True)
+class PartialBalance:
+    """It has no totals while a site is out of reach. Otherwise up to `unchecked` units may yet come back."""
+
+    held: dict[str, int]
+    purchased: int | None = None
+    redeemed: int | None = None
+    remaining: int | None = None
+    reserved: int | None = None
+    available: int | None = None
+    unchecked: int | None = None
+
+
+@dataclass(frozen=True)
+class LocalBalance:
+    """The rights at one site, of which `reserved` are in open holds."""
+
+    site: str
+    held: int
+    reserved: int

@@ -1,0 +1,69 @@
+"""The calls, against real nodes."""
+
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import demo
+from escrow_client import Hold, LocalBalance, Problem, Yes
+
+
+class AgainstDemo(unittest.TestCase):
+    def setUp(self) -> None:
+        self.escrow = demo.client("fra")
+        self.addCleanup(self.escrow.close)
+        self.account = demo.account_with(900)
+
+    def check(self, result: object, kind: type, **members: object) -> None:
+        self.assertIsInstance(result, kind)
+        self.assertEqual({name: getattr(result, name) for name in members}, members)
+
+    def test_a_minted_id_is_decided_by_its_site_and_charged_once(self) -> None:
+        job = self.escrow.new_id()
+        with demo.client("iad") as elsewhere:
+            self.check(elsewhere.redeem(self.account, job, 3), Yes, site="fra")
+        self.assertEqual(self.escrow.redeem(self.account, job, 3), Yes(3, True, "fra"))
+        self.check(self.escrow.redeem(self.account, job, 4), Problem, code="id_reused")
+        demo.wait_for_available(self.account, 897)
+
+    def test_a_refusal_is_false_and_decided(self) -> None:
+        refusal = self.escrow.redeem(self.account, "large", 901)
+        self.check(refusal, Problem, code="insufficient", undecided=False)
+        self.assertFalse(refusal)
+        self.check(self.escrow.lookup(self.account, "large"), Problem, code="not_found")
+
+    def test_a_hold_with_any_punctuation_in_its_id_is_extended_captured_and_looked_up(self) -> None:
+        for job in ('"a/b?c#d%2F\\"', ".."):
+            self.check(self.escrow.hold(self.account, job, 50), Hold, site="fra", state="open")
+            self.check(self.escrow.local_balance(self.account), LocalBalance, reserved=50)
+            self.check(self.escrow.extend(self.account, "fra", job, 7200), Hold, state="open")
+            self.check(self.escrow.capture(self.account, "fra", job, 30), Hold, captured=30)
+            self.check(self.escrow.release(self.account, "fra", job), Problem, code="closed", state="captured")
+            self.check(self.escrow.get_hold(self.account, "fra", job), Hold, state="captured")
+            self.check(self.escrow.lookup(self.account, job), Yes, units=30)
+
+    def test_bad_input_is_invalid(self) -> None:
+        for account, job, units in [("a/b", "j", 1), ("", "j", 1), ("a", "j\r\nX: y", 1), ("a", "é", 1), ("a", "j", 0)]:
+            self.check(self.escrow.redeem(account, job, units), Problem, code="invalid")
+
+    def test_threads_that_share_a_client_each_get_their_own_answers(self) -> None:
+        with ThreadPoolExecutor(8) as pool:
+            answers = pool.map(lambda units: self.escrow.redeem(self.account, f"job-{units}", units), range(1, 21))
+        for units, answer in enumerate(answers, start=1):
+            self.check(answer, Yes, units=units)
+
+    def test_a_refused_token_is_renewed_if_there_is_another(self) -> None:
+        with demo.client("fra", token=iter(["lapsed", demo.FILE["token"] + "\n"]).__next__) as renewing:
+            self.check(renewing.redeem(self.account, "job", 1), Yes, units=1)
+        with demo.client("fra", token="lapsed") as fixed:
+            self.check(fixed.redeem(self.account, "job", 1), Problem, code="unauthenticated")
+
+    def test_when_the_home_site_is_frozen_an_own_id_fails_over_and_costs_once(self) -> None:
+        demo.wait_until(lambda: getattr(self.escrow.local_balance(self.account), "held", 0) >= 5)
+        demo.order(do="pause", site="sin", node="all")
+        try:
+            with demo.client("sin", "fra") as both:
+                demo.wait_until(lambda: both.redeem(self.account, "job", 5))
+            self.assertEqual(self.escrow.redeem(self.account, "job", 5), Yes(5, True, "fra"))
+        finally:
+            demo.order(do="mend")
+        demo.wait_for_available(self.account, 895)

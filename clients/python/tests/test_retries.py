@@ -1,0 +1,80 @@
+"""Retries and failover, against stand-ins for nodes that answer from a script."""
+
+import json
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+from escrow_client import Client, Problem
+from escrow_client._site import RetryBudget
+
+
+class ScriptedNode(HTTPServer):
+    """Gives the answers in turn, and then repeats the last. Each is `yes`, `proxy` or a problem's code."""
+
+    def __init__(self, answers: list[str]) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.answers = answers
+        self.ids: list[str] = []
+        self.urls = [f"http://127.0.0.1:{self.server_port}"]
+        threading.Thread(target=self.serve_forever, args=(0.01,)).start()
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: ScriptedNode
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.ids.append(json.loads(self.headers["Idempotency-Key"]))
+        code = self.server.answers[:len(self.server.ids)][-1]
+        bodies: dict[str, object] = {"yes": {"units": 1, "replayed": False, "novelty": 1}, "proxy": {"code": "gateway"}}
+        problem = {"type": f"urn:escrow:problem:{code}", "code": code, "detail": ""}
+        self.send_response_only(200 if code == "yes" else 503)
+        self.end_headers()
+        self.wfile.write(json.dumps(bodies.get(code, problem)).encode())
+
+
+def outcome(result: object) -> str:
+    return result.code if isinstance(result, Problem) else "yes"
+
+
+class Retries(unittest.TestCase):
+    def node(self, *answers: str) -> ScriptedNode:
+        node = ScriptedNode(list(answers))
+        self.addCleanup(node.server_close)
+        self.addCleanup(node.shutdown)
+        return node
+
+    def test_retries_keep_the_id_and_a_proxys_error_is_no_refusal(self) -> None:
+        node = self.node("unavailable", "proxy", "yes")
+        self.assertEqual(outcome(Client({"iad": node.urls}).redeem("acme", "job", 1)), "yes")
+        self.assertEqual(node.ids, ["job"] * 3)
+
+    def test_a_bad_token_after_an_undecided_attempt_leaves_the_call_undecided(self) -> None:
+        node = self.node("unavailable", "unauthenticated")
+        self.assertEqual(outcome(Client({"iad": node.urls}).redeem("acme", "job", 1)), "unavailable")
+
+    def test_another_sites_refusal_leaves_the_call_undecided(self) -> None:
+        home, other = self.node("unavailable"), self.node("cut_off")
+        escrow = Client({"iad": home.urls, "fra": other.urls}, failover_after_s=1)
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "unavailable")
+        self.assertEqual(set(other.ids), {"job"})
+
+    def test_the_home_sites_refusal_is_final(self) -> None:
+        escrow = Client({"iad": self.node("cut_off").urls, "fra": self.node("yes").urls})
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "cut_off")
+
+    def test_a_minted_id_goes_only_to_the_site_that_it_names(self) -> None:
+        home, other = self.node("yes"), self.node("unavailable")
+        job = Client({"us_east-1": other.urls}).new_id()
+        escrow = Client({"iad": home.urls, "us_east-1": other.urls}, timeout_s=0.3, failover_after_s=0.1)
+        self.assertEqual(outcome(escrow.redeem("acme", job, 1)), "unavailable")
+        self.assertEqual(home.ids, [])
+
+    def test_when_every_call_fails_a_tenth_are_retried_beyond_the_first_hundred(self) -> None:
+        budget = RetryBudget(now=0)
+        retries = 0
+        for _ in range(10_000):
+            budget.note_call()
+            retries += budget.take(now=0)
+        self.assertAlmostEqual(retries, 1_100, delta=2)

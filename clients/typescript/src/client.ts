@@ -1,0 +1,122 @@
+import { mint, siteOf } from "./ids.js";
+import { Node, type Request } from "./node.js";
+import { type Balance, type Hold, type LocalBalance, type PartialBalance, type Result, type Yes, problem } from "./results.js";
+import { Router } from "./router.js";
+import { Site } from "./site.js";
+import { type TokenSource, Tokens } from "./tokens.js";
+
+export interface Settings {
+  /** The URLs of some or all nodes of each site. The first site is the home site. */
+  sites: Record<string, readonly string[]>;
+  /** A bearer token, or a function that is asked for one at the first call and whenever a node refuses the last. */
+  token?: TokenSource;
+  /** The authorities to trust for https, as PEM, in place of the system's. */
+  ca?: string | Buffer;
+  /** How long a call may take, retries included. The default is 10 s. */
+  timeoutMs?: number;
+  /** How long each site gets to decide a call that the next could decide too. The default is 4 s. */
+  failoverAfterMs?: number;
+}
+
+/**
+ * A caller's way into a cluster. Make one for the process.
+ *
+ * A call is retried with the same ID until it is decided or its time is up. A refusal or a failure of
+ * the network resolves to a problem. If that is `undecided`, the call may have counted: keep the ID,
+ * and send it again.
+ */
+export class Client {
+  readonly #home: string;
+  readonly #router: Router;
+
+  constructor({ sites, token = "", ca, timeoutMs = 10_000, failoverAfterMs = 4_000 }: Settings) {
+    const tokens = new Tokens(token);
+    const byName = new Map(Object.entries(sites).map(([name, urls]) => [name, new Site(urls.map((url) => new Node(url, ca)), tokens)]));
+    const [home] = byName;
+    if (!home || Object.values(sites).some((urls) => urls.length === 0)) {
+      throw new TypeError("give at least one site, and at least one node's URL for each");
+    }
+    if (!(timeoutMs > 0 && failoverAfterMs > 0)) throw new RangeError("timeoutMs and failoverAfterMs must be positive");
+    this.#home = home[0];
+    this.#router = new Router(byName, home[1], timeoutMs, failoverAfterMs);
+  }
+
+  /** Mints an ID that only the home site decides. Store it with the job before you send it. */
+  newId(): string {
+    return mint(this.#home);
+  }
+
+  /** Adds units to an account. The first purchase opens it. */
+  purchase(account: string, id: string, units: number): Promise<Result<Yes>> {
+    return this.#call(keyed("POST", path(account, "purchases"), id, { units }));
+  }
+
+  /** Spends all of the units or none. */
+  redeem(account: string, id: string, units: number): Promise<Result<Yes>> {
+    return this.#call(keyed("POST", path(account, "redemptions"), id, { units }));
+  }
+
+  /** Finds a redemption's charge, or says `not_found`. */
+  lookup(account: string, id: string): Promise<Result<Yes>> {
+    return this.#call(keyed("GET", path(account, "redemptions"), id));
+  }
+
+  /** Reserves units for a job whose cost is not yet known. Start the job only if the state is `open`. */
+  hold(account: string, id: string, units: number, timeoutS = 3600): Promise<Result<Hold>> {
+    return this.#call(keyed("POST", path(account, "holds"), id, { units, timeout_s: timeoutS }));
+  }
+
+  /** Redeems some of a hold's units under its ID, and frees the rest. */
+  capture(account: string, site: string, id: string, units: number): Promise<Result<Hold>> {
+    return this.#changeHold(account, site, id, "capture", { units });
+  }
+
+  /** Frees all of a hold's units. */
+  release(account: string, site: string, id: string): Promise<Result<Hold>> {
+    return this.#changeHold(account, site, id, "release");
+  }
+
+  /** Keeps a hold open for at least so long from now. */
+  extend(account: string, site: string, id: string, timeoutS: number): Promise<Result<Hold>> {
+    return this.#changeHold(account, site, id, "extend", { timeout_s: timeoutS });
+  }
+
+  getHold(account: string, site: string, id: string): Promise<Result<Hold>> {
+    return this.#call({ method: "GET", path: path(account, "holds", site, id), site });
+  }
+
+  /** Asks every site, so it is far slower than a redemption. */
+  balance(account: string): Promise<Result<Balance | PartialBalance>> {
+    return this.#call({ method: "GET", path: path(account), waitS: 2 });
+  }
+
+  /** The home site's share of the account. */
+  localBalance(account: string): Promise<Result<LocalBalance>> {
+    return this.#call({ method: "GET", path: `${path(account)}?view=local`, site: this.#home });
+  }
+
+  /** Closes the connections. Idle ones do not keep a process alive. */
+  close(): void {
+    this.#router.sites.forEach((site) => site.close());
+  }
+
+  #changeHold(account: string, site: string, id: string, action: string, body?: object): Promise<Result<Hold>> {
+    return this.#call({ method: "POST", path: path(account, "holds", site, id, action), body, site });
+  }
+
+  async #call<T extends object>(request: Request): Promise<Result<T>> {
+    if ("id" in request && !(typeof request.id === "string" && /^[!-~]{1,255}$/.test(request.id))) {
+      return problem("invalid", "a request ID is 1 to 255 visible ASCII characters");
+    }
+    const answer = (await this.#router.call(request)) as Result<T>;
+    return answer;
+  }
+}
+
+function keyed(method: Request["method"], path: string, id: string, body?: object): Request {
+  return { method, path, id, body, site: siteOf(id) };
+}
+
+function path(account: string, ...rest: string[]): string {
+  return `/v1/accounts/${[account, ...rest].map(encodeURIComponent).join("/")}`;
+}

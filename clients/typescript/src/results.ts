@@ -1,0 +1,72 @@
+// What calls return. Each type has the members of the HTTP answer that it stands for.
+
+/** Test `ok` first: a problem is an object too, and so is truthy. */
+export type Result<T> = (T & { ok: true }) | Problem;
+
+export type Code =
+  | "insufficient" | "cut_off" | "unavailable" | "overloaded" | "id_reused" | "expired" | "not_found"
+  | "invalid" | "unauthenticated" | "forbidden" | "too_large" | "closed" | "exceeds";
+
+export type HoldState = "open" | "captured" | "released" | "timed_out";
+
+/** A refusal, or a call that got no decision. Act on `code`; `detail` is for people. */
+export interface Problem {
+  ok: false;
+  code: Code;
+  detail: string;
+  /** Whether the call must be sent again, with the same ID, to learn its outcome. */
+  undecided: boolean;
+  /** How the hold was closed, if the code is `closed`. */
+  state?: HoldState;
+  /** How many seconds back a lookup's `not_found` holds. */
+  within_s?: number;
+}
+
+export function problem(code: Code, detail: string): Problem {
+  return { ok: false, code, detail, undecided: code === "unavailable" || code === "overloaded" };
+}
+
+/** A request that counts. `replayed` can be true on an ID's first use, if the library retried. */
+export interface Yes {
+  units: number;
+  replayed: boolean;
+  /** The site that decided it. A purchase's answer has none. */
+  site?: string;
+}
+
+/** A hold as it stands after the call. Every later call about it must name `site`. */
+export interface Hold {
+  site: string;
+  units: number;
+  state: HoldState;
+  captured: number;
+  replayed?: boolean;
+}
+
+interface Totals {
+  purchased: number;
+  redeemed: number;
+  remaining: number;
+  reserved: number;
+  available: number;
+}
+
+/** An account's exact totals, with each site's rights in `held`. */
+export interface Balance extends Totals {
+  complete: true;
+  held: Record<string, number>;
+}
+
+/** It has no totals while a site is out of reach. Otherwise up to `unchecked` units may yet come back. */
+export interface PartialBalance extends Partial<Totals> {
+  complete: false;
+  held: Record<string, number>;
+  unchecked?: number;
+}
+
+/** The rights at one site, of which `reserved` are in open holds. */
+export interface LocalBalance {
+  site: string;
+  held: number;
+  reserved: number;
+}

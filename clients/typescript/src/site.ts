@@ -1,0 +1,87 @@
+// Picks a site's nodes, and retries there until a call is decided or its time is up.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Node, Request } from "./node.js";
+import { type Problem, type Result, problem } from "./results.js";
+import type { Tokens } from "./tokens.js";
+
+const AVOID_MS = 10_000;
+const FIRST_PAUSE_MS = 20;
+
+/** It is also what an overloaded node asks for in Retry-After. */
+const LONGEST_PAUSE_MS = 1_000;
+
+const RETRIES_PER_CALL = 0.1;
+const RETRIES_PER_MS = 0.01;
+const MOST_SAVED_RETRIES = 100;
+
+/** A token bucket that holds retries to a tenth of the calls, so that a failing site can recover. */
+class RetryBudget {
+  #retries = MOST_SAVED_RETRIES;
+  #counted = performance.now();
+
+  noteCall(): void {
+    this.#retries += RETRIES_PER_CALL;
+  }
+
+  take(): boolean {
+    const now = performance.now();
+    this.#retries = Math.min(MOST_SAVED_RETRIES, this.#retries + (now - this.#counted) * RETRIES_PER_MS);
+    this.#counted = now;
+    if (this.#retries < 1) return false;
+    this.#retries--;
+    return true;
+  }
+}
+
+export class Site {
+  readonly #nodes: { node: Node; avoidedUntil: number }[];
+  readonly #budget = new RetryBudget();
+
+  constructor(nodes: Node[], private readonly tokens: Tokens) {
+    this.#nodes = nodes.map((node) => ({ node, avoidedUntil: 0 }));
+  }
+
+  async call(request: Request, deadline: number): Promise<Result<object>> {
+    this.#budget.noteCall();
+    let last: Problem | undefined;
+    let inDoubt: Problem | undefined; // The answer to an attempt that may have counted.
+    for (let pauseMs = FIRST_PAUSE_MS; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+      if (!last || this.#budget.take()) {
+        const answer = await this.#attempt(request, deadline);
+        if (answer.ok) return answer;
+        if (inDoubt && (answer.code === "unauthenticated" || answer.code === "forbidden")) {
+          return problem("unavailable", `${inDoubt.detail}; its retry was refused: ${answer.detail}`);
+        }
+        if (!answer.undecided) return answer;
+        last = answer;
+        if (answer.code === "overloaded") pauseMs = LONGEST_PAUSE_MS;
+        else inDoubt = answer;
+      }
+      await sleep(Math.max(1, Math.min(pauseMs * (1 + Math.random() / 2), deadline - performance.now())));
+    }
+    return inDoubt ?? last ?? problem("unavailable", "the call's time was up");
+  }
+
+  close(): void {
+    this.#nodes.forEach(({ node }) => node.close());
+  }
+
+  async #attempt(request: Request, deadline: number, mayRenew = true): Promise<Result<object>> {
+    const picked = this.#pick();
+    const token = this.tokens.current();
+    const answer = await picked.node.send(request, await token, deadline - performance.now());
+    if (answer.ok) return answer;
+    if (answer.undecided) picked.avoidedUntil = performance.now() + AVOID_MS;
+    const renewed = answer.code === "unauthenticated" && mayRenew && (await this.tokens.renew(token));
+    return renewed ? this.#attempt(request, deadline, false) : answer;
+  }
+
+  /** Any node that has not failed lately, or else the one that failed longest ago. */
+  #pick() {
+    const now = performance.now();
+    return this.#nodes
+      .map((entry) => ({ entry, rank: Math.max(entry.avoidedUntil, now) + Math.random() }))
+      .reduce((best, next) => (next.rank < best.rank ? next : best)).entry;
+  }
+}

@@ -1,0 +1,104 @@
+// The calls, against the running demo whose demo.json is named by ESCROW_DEMO.
+
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type Settings } from "escrow-client";
+
+const PATIENCE_MS = 60_000;
+const demo = JSON.parse(readFileSync(process.env.ESCROW_DEMO ?? "", "utf8")) as {
+  token: string;
+  ca?: string;
+  sites: Record<string, string[]>;
+  control: string;
+};
+const escrow = client(["fra"]);
+
+function client(names: string[], settings: Partial<Settings> = {}): Client {
+  const sites = Object.fromEntries(names.map((name) => [name, demo.sites[name] ?? []]));
+  const ca = demo.ca ? readFileSync(demo.ca) : undefined;
+  return new Client({ sites, token: demo.token, ca, timeoutMs: PATIENCE_MS, ...settings });
+}
+
+async function check(call: Promise<object>, members: object): Promise<void> {
+  const result = await call;
+  assert.deepEqual(result, { ...result, ...members });
+}
+
+async function newAccount(): Promise<string> {
+  const account = `auth0|${randomUUID()}`;
+  await check(escrow.purchase(account, "opening", 900), { ok: true, units: 900 });
+  return account;
+}
+
+async function order(members: object): Promise<void> {
+  const headers = { Authorization: `Bearer ${demo.token}` };
+  assert.ok((await fetch(demo.control, { method: "POST", headers, body: JSON.stringify(members) })).ok);
+}
+
+async function waitUntil(condition: () => Promise<boolean>): Promise<void> {
+  for (const deadline = performance.now() + PATIENCE_MS; !(await condition()); await sleep(50)) {
+    assert.ok(performance.now() < deadline, "gave up waiting");
+  }
+}
+
+function waitForAvailable(account: string, units: number): Promise<void> {
+  return waitUntil(() => escrow.balance(account).then((found) => found.ok && found.complete && found.available === units));
+}
+
+test("a minted ID is decided by its site and charged once", async () => {
+  const [account, job] = [await newAccount(), escrow.newId()];
+  await check(client(["iad"]).redeem(account, job, 3), { ok: true, site: "fra" });
+  await check(escrow.redeem(account, job, 3), { ok: true, replayed: true });
+  await check(escrow.redeem(account, job, 4), { ok: false, code: "id_reused" });
+  await waitForAvailable(account, 897);
+});
+
+test("a refusal is decided, and leaves no charge", async () => {
+  const account = await newAccount();
+  await check(escrow.redeem(account, "large", 901), { ok: false, code: "insufficient", undecided: false });
+  await check(escrow.lookup(account, "large"), { code: "not_found" });
+});
+
+test("a hold with any punctuation in its ID is extended, captured and looked up", async () => {
+  const account = await newAccount();
+  for (const job of ['"a/b?c#d%2F\\"', ".."]) {
+    await check(escrow.hold(account, job, 50), { site: "fra", state: "open" });
+    await check(escrow.localBalance(account), { reserved: 50 });
+    await check(escrow.extend(account, "fra", job, 7200), { state: "open" });
+    await check(escrow.capture(account, "fra", job, 30), { captured: 30 });
+    await check(escrow.release(account, "fra", job), { code: "closed", state: "captured" });
+    await check(escrow.getHold(account, "fra", job), { ok: true, state: "captured" });
+    await check(escrow.lookup(account, job), { units: 30 });
+  }
+});
+
+test("bad input is invalid", async () => {
+  for (const [account, job, units] of [["a/b", "j", 1], ["", "j", 1], ["a", "j\r\nX: y", 1], ["a", "é", 1], ["a", "j", 1.5]] as const) {
+    await check(escrow.redeem(account, job, units), { code: "invalid" });
+  }
+});
+
+test("calls that are refused together renew their token once", async () => {
+  const account = await newAccount();
+  let fetched = 0;
+  const renewing = client(["fra"], { token: () => (fetched++ === 0 ? "lapsed" : `${demo.token}\n`) });
+  await Promise.all([1, 2, 3, 4].map((units) => check(renewing.redeem(account, `job-${units}`, units), { ok: true, units })));
+  assert.equal(fetched, 2);
+  await check(client(["fra"], { token: "lapsed" }).redeem(account, "job", 1), { code: "unauthenticated" });
+});
+
+test("when the home site is frozen, an own ID fails over and costs once", async () => {
+  const account = await newAccount();
+  await order({ do: "pause", site: "sin", node: "all" });
+  try {
+    const both = client(["sin", "fra"]);
+    await waitUntil(async () => (await both.redeem(account, "job", 5)).ok);
+    await check(escrow.redeem(account, "job", 5), { site: "fra", replayed: true });
+  } finally {
+    await order({ do: "mend" });
+  }
+  await waitForAvailable(account, 895);
+});

@@ -1,0 +1,66 @@
+// Retries and failover, against stand-ins for nodes that answer from a script.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test } from "node:test";
+import { Client, type Settings } from "escrow-client";
+
+/** It gives the answers in turn, and then repeats the last. Each is `yes`, `proxy` or a problem's code. */
+async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids: string[] }> {
+  const ids: string[] = [];
+  const server = createServer((request, response) => {
+    ids.push(JSON.parse(String(request.headers["idempotency-key"])) as string);
+    const code = answers.slice(0, ids.length).at(-1) ?? "";
+    const bodies: Record<string, object> = { yes: { units: 1, replayed: false }, proxy: { code: "gateway" } };
+    response.writeHead(code === "yes" ? 200 : 503, { Connection: "close" });
+    response.end(JSON.stringify(bodies[code] ?? { type: `urn:escrow:problem:${code}`, code, detail: "" }));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  server.unref();
+  return { urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], ids };
+}
+
+async function outcome(settings: Settings, id = "job"): Promise<string> {
+  const result = await new Client(settings).redeem("acme", id, 1);
+  return result.ok ? "yes" : result.code;
+}
+
+test("retries keep the ID, and a proxy's error is no refusal", async () => {
+  const node = await scriptedNode("unavailable", "proxy", "yes");
+  assert.equal(await outcome({ sites: { iad: node.urls } }), "yes");
+  assert.deepEqual(node.ids, ["job", "job", "job"]);
+});
+
+test("a bad token after an undecided attempt leaves the call undecided", async () => {
+  const node = await scriptedNode("unavailable", "unauthenticated");
+  assert.equal(await outcome({ sites: { iad: node.urls } }), "unavailable");
+});
+
+test("another site's refusal leaves the call undecided", async () => {
+  const [home, other] = [await scriptedNode("unavailable"), await scriptedNode("cut_off")];
+  assert.equal(await outcome({ sites: { iad: home.urls, fra: other.urls }, failoverAfterMs: 1000 }), "unavailable");
+  assert.deepEqual(new Set(other.ids), new Set(["job"]));
+});
+
+test("the home site's refusal is final", async () => {
+  const [home, other] = [await scriptedNode("cut_off"), await scriptedNode("yes")];
+  assert.equal(await outcome({ sites: { iad: home.urls, fra: other.urls } }), "cut_off");
+});
+
+test("a minted ID goes only to the site that it names", async () => {
+  const [home, other] = [await scriptedNode("yes"), await scriptedNode("unavailable")];
+  const job = new Client({ sites: { "us_east-1": other.urls } }).newId();
+  const settings = { sites: { iad: home.urls, "us_east-1": other.urls }, timeoutMs: 300, failoverAfterMs: 100 };
+  assert.equal(await outcome(settings, job), "unavailable");
+  assert.deepEqual(home.ids, []);
+});
+
+test("when every call fails, retries stay within the budget", async () => {
+  const node = await scriptedNode("unavailable");
+  const [calls, start] = [200, performance.now()];
+  const escrow = new Client({ sites: { iad: node.urls }, timeoutMs: 1000 });
+  await Promise.all(Array.from({ length: calls }, (_, job) => escrow.redeem("acme", `job-${job}`, 1)));
+  assert.ok(node.ids.length - calls <= 100 + calls / 10 + (performance.now() - start) / 100);
+});

@@ -1,0 +1,58 @@
+"""Runs each example as a program against the demo. It needs clients/python/tests on PYTHONPATH."""
+
+import hmac
+import http.client
+import json
+import os
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import demo
+
+
+def command(example: str, *arguments: str) -> list[str]:
+    return [sys.executable, str(Path(__file__).with_name(example)), "--demo", os.environ["ESCROW_DEMO"], *arguments]
+
+
+class Examples(unittest.TestCase):
+    def test_the_scheduler_charges_only_for_jobs_that_ran_and_each_only_once(self) -> None:
+        account = demo.account_with(900)
+
+        def schedule(*job: str) -> str:
+            done = subprocess.run(command("scheduler.py", account, *job), capture_output=True, text=True)
+            return done.stdout + done.stderr
+
+        first = schedule("quick", "100", "true")
+        self.assertRegex(first, "^charged [0-9]+ of the 100 units")
+        self.assertIn("captured already", schedule("quick", "100", "true"))
+        self.assertIn("charged 1 of the 1 units", schedule("endless", "1", "sleep", "600"))
+        self.assertIn("costs nothing", schedule("failing", "100", "false"))
+        self.assertIn("not started: insufficient", schedule("large", "5000", "true"))
+        demo.wait_for_available(account, 900 - int(first.split()[1]) - 1)
+
+    def test_the_webhook_credits_racing_deliveries_once_and_forged_ones_never(self) -> None:
+        account = demo.account_with(1)
+        environment = os.environ | {"WEBHOOK_SECRET": "secret"}
+        webhook = subprocess.Popen(
+            command("payment_webhook.py", "--port", "0"), env=environment, stdout=subprocess.PIPE)
+        self.addCleanup(webhook.communicate)
+        self.addCleanup(webhook.terminate)
+        assert webhook.stdout
+        port = int(webhook.stdout.readline().split()[-1])
+
+        def deliver(units: int, secret: bytes = b"secret") -> int:
+            body = json.dumps({"id": "pay_1", "account": account, "units": units}).encode()
+            with closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+                connection.request("POST", "/", body, {"Signature": hmac.new(secret, body, "sha256").hexdigest()})
+                status = connection.getresponse().status
+            return deliver(units, secret) if status == 503 else status
+
+        self.assertEqual(deliver(5000, b"guess"), 403)
+        with ThreadPoolExecutor(4) as pool:
+            self.assertEqual(list(pool.map(deliver, [100] * 4)), [204] * 4)
+        self.assertEqual(deliver(200), 422)
+        demo.wait_for_available(account, 101)
