@@ -19,6 +19,7 @@ import dev.escrow.server.Server;
 import dev.escrow.server.Settings;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.Editions;
+import dev.escrow.server.config.ListenAddresses;
 import dev.escrow.server.config.Release;
 import dev.escrow.server.machine.ClassInitializer;
 import dev.escrow.server.machine.DataFolder;
@@ -74,6 +75,14 @@ final class NodeCommand implements Callable<Void> {
           "A folder in memory, such as a tmpfs, which no image of a disk holds. A small file there"
               + " tells a restart of the node from one of its machine (default: /dev/shm).")
   Path runtime = Path.of("/dev/shm");
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST|PEER,HTTP,GRPC",
+      description =
+          "Where to listen, if not on this node's addresses in the cluster file, as behind a NAT."
+              + " Give a host such as 0.0.0.0 to keep the file's ports, or HOST:PORT three times.")
+  @Nullable String listen;
 
   // Encrypts all traffic, and proves which node each peer is. That gain is not a measured one; it
   // cost a leader 8.6 microseconds a call against 8.1. It is off because it needs the files that
@@ -159,7 +168,8 @@ final class NodeCommand implements Callable<Void> {
     }
     var server =
         new Server(
-            new Settings(file, file.find(name), data, runtime, tls, tokenKeys, insecure),
+            new Settings(
+                file, file.find(name), listening(file), data, runtime, tls, tokenKeys, insecure),
             host -> newBackend(file, host),
             NodeCommand::halt);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
@@ -175,6 +185,11 @@ final class NodeCommand implements Callable<Void> {
       Thread.sleep(Duration.ofSeconds(1));
       editions.next().ifPresent(server::reconfigure);
     }
+  }
+
+  private ClusterFile.Member listening(ClusterFile file) {
+    ClusterFile.Member advertised = file.member(file.find(name));
+    return listen == null ? advertised : ListenAddresses.parse(listen, advertised);
   }
 
   private NodeBackend newBackend(ClusterFile file, Host host) {

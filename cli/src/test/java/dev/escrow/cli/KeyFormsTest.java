@@ -63,7 +63,7 @@ class KeyFormsTest {
           iad-0.key | cat iad-0.pem                                         | holds no private key
           iad-0.key | openssl pkey -in iad-0.key -aes128 -passout pass:abcd | is encrypted
           iad-0.key | openssl ec -in iad-0.key -aes128 -passout pass:abcd   | is encrypted
-          iad-0.key | openssl genrsa -traditional 2048                      | issue an ECDSA P-256 key
+          iad-0.key | openssl genpkey -algorithm ed25519                    | issue an ECDSA P-256 or an RSA key
           ca.pem    | openssl req -x509 -key iad-1.key -subj /CN=other      | peers would refuse
           """)
   void aNodeThatCouldFinishNoHandshakeDoesNotStartAndSaysWhy(

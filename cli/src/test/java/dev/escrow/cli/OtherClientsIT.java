@@ -1,18 +1,18 @@
 package dev.escrow.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.bench.demo.Order;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.local.DemoFile;
-import java.time.Duration;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -74,6 +74,25 @@ final class SecuredNodeIT {
     assertThat(run(2, SECURED)).contains("iad-0.pem is revoked");
   }
 
+  @Test
+  void aNodeServesWhereItListensThoughItsAdvertisedAddressIsNotOfThisMachine() throws Exception {
+    run(0, "init . --site iad=192.0.2.1 --shared-name iad=127.0.0.1"); // A lone node dials nothing.
+    List<String> ports = FreePorts.take(3).stream().map(port -> "127.0.0.1:" + port).toList();
+    String listen = " --listen " + String.join(",", ports);
+    assertThat(run(2, NODE + listen)).contains("anyone who can reach 192.0.2.1");
+    assertThat(run(2, SECURED + " --listen " + ports.getFirst())).contains("a host with no port");
+
+    start(SECURED + listen);
+
+    String token = Files.readString(dir.resolve("tokens/purchase")).strip();
+    run(
+        0,
+        "buy acme 10 --ca tls/ca.pem --timeout 60 --at iad="
+            + ports.getLast()
+            + " --token "
+            + token);
+  }
+
   /** Returns the gRPC address. */
   private Address moveToFreePorts() throws IOException {
     List<Address> free = FreePorts.take(3).stream().map(Address::loopback).toList();

@@ -114,12 +114,12 @@ public final class Server {
         new Ingress(loop, node, guard, new Metrics(), watch::view), doorThreads)) {
       LOG.warn("Could not call this node on loopback, so its first callers may be slow");
     }
-    network.open();
+    network.open(settings.listening().peer());
     loop.execute(this::checkFile);
     loop.execute(() -> keep(bootMemory));
-    grpc = new GrpcListener(settings.member().grpc(), ingress, tls, doorThreads);
+    grpc = new GrpcListener(settings.listening().grpc(), ingress, tls, doorThreads);
     watch.onNews(grpc::announce);
-    httpPort = HttpListener.open(settings.member().http(), ingress, tls, doorThreads);
+    httpPort = HttpListener.open(settings.listening().http(), ingress, tls, doorThreads);
     LOG.info(
         "With its limit on open files, this node takes {} HTTP and {} gRPC connections",
         descriptors.connections(DescriptorBudget.Port.HTTP),
@@ -278,7 +278,7 @@ public final class Server {
       metrics.watch(
           "escrow_certificate_expiry_timestamp_seconds",
           "When this node's certificate runs out.",
-          tls.expiry()::getEpochSecond);
+          () -> tls.expiry().getEpochSecond());
     }
   }
 }

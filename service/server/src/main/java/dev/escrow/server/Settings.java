@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * How to run one node.
  *
+ * @param listening the addresses that it binds. Others reach it at those in the file, which differ
+ *     behind a NAT
  * @param runtime a folder that no image of a disk holds, and that is emptied when the machine
  *     starts
  * @param tls the folder of its certificate and key, or null for plain TCP
@@ -28,17 +30,34 @@ import org.slf4j.LoggerFactory;
 public record Settings(
     ClusterFile file,
     NodeId self,
+    ClusterFile.Member listening,
     Path data,
     Path runtime,
     @Nullable Path tls,
     @Nullable Path tokenKeys,
     boolean insecure) {
+  /** For a node that listens on its addresses in the file. */
+  public Settings(
+      ClusterFile file,
+      NodeId self,
+      Path data,
+      Path runtime,
+      @Nullable Path tls,
+      @Nullable Path tokenKeys,
+      boolean insecure) {
+    this(file, self, file.member(self), data, runtime, tls, tokenKeys, insecure);
+  }
+
   ClusterFile.Member member() {
     return file.member(self);
   }
 
   List<Address> addresses() {
-    return List.of(member().peer(), member().http(), member().grpc());
+    return addressesOf(listening);
+  }
+
+  private static List<Address> addressesOf(ClusterFile.Member node) {
+    return List.of(node.peer(), node.http(), node.grpc());
   }
 
   /**
@@ -73,19 +92,27 @@ public record Settings(
     }
   }
 
+  /** A node on loopback is still exposed if a relay serves its advertised addresses. */
   void checkExposure() {
     for (Address address : addresses()) {
-      InetAddress host = address.resolve().getAddress();
-      if (host == null) {
+      if (address.resolve().isUnresolved()) {
         throw new SetupException("cannot listen on " + address + ": no such host");
       }
-      if (!host.isLoopbackAddress() && !insecure && (tls == null || tokenKeys == null)) {
-        throw new SetupException(
-            "anyone who can reach "
-                + address
-                + " could spend or forge units; give --tls and --token-keys (see escrow init),"
-                + " or accept that with --insecure");
-      }
+    }
+    if (!insecure && (tls == null || tokenKeys == null)) {
+      addresses().forEach(Settings::requireLoopback);
+      addressesOf(member()).forEach(Settings::requireLoopback);
+    }
+  }
+
+  private static void requireLoopback(Address address) {
+    InetAddress host = address.resolve().getAddress();
+    if (host == null || !host.isLoopbackAddress()) {
+      throw new SetupException(
+          "anyone who can reach "
+              + address
+              + " could spend or forge units; give --tls and --token-keys (see escrow init),"
+              + " or accept that with --insecure");
     }
   }
 }

@@ -188,7 +188,9 @@ public final class Metrics {
   }
 
   private byte[] render(View view) {
-    var all = new ArrayList<MetricSnapshot>(List.of(requests.collect(), soldUnits.collect(), spentUnits.collect(), waits()));
+    var all =
+        new ArrayList<MetricSnapshot>(
+            List.of(requests.collect(), soldUnits.collect(), spentUnits.collect(), waits()));
     watched.forEach(gauge -> all.add(gauge.get()));
     view.counters().forEach((name, value) -> all.add(inBaseUnits(name, value.doubleValue())));
     all.addAll(describe(view));

@@ -103,9 +103,9 @@ public final class PeerNetwork implements Network {
   }
 
   /** Opens the port and dials the usual peers. Not for the loop. It all closes with the loop. */
-  public void open() {
+  public void open(Address listening) {
     Sockets.listen(
-        file.member(self).peer(),
+        listening,
         loop.thread(),
         limit,
         socket -> {
@@ -115,7 +115,7 @@ public final class PeerNetwork implements Network {
           }
           socket.pipeline().addLast(new Inlet(socket, null));
         });
-    datagrams.open(file.member(self).peer());
+    datagrams.open(listening);
     loop.execute(() -> reconfigure(file));
   }
 

@@ -17,6 +17,8 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
+import java.security.interfaces.RSAPrivateKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -74,6 +76,8 @@ public final class Authority {
       }
       Path list = folder.resolve(NODES_FILE);
       Map<String, PublicKey> listed = Files.exists(list) ? NodeKeys.in(list) : Map.of();
+      Map<String, PublicKey> derived =
+          Files.exists(list) ? AgreementKeys.in(Files.readAllBytes(list)) : Map.of();
       Instant validFrom = nextValidFrom(folder);
       var certificates = new StringBuilder();
       for (NodeId node : file.nodeIds()) {
@@ -84,13 +88,27 @@ public final class Authority {
         } else if (lacksASharedName(certificate, file.sites().get(node.site()))) {
           certify(folder, file, node, Pem.certificates(certificate)[0].getPublicKey(), validFrom);
         }
-        certificates.append(
-            Pem.text(Pem.CERTIFICATE, Pem.certificates(certificate)[0].getEncoded()));
+        X509Certificate issued = Pem.certificates(certificate)[0];
+        if (issued.getPublicKey() instanceof RSAKey) {
+          String uri = Tls.uri(file, node);
+          Path keyFile = folder.resolve(file.member(node).name() + ".key");
+          PublicKey known = issued.getPublicKey().equals(listed.get(uri)) ? derived.get(uri) : null;
+          certificates.append(
+              AgreementKeys.line(uri, known != null ? known : agreementKey(keyFile, issued)));
+        }
+        certificates.append(Pem.text(Pem.CERTIFICATE, issued.getEncoded()));
       }
       SecretFiles.write(list, certificates.toString());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new SetupException("cannot make certificates in " + folder, e);
     }
+  }
+
+  private static PublicKey agreementKey(Path rsaKeyFile, X509Certificate certificate)
+      throws GeneralSecurityException {
+    PrivateKey key = Pem.privateKey(rsaKeyFile);
+    Pem.checkPair(key, rsaKeyFile, certificate);
+    return AgreementKeys.derive((RSAPrivateKey) key).getPublic();
   }
 
   private static boolean lacksASharedName(Path certificate, ClusterFile.Site site)

@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * connection for that, which matters for a node that starts while its site is cut off.
  */
 final class NodeKeys {
-  record Listed(PublicKey key, Instant validFrom, SecretKey sharedSecret) {}
+  /** The agreement key differs from the certificate's if that is RSA: see {@link AgreementKeys}. */
+  record Listed(PublicKey key, PublicKey agreementKey, Instant validFrom, SecretKey sharedSecret) {}
 
   private final Path path;
   private final PrivateKey ownKey;
@@ -88,10 +90,21 @@ final class NodeKeys {
       byte[] content = Files.readAllBytes(path);
       if (byUri.isEmpty() || !Arrays.equals(content, lastContent)) {
         Map<String, Listed> latest = new HashMap<>();
+        Map<String, PublicKey> derived = AgreementKeys.in(content);
+        PrivateKey own = AgreementKeys.of(ownKey);
         for (var node : certificatesIn(path).entrySet()) {
           Listed known = byUri.get(node.getKey());
-          boolean same = known != null && known.key.equals(node.getValue().getPublicKey());
-          latest.put(node.getKey(), same ? known : agreeWith(node.getValue()));
+          PublicKey key = node.getValue().getPublicKey();
+          PublicKey peer = key instanceof RSAKey ? derived.get(node.getKey()) : key;
+          if (peer == null) {
+            throw new SetupException(
+                path
+                    + " has no Agreement-Key for the RSA key of "
+                    + node.getKey()
+                    + "; run escrow init");
+          }
+          boolean same = known != null && known.key.equals(key) && known.agreementKey.equals(peer);
+          latest.put(node.getKey(), same ? known : agree(own, peer, node.getValue()));
         }
         byUri = latest;
         lastContent = content;
@@ -101,12 +114,13 @@ final class NodeKeys {
     }
   }
 
-  private Listed agreeWith(X509Certificate certificate) throws GeneralSecurityException {
-    PublicKey peer = certificate.getPublicKey();
+  private static Listed agree(PrivateKey own, PublicKey peer, X509Certificate certificate)
+      throws GeneralSecurityException {
     var agreement = KeyAgreement.getInstance("ECDH");
-    agreement.init(ownKey);
+    agreement.init(own);
     agreement.doPhase(peer, /* lastPhase= */ true);
     return new Listed(
+        certificate.getPublicKey(),
         peer,
         certificate.getNotBefore().toInstant(),
         new SecretKeySpec(agreement.generateSecret(), "Generic"));

@@ -3,11 +3,8 @@ package dev.escrow.server.security;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
-import io.grpc.netty.GrpcSslContexts;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,37 +43,12 @@ public final class Tls {
   /** A handshake that a cut has interrupted is better started again. */
   private static final long PEER_HANDSHAKE_MILLIS = 3_000;
 
-  private final SslContext toPeers;
-  private final SslContext fromPeers;
-  private final SslContext http;
-  private final SslContext grpc;
-  private final Instant expiry;
+  private final OwnCertificate own;
   private final NodeKeys nodes;
-  private final String ownUri;
-  private final PublicKey ownKey;
 
-  private Tls(
-      X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key, NodeKeys nodes)
-      throws IOException {
+  private Tls(OwnCertificate own, NodeKeys nodes) {
+    this.own = own;
     this.nodes = nodes;
-    ownUri = uriIn(chain[0]).orElseThrow();
-    ownKey = chain[0].getPublicKey();
-    toPeers =
-        SslContextBuilder.forClient()
-            .keyManager(key, chain)
-            .trustManager(authorities)
-            .endpointIdentificationAlgorithm(null)
-            .protocols("TLSv1.3")
-            .build();
-    fromPeers =
-        SslContextBuilder.forServer(key, chain)
-            .trustManager(authorities)
-            .clientAuth(ClientAuth.REQUIRE)
-            .protocols("TLSv1.3")
-            .build();
-    http = SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2").build();
-    grpc = GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain)).build();
-    expiry = chain[0].getNotAfter().toInstant();
   }
 
   /**
@@ -84,47 +56,14 @@ public final class Tls {
    */
   public static Tls load(Path folder, ClusterFile file, NodeId self) {
     String name = file.member(self).name();
-    Path certificate = folder.resolve(name + ".pem");
-    X509Certificate[] authorities = Pem.certificates(folder.resolve(Authority.CERTIFICATE_FILE));
-    X509Certificate[] chain = Pem.certificates(certificate);
     PrivateKey key = Pem.privateKey(folder.resolve(name + ".key"));
-    if (!key.getAlgorithm().equals("EC")) {
+    if (!List.of("EC", "RSA").contains(key.getAlgorithm())) {
       throw new SetupException(
-          "%s.key is an %s key, but nodes agree on their datagrams' keys by ECDH; issue an ECDSA P-256 key (in cert-manager, set privateKey.algorithm to ECDSA)"
+          "%s.key is an %s key; issue an ECDSA P-256 or an RSA key"
               .formatted(folder.resolve(name), key.getAlgorithm()));
     }
-    try {
-      chain[0].checkValidity();
-      if (!uriIn(chain[0]).equals(Optional.of(uri(file, self)))) {
-        throw new SetupException(certificate + " does not name " + uri(file, self));
-      }
-      var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key);
-      if (!nodes.lists(uri(file, self), chain[0].getPublicKey())) {
-        throw new SetupException(
-            certificate + " is revoked, or newer than " + Authority.NODES_FILE);
-      }
-      Pem.checkPair(key, folder.resolve(name + ".key"), chain[0]);
-      checkPeersWouldTrust(chain, folder.resolve(Authority.CERTIFICATE_FILE));
-      return new Tls(authorities, chain, key, nodes);
-    } catch (IOException | GeneralSecurityException e) {
-      throw new SetupException("cannot use " + certificate, e);
-    }
-  }
-
-  /** A node is both a server and a client to its peers, so its certificate must serve for both. */
-  private static void checkPeersWouldTrust(X509Certificate[] chain, Path authorities)
-      throws IOException, GeneralSecurityException {
-    X509TrustManager peers = trustManager(List.of(authorities));
-    try {
-      peers.checkServerTrusted(chain, "ECDHE_ECDSA");
-      peers.checkClientTrusted(chain, "EC");
-    } catch (CertificateException e) {
-      throw new SetupException(
-          "peers would refuse this node's certificate, which must be signed by "
-              + authorities
-              + " for server auth and client auth",
-          e);
-    }
+    var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key);
+    return new Tls(new OwnCertificate(folder, name, uri(file, self), key, nodes), nodes);
   }
 
   /** For the JDK's own clients: trusts the authorities in a PEM file, and no others. */
@@ -143,7 +82,8 @@ public final class Tls {
 
   private static SSLContext trusting(List<Path> files, UnaryOperator<X509TrustManager> narrow) {
     try {
-      X509TrustManager chains = trustManager(files);
+      X509TrustManager chains =
+          trustManager(files.stream().map(Pem::certificates).flatMap(Stream::of).toList());
       var context = SSLContext.getInstance("TLS");
       context.init(null, new TrustManager[] {narrow.apply(chains)}, null);
       return context;
@@ -152,14 +92,12 @@ public final class Tls {
     }
   }
 
-  private static X509TrustManager trustManager(List<Path> files)
+  static X509TrustManager trustManager(List<X509Certificate> anchors)
       throws IOException, GeneralSecurityException {
     var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null, null);
-    for (Path file : files) {
-      for (X509Certificate anchor : Pem.certificates(file)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), anchor);
-      }
+    for (X509Certificate anchor : anchors) {
+      trusted.setCertificateEntry("authority-" + trusted.size(), anchor);
     }
     var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(trusted);
@@ -191,34 +129,33 @@ public final class Tls {
   }
 
   public SslHandler toPeer(ByteBufAllocator buffers) {
-    return forPeer(toPeers.newHandler(buffers));
+    return forPeer(own.current().toPeers().newHandler(buffers));
   }
 
   public SslHandler fromPeer(ByteBufAllocator buffers) {
-    return forPeer(fromPeers.newHandler(buffers));
+    return forPeer(own.current().fromPeers().newHandler(buffers));
   }
 
   public SslContext http() {
-    return http;
+    return own.current().http();
   }
 
   public SslContext grpc() {
-    return grpc;
+    return new CurrentContext(() -> own.current().grpc());
   }
 
   public Instant expiry() {
-    return expiry;
+    return own.current().chain().getFirst().getNotAfter().toInstant();
   }
 
-  /** Takes up a new list of the nodes' certificates. It may block. */
+  /** Takes up a new list of the nodes, a renewed certificate and new authorities. It may block. */
   public void reload() {
     nodes.reload();
+    own.reload();
   }
 
   public Optional<String> alarm() {
-    return nodes.lists(ownUri, ownKey)
-        ? nodes.alarm()
-        : Optional.of("this node's certificate is revoked; restart it with its new one");
+    return own.alarm().or(nodes::alarm);
   }
 
   /**

@@ -804,7 +804,7 @@ class PeerNetworkTest {
             (from, bytes) -> heard.add(new Heard(from, channel, new String(bytes, UTF_8))));
       }
       peers.add(this);
-      network.open();
+      network.open(file.member(self).peer());
     }
 
     void send(NodeId to, Channel channel, String text) {

@@ -1,0 +1,62 @@
+package dev.escrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real nodes that are started as deploy/kubernetes.yaml says, with folders for its volumes. */
+final class KubernetesIT {
+  private static final String[] PODS = {"iad-0", "iad-1", "iad-2"};
+
+  private final String manifest = Files.readString(Run.HOME.resolve("deploy/kubernetes.yaml"));
+  @AutoClose private final Installation cluster;
+
+  KubernetesIT(@TempDir Path dir) throws IOException {
+    cluster = new Installation(dir, PODS);
+    try (var files = Files.newDirectoryStream(dir.resolve("tls"), "{*.pem,iad-?.key}")) {
+      for (Path file : files) {
+        Files.createSymbolicLink(dir.resolve(file.getFileName()), file); // As a Secret is mounted.
+      }
+    }
+  }
+
+  @Test
+  void podsThatStartTogetherAreLiveAtOnceAndReadyOnceTheSiteIsFounded() throws Exception {
+    assertThat(manifest)
+        .contains("podManagementPolicy: Parallel", "publishNotReadyAddresses: true");
+    for (String pod : PODS) {
+      ProcessBuilder command = Run.escrowCommand(argumentsOf(pod).toArray());
+      command.environment().put("ESCROW_JAVA_OPTS", Installation.JAVA_OPTIONS);
+      cluster.start(pod, cluster.logged(pod, command));
+    }
+    for (String pod : PODS) {
+      SharedDemo.await(
+          pod + " is live", () -> cluster.get(cluster.port(pod), "/livez").status() == 200);
+      assertThat(cluster.get(cluster.port(pod), "/readyz").status()).isEqualTo(503);
+    }
+
+    SharedDemo.await(
+        "the site is founded", () -> cluster.escrow("confirm-nodes", "iad").exit() == 0);
+
+    cluster.awaitReady(PODS);
+    cluster.buy("iad-1", "acme", 10);
+  }
+
+  private List<String> argumentsOf(String pod) {
+    Stream<String> options =
+        manifest
+            .lines()
+            .map(String::strip)
+            .filter(line -> line.startsWith("- --"))
+            .map(line -> line.substring(2).replace("$(POD_NAME)", pod))
+            .map(option -> option.replace("=/etc/escrow", "=.").replace("=/", "=" + pod + "/"));
+    return Stream.concat(Stream.of("node"), options).toList();
+  }
+}
