@@ -180,6 +180,7 @@ final class NodeCommand implements Callable<Void> {
           .info("This node has no start-up cache, so it starts slowly; run: escrow train");
     }
     reportCapacity(file, file.find(name).site());
+    Editions.warnOfRisks(file);
     var editions = new Editions(config, file, file.find(name));
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));

@@ -93,6 +93,18 @@ final class SecuredNodeIT {
             + token);
   }
 
+  @Test
+  void aNodeWarnsOfARetentionPeriodThatWasMeantAsHours() throws Exception {
+    run(0, "init . --site iad=127.0.0.1");
+    moveToFreePorts();
+    Path file = dir.resolve("cluster.json");
+    Files.writeString(file, Files.readString(file).replaceFirst("\\{", "{\"retention_s\": 24,"));
+
+    BufferedReader log = start(SECURED).inputReader(UTF_8);
+
+    assertThat(log.lines().anyMatch(line -> line.contains("only 24 seconds"))).isTrue();
+  }
+
   /** Returns the gRPC address. */
   private Address moveToFreePorts() throws IOException {
     List<Address> free = FreePorts.take(3).stream().map(Address::loopback).toList();

@@ -8,6 +8,7 @@ import dev.escrow.api.Call;
 import dev.escrow.node.request.Caller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -336,6 +337,19 @@ class HttpListenerTest {
                   .map(MatchResult::group))
           .isNotEmpty()
           .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
+    }
+  }
+
+  @Test
+  void plainHttpToATlsPortIsToldToUseHttps(@TempDir Path folder) throws Exception {
+    try (var secured = TestServer.secured(folder);
+        var plain =
+            new RawHttp(
+                new Socket(secured.member.http().host(), secured.member.http().port()), "")) {
+      RawHttp.Response refusal = plain.get("/readyz");
+
+      assertThat(refusal.status()).isEqualTo(400);
+      assertThat(refusal.body()).contains("https://");
     }
   }
 }

@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
 public final class Editions {
   private static final Logger LOG = LoggerFactory.getLogger(Editions.class);
 
+  /** Twice the error that the contract allows a clock. */
+  private static final long SAFE_RETENTION_SECONDS = 2 * 60 * 60;
+
   private final Path path;
   private final NodeId self;
   private ClusterFile current;
@@ -41,6 +44,7 @@ public final class Editions {
         return Optional.empty();
       }
       current.checkSuccessor(edited, self);
+      warnOfRisks(edited);
       current = edited;
       seenContent = content;
       lastComplaint = "";
@@ -52,6 +56,16 @@ public final class Editions {
         LOG.error("Mend {}; the last good one stays in use. {}", path, complaint);
       }
       return Optional.empty();
+    }
+  }
+
+  /** Logs what is allowed in a file, but is seldom meant. */
+  public static void warnOfRisks(ClusterFile file) {
+    long seconds = file.topology().retentionSeconds();
+    if (seconds < SAFE_RETENTION_SECONDS) {
+      LOG.warn(
+          "retention_s is only {} seconds. A later retry of an own ID can be charged again, and a slow clock makes minted IDs expire",
+          seconds);
     }
   }
 }

@@ -42,7 +42,9 @@ public final class HttpListener {
         socket -> {
           socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
           if (tls != null) {
-            socket.pipeline().addLast(tls.http().newHandler(socket.alloc()));
+            socket
+                .pipeline()
+                .addLast(new PlainTextRefusal(), tls.http().newHandler(socket.alloc()));
           }
           HttpConnection.serve(socket, ingress, limit);
         });
