@@ -239,6 +239,9 @@ class AccessTest {
   void securedPortsTakeNoPlainText() throws Exception {
     var address = server.member.http();
     try (var plain = new RawHttp(new Socket(address.host(), address.port()), server.admin)) {
+      RawHttp.Response refusal = plain.get(ACME);
+      assertThat(refusal.status()).isEqualTo(400);
+      assertThat(refusal.body()).startsWith("This port uses TLS");
       assertThatThrownBy(() -> plain.get(ACME)).isInstanceOf(UncheckedIOException.class);
     }
     var channel =

@@ -8,7 +8,6 @@ import dev.escrow.api.Call;
 import dev.escrow.node.request.Caller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -319,6 +318,7 @@ class HttpListenerTest {
             "escrow_site_reach{peer_site=\"fra\",state=\"up\"} 1.0",
             "\nescrow_leads 1.0",
             "\nescrow_transfers_total 7.0",
+            "\nescrow_stalled_seconds_total 1.5",
             "\nescrow_wan_sent_bytes_total 0.0")
         .doesNotContain("acme");
   }
@@ -337,19 +337,6 @@ class HttpListenerTest {
                   .map(MatchResult::group))
           .isNotEmpty()
           .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
-    }
-  }
-
-  @Test
-  void plainHttpToATlsPortIsToldToUseHttps(@TempDir Path folder) throws Exception {
-    try (var secured = TestServer.secured(folder);
-        var plain =
-            new RawHttp(
-                new Socket(secured.member.http().host(), secured.member.http().port()), "")) {
-      RawHttp.Response refusal = plain.get("/readyz");
-
-      assertThat(refusal.status()).isEqualTo(400);
-      assertThat(refusal.body()).contains("https://");
     }
   }
 }
