@@ -2,6 +2,9 @@
 
 from ._tokens import token_file
 from .client import Client
-from .results import Balance, Hold, LocalBalance, PartialBalance, Problem, Yes
+from .results import AccountPage, Balance, Event, EventPage, Hold, LocalBalance, PartialBalance, Problem, Yes
 
-__all__ = ["Balance", "Client", "Hold", "LocalBalance", "PartialBalance", "Problem", "Yes", "token_file"]
+__all__ = [
+    "AccountPage", "Balance", "Client", "Event", "EventPage", "Hold", "LocalBalance", "PartialBalance", "Problem",
+    "Yes", "token_file",
+]

@@ -4,14 +4,14 @@ import os
 import re
 import ssl
 from collections.abc import Callable, Mapping, Sequence
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from . import _ids
 from ._node import Members, Node, Request, T, build
 from ._router import Router
 from ._site import Site
 from ._tokens import Tokens
-from .results import Balance, Hold, LocalBalance, PartialBalance, Problem, Yes
+from .results import AccountPage, Balance, Event, EventPage, Hold, LocalBalance, PartialBalance, Problem, Yes
 
 
 class Client:
@@ -92,6 +92,20 @@ class Client:
         """The home site's share of the account."""
         return self._call(LocalBalance, Request("GET", _path(account) + "?view=local", site=self._home))
 
+    def events(
+        self, site: str, after: int | None = None, *, account: str | None = None, limit: int | None = None
+    ) -> EventPage | Problem:
+        """Reads one site's feed, from its oldest event by default. It waits up to a second for an event."""
+        answer = self._read_at(site, "/v1/events", {"after": after, "account": account, "limit": limit})
+        if isinstance(answer, Problem):
+            return answer
+        return build(EventPage, answer | {"events": [build(Event, event) for event in answer["events"]]})
+
+    def accounts(self, site: str, start: int | None = None) -> AccountPage | Problem:
+        """Lists the accounts that one site knows, from the last page's `next`. Ask every site to find them all."""
+        answer = self._read_at(site, "/v1/accounts", {"from": start})
+        return answer if isinstance(answer, Problem) else build(AccountPage, answer)
+
     def close(self) -> None:
         """Closes the idle connections."""
         for site in self._router.sites.values():
@@ -102,6 +116,12 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _read_at(self, site: str, path: str, parameters: Members) -> Members | Problem:
+        if site not in self._router.sites:
+            return Problem("invalid", f"this client was given no nodes of {site!r}")
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        return self._router.call(Request("GET", f"{path}?{query}" if query else path, site=site))
 
     def _change_hold(self, account: str, site: str, id: str, action: str, body: Members | None) -> Hold | Problem:
         return self._call(Hold, Request("POST", _path(account, "holds", site, id, action), body=body, site=site))

@@ -16,6 +16,8 @@ class Problem:
     """How the hold was closed, if the code is `closed`."""
     within_s: int | None = None
     """How many seconds back a lookup's `not_found` holds."""
+    oldest: int | None = None
+    """The least `after` that works, if a feed's events have `expired`."""
 
     @property
     def undecided(self) -> bool:
@@ -80,3 +82,36 @@ class LocalBalance:
     site: str
     held: int
     reserved: int
+
+
+@dataclass(frozen=True)
+class Event:
+    """One change that a site has made to an account. docs/billing.md lists the types."""
+
+    site: str
+    seq: int
+    time: str
+    type: str
+    account: str
+    units: int
+    id: str | None = None
+    ref: str | None = None
+    refunded: int = 0
+
+
+@dataclass(frozen=True)
+class EventPage:
+    """Pass `next` as the next call's `after`. A page can be empty and yet say `more`."""
+
+    events: list[Event]
+    next: int
+    more: bool
+    through: str
+
+
+@dataclass(frozen=True)
+class AccountPage:
+    """The last page has no `next`."""
+
+    accounts: list[str]
+    next: int | None = None

@@ -4,7 +4,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import demo
-from escrow_client import Hold, LocalBalance, Problem, Yes
+from escrow_client import AccountPage, EventPage, Hold, LocalBalance, Problem, Yes
 
 
 class AgainstDemo(unittest.TestCase):
@@ -40,6 +40,15 @@ class AgainstDemo(unittest.TestCase):
             self.check(self.escrow.release(self.account, "fra", job), Problem, code="closed", state="captured")
             self.check(self.escrow.get_hold(self.account, "fra", job), Hold, state="captured")
             self.check(self.escrow.lookup(self.account, job), Yes, units=30)
+
+    def test_a_redemption_is_in_its_sites_feed_and_its_account_is_listed(self) -> None:
+        self.check(self.escrow.redeem(self.account, "job", 3), Yes, site="fra")
+        page, listed = self.escrow.events("fra", account=self.account), self.escrow.accounts("fra")
+        assert isinstance(page, EventPage) and isinstance(listed, AccountPage), (page, listed)
+        self.assertEqual([(e.id, e.units) for e in page.events if e.type == "redemption"], [("job", 3)])
+        self.check(self.escrow.events("fra", page.next, account=self.account), EventPage, events=[])
+        self.assertIn(self.account, listed.accounts)
+        self.check(self.escrow.events("iad"), Problem, code="invalid")
 
     def test_bad_input_is_invalid(self) -> None:
         for account, job, units in [("a/b", "j", 1), ("", "j", 1), ("a", "j\r\nX: y", 1), ("a", "é", 1), ("a", "j", 0)]:

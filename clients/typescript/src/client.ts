@@ -1,6 +1,7 @@
 import { mint, siteOf } from "./ids.js";
 import { Node, type Request } from "./node.js";
-import { type Balance, type Hold, type LocalBalance, type PartialBalance, type Result, type Yes, problem } from "./results.js";
+import type { AccountPage, Balance, EventPage, Hold, LocalBalance, PartialBalance, Result, Yes } from "./results.js";
+import { problem } from "./results.js";
 import { Router } from "./router.js";
 import { Site } from "./site.js";
 import { type TokenSource, Tokens } from "./tokens.js";
@@ -95,9 +96,25 @@ export class Client {
     return this.#call({ method: "GET", path: `${path(account)}?view=local`, site: this.#home });
   }
 
+  /** Reads one site's feed, from its oldest event by default. It waits up to a second for an event. */
+  events(site: string, query: { after?: number; account?: string; limit?: number } = {}): Promise<Result<EventPage>> {
+    return this.#readAt(site, "/v1/events", query);
+  }
+
+  /** Lists the accounts that one site knows, from the last page's `next`. Ask every site to find them all. */
+  accounts(site: string, from?: number): Promise<Result<AccountPage>> {
+    return this.#readAt(site, "/v1/accounts", { from });
+  }
+
   /** Closes the connections. Idle ones do not keep a process alive. */
   close(): void {
     this.#router.sites.forEach((site) => site.close());
+  }
+
+  async #readAt<T extends object>(site: string, path: string, parameters: Record<string, string | number | undefined>): Promise<Result<T>> {
+    if (!this.#router.sites.has(site)) return problem("invalid", `this client was given no nodes of '${site}'`);
+    const query = Object.entries(parameters).flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`));
+    return this.#call<T>({ method: "GET", path: query.length > 0 ? `${path}?${query.join("&")}` : path, site });
   }
 
   #changeHold(account: string, site: string, id: string, action: string, body?: object): Promise<Result<Hold>> {

@@ -20,6 +20,8 @@ export interface Problem {
   state?: HoldState;
   /** How many seconds back a lookup's `not_found` holds. */
   within_s?: number;
+  /** The least `after` that works, if a feed's events have `expired`. */
+  oldest?: number;
 }
 
 export function problem(code: Code, detail: string): Problem {
@@ -69,4 +71,31 @@ export interface LocalBalance {
   site: string;
   held: number;
   reserved: number;
+}
+
+/** One change that a site has made to an account. docs/billing.md lists the types. */
+export interface Event {
+  site: string;
+  seq: number;
+  time: string;
+  type: string;
+  account: string;
+  units: number;
+  id?: string;
+  ref?: string;
+  refunded?: number;
+}
+
+/** Pass `next` as the next call's `after`. A page can be empty and yet say `more`. */
+export interface EventPage {
+  events: Event[];
+  next: number;
+  more: boolean;
+  through: string;
+}
+
+/** The last page has no `next`. */
+export interface AccountPage {
+  accounts: string[];
+  next?: number;
 }

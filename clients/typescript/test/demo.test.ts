@@ -75,6 +75,17 @@ test("a hold with any punctuation in its ID is extended, captured and looked up"
   }
 });
 
+test("a redemption is in its site's feed, and its account is listed", async () => {
+  const account = await newAccount();
+  await check(escrow.redeem(account, "job", 3), { site: "fra" });
+  const [page, listed] = [await escrow.events("fra", { account }), await escrow.accounts("fra")];
+  assert.ok(page.ok && listed.ok);
+  assert.deepEqual(page.events.filter(({ type }) => type === "redemption").map(({ id, units }) => [id, units]), [["job", 3]]);
+  await check(escrow.events("fra", { account, after: page.next }), { events: [] });
+  assert.ok(listed.accounts.includes(account));
+  await check(escrow.events("iad"), { code: "invalid" });
+});
+
 test("bad input is invalid", async () => {
   for (const [account, job, units] of [["a/b", "j", 1], ["", "j", 1], ["a", "j\r\nX: y", 1], ["a", "é", 1], ["a", "j", 1.5]] as const) {
     await check(escrow.redeem(account, job, units), { code: "invalid" });
