@@ -25,6 +25,7 @@
     <module>client</module>
     <module>service/server</module>
     <module>service/local</module>
+    <module>archive</module>
     <module>testing/workload</module>
     <module>testing/simulator</module>
     <module>testing/bench</module>
@@ -99,6 +100,11 @@
       <dependency>
         <groupId>dev.escrow</groupId>
         <artifactId>escrow-local</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.escrow</groupId>
+        <artifactId>escrow-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

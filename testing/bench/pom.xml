@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>
+      <artifactId>escrow-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
       <artifactId>escrow-client</artifactId>
     </dependency>
     <dependency>

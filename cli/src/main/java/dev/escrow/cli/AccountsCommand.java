@@ -4,6 +4,7 @@ import dev.escrow.api.FeedReply;
 import dev.escrow.api.v1.StatusResponse;
 import dev.escrow.client.EscrowClient;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,14 +34,15 @@ final class AccountsCommand implements Callable<Integer> {
   @Mixin Output output = new Output();
 
   /**
+   * @param answered the sites that were read
    * @param failure what one of the sites that could not be read has said
    */
-  record Listing(SortedSet<String> accounts, FeedReply.@Nullable Failure failure) {}
+  record Listing(
+      SortedSet<String> accounts, List<String> answered, FeedReply.@Nullable Failure failure) {}
 
   @Override
   public Integer call() throws IOException {
-    Listing listing =
-        list(cluster, cluster.site == null ? cluster.sites().keySet() : Set.of(cluster.site));
+    Listing listing = list(cluster, cluster.chosenSites());
     FeedReply.Failure failure = listing.failure;
     if (failure != null && listing.accounts.isEmpty()) {
       return output.printFailure(failure);
@@ -60,6 +62,7 @@ final class AccountsCommand implements Callable<Integer> {
     SortedSet<String> accounts = new TreeSet<>();
     Map<String, FeedReply.Failure> failures = new LinkedHashMap<>();
     Set<String> fenced = new HashSet<>();
+    List<String> answered = new ArrayList<>();
     for (String site : sites) {
       if (fenced.contains(site)) {
         continue;
@@ -67,6 +70,7 @@ final class AccountsCommand implements Callable<Integer> {
       try (EscrowClient client = cluster.connect(site)) {
         FeedReply.Failure failure = addAll(client, accounts);
         if (failure == null) {
+          answered.add(site);
           fenced.addAll(fencedAccordingTo(client, cluster.nodes(site).size()));
         } else {
           failures.put(site, failure);
@@ -77,7 +81,7 @@ final class AccountsCommand implements Callable<Integer> {
     failures
         .keySet()
         .forEach(site -> System.err.println("The accounts of " + site + " could not be listed."));
-    return new Listing(accounts, failures.values().stream().findFirst().orElse(null));
+    return new Listing(accounts, answered, failures.values().stream().findFirst().orElse(null));
   }
 
   private static FeedReply.@Nullable Failure addAll(EscrowClient client, Set<String> accounts) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -89,6 +90,11 @@ final class ClusterOptions {
     return site == null ? sites().keySet().iterator().next() : site;
   }
 
+  /** The site that was named, or else all. */
+  Set<String> chosenSites() {
+    return site == null ? sites().keySet() : Set.of(site);
+  }
+
   List<String> nodes(String siteName) {
     Map<String, List<String>> sites = sites();
     List<String> nodes = sites.get(siteName);
@@ -100,6 +106,10 @@ final class ClusterOptions {
   }
 
   EscrowClient connect(String siteName) throws IOException {
+    return settingsFor(siteName).build();
+  }
+
+  EscrowClient.Builder settingsFor(String siteName) throws IOException {
     var client = EscrowClient.builder(siteName, nodes(siteName)).token(token()).timeout(timeout());
     String demoAuthority = isDemo() ? DemoFile.read(dir).ca() : null;
     if (authorities != null) {
@@ -111,14 +121,14 @@ final class ClusterOptions {
     } else {
       clearText.check(nodes(siteName).stream().map(Address::parse).toList());
     }
-    return client.build();
+    return client;
   }
 
-  private boolean isDemo() {
+  boolean isDemo() {
     return addresses.isEmpty() && config == null;
   }
 
-  private String token() {
+  String token() {
     if (token != null) {
       return token;
     }

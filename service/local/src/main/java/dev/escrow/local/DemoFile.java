@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param ca the PEM file to trust, if the demo uses TLS
  * @param sites each site's HTTP addresses
  * @param control where to POST an order for a fault, with the token
+ * @param archive where the demo's archiver serves statements, if it runs one
  */
 public record DemoFile(
     String token,
     @Nullable String ca,
     Map<String, List<URI>> sites,
     Map<String, List<String>> grpc,
-    URI control) {
+    URI control,
+    @Nullable URI archive) {
 
   public static final Path DEFAULT_FOLDER = Path.of(".demo");
 

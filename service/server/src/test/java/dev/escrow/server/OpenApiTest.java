@@ -96,6 +96,9 @@ class OpenApiTest {
         && (!path.contains("{account}") || method.equals("put") || path.contains("blocked"))) {
       http.token = server.token(Role.REDEEM);
     }
+    if (path.matches("/v1/(events|accounts)")) {
+      return http.get(path + (path.endsWith("events") ? "?after=" : "?from=") + status);
+    }
     String account =
         Arrays.stream(Code.values())
             .filter(code -> code.httpStatus() == status && status != 401)

@@ -3,6 +3,7 @@ package dev.escrow.server;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.HoldState;
@@ -26,12 +27,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,12 +195,26 @@ public final class ScriptedNode implements Backend, AdminApi {
 
   @Override
   public void events(EventQuery query, Consumer<FeedReply> done) {
-    accounts(0, done);
+    var event =
+        new Event("iad", 8, Instant.EPOCH, Event.Type.REDEMPTION, "acme", "job-1", "5c1e", 3, 0);
+    done.accept(
+        unlessStatus(
+            query.after().orElse(0),
+            new FeedReply.Events(List.of(event), 8, false, Instant.EPOCH)));
   }
 
   @Override
   public void accounts(long from, Consumer<FeedReply> done) {
-    done.accept(new FeedReply.Failure(Code.UNAVAILABLE, "a scripted node has no feed"));
+    done.accept(unlessStatus(from, new FeedReply.Accounts(List.of("acme"), OptionalLong.of(1))));
+  }
+
+  /** A read that starts at the number of an error's HTTP status fails with that error. */
+  private static FeedReply unlessStatus(long start, FeedReply page) {
+    return Stream.of(Code.values())
+        .filter(code -> code.httpStatus() == start)
+        .<FeedReply>map(code -> new FeedReply.Failure(code, "as scripted"))
+        .findFirst()
+        .orElse(page);
   }
 
   @Override

@@ -68,6 +68,15 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Start the nodes with TLS for callers and between them.")
   boolean tls;
 
+  // Finds an event that is missing, repeated or wrong. It is off because it reads every event and
+  // every
+  // balance, which takes longer than the load. Turn it on after a change to what emits events. See
+  // journal/feed.md.
+  @Option(
+      names = "--check-feeds",
+      description = "After a local run, check that the feeds add up to every balance.")
+  boolean checkFeeds;
+
   @Option(
       names = {"--cluster", "--config"},
       paramLabel = "FILE",
@@ -134,6 +143,9 @@ final class BenchCommand implements Callable<Integer> {
       return conclude(workload, merge());
     }
     var bench = new Bench(workload, System.out);
+    if (checkFeeds) {
+      bench.checkFeeds();
+    }
     if (clusterFile == null) {
       Path folder = newFolder();
       return tidy(folder, conclude(workload, bench.runLocally(folder, tls)));

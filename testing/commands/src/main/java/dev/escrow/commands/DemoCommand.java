@@ -55,7 +55,10 @@ final class DemoCommand implements Callable<Void> {
   public Void call() throws IOException, InterruptedException {
     Layout layout = wan == null ? Layout.of(sites, nodes) : Layout.of(wan, sites, nodes);
     System.out.printf("Starting %d nodes in %s...%n", layout.nodes().size(), dir);
-    var demo = tls ? new Demo(dir, layout, LocalCluster.Extra.TLS) : new Demo(dir, layout);
+    var demo =
+        tls
+            ? new Demo(dir, layout, LocalCluster.Extra.ARCHIVER, LocalCluster.Extra.TLS)
+            : new Demo(dir, layout, LocalCluster.Extra.ARCHIVER);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(demo)));
     welcome(demo.cluster(), demo.console());
     Set<NodeProcess> mourned = new HashSet<>();
@@ -101,6 +104,7 @@ final class DemoCommand implements Callable<Void> {
           ./escrow fault%1$s heal
           ./escrow fault%1$s kill %2$s leader
           ./escrow balance%1$s acme
+          ./escrow statement%1$s acme
           curl%6$s %5$s/v1/accounts/acme \\
             -H 'Authorization: Bearer %4$s'
 

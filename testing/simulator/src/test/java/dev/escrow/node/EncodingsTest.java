@@ -43,17 +43,17 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, 82b944f3",
-    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, d9a3c0e5",
+    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, 68b5479c",
+    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, 91ea3853",
     "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.VERSION, 4e8b430f",
     "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, e44eddad",
     "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.VERSION, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, 85b6f359",
     "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",
-    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, 1a841327",
+    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, e7ac9075",
     "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
-    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, fe0abe5f",
+    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, 6f64e44c",
     "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, fab895c",
     "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, a31a8b40",
     "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",

@@ -335,7 +335,7 @@ class TightDisksTest {
     story.redeem("fra", "job", 1).gets("yes", 200);
     story.pass(3 * FORGOTTEN_MILLIS);
 
-    shrinkUntil(story, "fra", DiskSpace.LOW);
+    holdAt(story, "fra", DiskSpace.LOW);
     story.pass(3_000);
 
     story.redeem("fra", story.ownId(), 1).gets("overloaded", 200);
@@ -397,6 +397,8 @@ class TightDisksTest {
   @Test
   void aNodeThatMadeRoomForACopyIsNotCountedAsADamagedDisk() {
     var site = new LoneSite(1, 3, SMALL_STORE, RETENTION_SECONDS);
+    site.feedBytes = 1; // Or dropping the feed would make room enough.
+    site.handOutFile();
     site.buy(1_000_000);
     int away = (site.leader() + 1) % 3;
     int rotten = (site.leader() + 2) % 3;

@@ -4,6 +4,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.PackedText;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * A request's account and ID as its caller wrote them. The ledger decides nothing by a label, and
@@ -57,6 +58,6 @@ public final class Label {
 
   @Override
   public String toString() {
-    return unpack().toString();
+    return HexFormat.of().formatHex(packed);
   }
 }

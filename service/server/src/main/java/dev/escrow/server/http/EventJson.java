@@ -3,11 +3,15 @@ package dev.escrow.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Event;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 
@@ -23,8 +27,39 @@ public final class EventJson {
     return TIME.format(time);
   }
 
+  /** Reads an RFC 3339 time, and rounds it up to a whole millisecond. The name is for the error. */
+  public static Instant time(String name, String text) throws InvalidRequestException {
+    var mistake =
+        new InvalidRequestException(
+            name + " must be an RFC 3339 time, such as 2027-01-31T00:00:00Z");
+    try {
+      if (!text.matches("[0-9]{4}-.*")) {
+        throw mistake;
+      }
+      return OffsetDateTime.parse(text)
+          .toInstant()
+          .plusNanos(999_999)
+          .truncatedTo(ChronoUnit.MILLIS);
+    } catch (DateTimeParseException _) {
+      throw mistake;
+    }
+  }
+
   public static String line(Event event) {
     return new String(Responses.object(out -> writeMembers(event, out)), UTF_8).strip();
+  }
+
+  public static Event read(JsonNode event) {
+    return new Event(
+        event.path("site").asText(),
+        event.path("seq").asLong(),
+        Instant.parse(event.path("time").asText()),
+        Event.Type.ofText(event.path("type").asText()),
+        event.path("account").asText(),
+        event.path("id").asText(),
+        event.path("ref").asText(),
+        event.path("units").asLong(),
+        event.path("refunded").asLong());
   }
 
   /** Writes the member {@code events} of an object. */

@@ -7,11 +7,11 @@ import dev.escrow.api.Reply;
 public final class InvalidRequestException extends Exception {
   private static final long serialVersionUID = 1;
 
-  InvalidRequestException(String detail) {
+  public InvalidRequestException(String detail) {
     super(detail, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
   }
 
-  Reply.Problem problem() {
+  public Reply.Problem problem() {
     return new Reply.Problem(Code.INVALID, String.valueOf(getMessage()));
   }
 }

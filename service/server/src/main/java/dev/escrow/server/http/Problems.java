@@ -11,14 +11,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 
 /** Errors in the form of RFC 9457. Each kind has a type of its own, since statuses are shared. */
-final class Problems {
+public final class Problems {
   private static final String TYPE_PREFIX = "urn:escrow:problem:";
   private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
   private static final String CHALLENGE = "Bearer realm=\"escrow\"";
 
   private Problems() {}
 
-  static FullHttpResponse of(Reply.Problem problem) {
+  public static FullHttpResponse of(Reply.Problem problem) {
     return of(HttpResponseStatus.valueOf(problem.code().httpStatus()), problem);
   }
 
@@ -56,11 +56,11 @@ final class Problems {
   }
 
   /** Its code is not {@code not_found}, which would tell a caller that nothing was charged. */
-  static FullHttpResponse noSuchPath() {
+  public static FullHttpResponse noSuchPath() {
     return invalid(HttpResponseStatus.NOT_FOUND, "no_such_path", "there is no such path");
   }
 
-  static FullHttpResponse wrongMethod(String allowed) {
+  public static FullHttpResponse wrongMethod(String allowed) {
     FullHttpResponse response =
         invalid(
             HttpResponseStatus.METHOD_NOT_ALLOWED, "wrong_method", "this path takes " + allowed);

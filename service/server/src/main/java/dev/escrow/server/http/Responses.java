@@ -34,7 +34,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 
 /** Replies in their HTTP form. */
-final class Responses {
+public final class Responses {
   private static final JsonMapper JSON = new JsonMapper();
 
   private record DateHeader(long second, AsciiString text) {}
@@ -43,7 +43,7 @@ final class Responses {
 
   private Responses() {}
 
-  interface Members {
+  public interface Members {
     void write(JsonGenerator out) throws IOException;
   }
 
@@ -291,7 +291,7 @@ final class Responses {
     return response(HttpResponseStatus.OK, contentType, body);
   }
 
-  static FullHttpResponse json(Members members) {
+  public static FullHttpResponse json(Members members) {
     return ok(HttpHeaderValues.APPLICATION_JSON, object(members));
   }
 

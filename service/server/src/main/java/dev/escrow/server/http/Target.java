@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param segments the parts between the path's slashes, percent-decoded
  * @param query null if the target has no question mark
  */
-record Target(String path, List<String> segments, @Nullable String query) {
+public record Target(String path, List<String> segments, @Nullable String query) {
   private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?]*");
 
   /** A server must also accept a target with a scheme and a host: RFC 9112, section 3.2.2. */
-  static Target of(String uri) {
+  public static Target of(String uri) {
     String target = uri.startsWith("/") ? uri : SCHEME_AND_HOST.matcher(uri).replaceFirst("");
     int mark = target.indexOf('?');
     String path = mark < 0 ? target : target.substring(0, mark);
@@ -29,7 +29,7 @@ record Target(String path, List<String> segments, @Nullable String query) {
   }
 
   /** The segment at that position, or the empty string if the path is shorter. */
-  String segment(int position) {
+  public String segment(int position) {
     return position < segments.size() ? segments.get(position) : "";
   }
 
@@ -37,7 +37,7 @@ record Target(String path, List<String> segments, @Nullable String query) {
     return !parameters().isEmpty();
   }
 
-  String parameters() {
+  public String parameters() {
     return query == null ? "" : query;
   }
 

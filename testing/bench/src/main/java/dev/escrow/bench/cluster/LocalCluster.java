@@ -38,6 +38,9 @@ import java.util.function.Predicate;
  * }
  */
 public final class LocalCluster implements AutoCloseable {
+  /** The file in its folder with which tokens are checked. */
+  public static final String TOKEN_KEYS = "token-keys.json";
+
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration POLL = Duration.ofMillis(50);
 
@@ -49,6 +52,8 @@ public final class LocalCluster implements AutoCloseable {
     TLS,
     /** Traffic inside a site passes the injector too, so that single nodes can be unplugged. */
     UNPLUGGING,
+    /** An archiver, which only a demo starts. */
+    ARCHIVER,
     /** Wrong clocks, slow disks and loss of power, if {@link #hasDeepFaults} confirms it. */
     DEEP_FAULTS
   }
@@ -81,7 +86,7 @@ public final class LocalCluster implements AutoCloseable {
     var file =
         new ClusterFile(secret, retentionSeconds, null, layout.rttMillis(), ports.sites(layout));
     file.write(folder.resolve("cluster.json"));
-    Path keys = folder.toAbsolutePath().resolve("token-keys.json");
+    Path keys = folder.toAbsolutePath().resolve(TOKEN_KEYS);
     List<String> security = new ArrayList<>(List.of("--token-keys=" + keys));
     Path authority = null;
     if (Set.of(extras).contains(Extra.TLS)) {

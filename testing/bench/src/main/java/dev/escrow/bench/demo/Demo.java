@@ -1,9 +1,12 @@
 package dev.escrow.bench.demo;
 
+import dev.escrow.archive.Archiver;
+import dev.escrow.archive.TokenCheck;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.local.DemoFile;
 import dev.escrow.local.Endpoint;
 import dev.escrow.local.Layout;
+import dev.escrow.server.config.Address;
 import dev.escrow.server.config.JsonFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -13,12 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster that other commands can find through {@code demo.json}, and give orders to. */
 public final class Demo implements AutoCloseable {
   private final Path folder;
   private final LocalCluster cluster;
   private final ControlPort control;
+  private final @Nullable Archiver archiver;
 
   /** Returns once every node is ready, and the sites reach each other. */
   public Demo(Path folder, Layout layout, LocalCluster.Extra... extras)
@@ -26,7 +31,35 @@ public final class Demo implements AutoCloseable {
     this.folder = folder;
     cluster = LocalCluster.start(folder, layout, extras);
     control = new ControlPort(new Saboteur(cluster), cluster.credentials().token());
+    archiver =
+        List.of(extras).contains(LocalCluster.Extra.ARCHIVER)
+            ? startArchiver(folder, cluster)
+            : null;
     JsonFiles.write(DemoFile.in(folder), file());
+  }
+
+  private static Archiver startArchiver(Path folder, LocalCluster cluster) throws IOException {
+    var settings =
+        new Archiver.Settings(
+            folder.resolve("archive"),
+            Address.loopback(0),
+            null,
+            TokenCheck.withKeys(folder.resolve(LocalCluster.TOKEN_KEYS)));
+    List<Archiver.Site> sites =
+        cluster.file().sites().stream()
+            .map(
+                site ->
+                    new Archiver.Site(
+                        site.name(),
+                        cluster.credentials().clientOf(site).build(),
+                        site.nodes().size()))
+            .toList();
+    var archiver = new Archiver(sites, settings);
+    var _ =
+        archiver
+            .failure()
+            .thenAccept(why -> System.err.println("The archiver has stopped: " + why));
+    return archiver;
   }
 
   public LocalCluster cluster() {
@@ -40,7 +73,8 @@ public final class Demo implements AutoCloseable {
         authority == null ? null : authority.toString(),
         bySite(Endpoint::http),
         bySite(Endpoint::grpc),
-        control.address());
+        control.address(),
+        archiver == null ? null : archiver.uri());
   }
 
   /** The console, with its buttons. A browser sends the fragment, and so the token, to no one. */
@@ -62,6 +96,10 @@ public final class Demo implements AutoCloseable {
   public void close() throws IOException {
     Files.deleteIfExists(DemoFile.in(folder));
     control.close();
-    cluster.close();
+    try (cluster) {
+      if (archiver != null) {
+        archiver.close();
+      }
+    }
   }
 }

@@ -43,12 +43,18 @@ public final class Bench {
   private final Workload workload;
   private final PrintStream out;
   private final Timeline timeline;
+  private boolean checksFeeds;
 
   /** Progress goes to {@code out}. */
   public Bench(Workload workload, PrintStream out) {
     this.workload = workload;
     this.out = out;
     timeline = new Timeline(workload);
+  }
+
+  /** Has a local run end with a {@link FeedAudit}. */
+  public void checkFeeds() {
+    checksFeeds = true;
   }
 
   /** Starts a cluster in the folder, which must hold none yet, and loads it and does it harm. */
@@ -67,7 +73,11 @@ public final class Bench {
               faults,
               lookout,
               () -> meter(cluster));
-      return outcome(Shard.WHOLE, measured, faults.mishaps(), faults.notes());
+      List<String> mishaps = new ArrayList<>(faults.mishaps());
+      if (checksFeeds) {
+        mishaps.addAll(FeedAudit.check(cluster.file(), cluster.credentials(), out));
+      }
+      return outcome(Shard.WHOLE, measured, mishaps, faults.notes());
     }
   }
 

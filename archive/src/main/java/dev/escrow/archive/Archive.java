@@ -1,0 +1,77 @@
+package dev.escrow.archive;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The one writer of an archive, which the archiver's threads use in turns. Their changes gather in
+ * one transaction until the next {@link #commit}, so a crash loses only the newest, and no part of
+ * one.
+ */
+final class Archive implements AutoCloseable {
+  private final Path folder;
+  private final FileChannel lock;
+  private final Tables tables;
+
+  /** It is fair, so that a site with a backlog keeps neither a commit nor another site waiting. */
+  private final ReentrantLock turn = new ReentrantLock(true);
+
+  Archive(Path folder) throws IOException {
+    this.folder = folder;
+    lock = FileChannel.open(Files.createDirectories(folder).resolve("lock"), CREATE, WRITE);
+    try {
+      if (lock.tryLock() == null) {
+        throw new IllegalArgumentException("another archiver is using " + folder);
+      }
+      tables = new Tables(Database.forWriting(folder));
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  /** What has been committed, for slow reads. The caller closes it. */
+  Tables snapshot() {
+    return Tables.forReading(folder);
+  }
+
+  /** A failure closes the connection, so that half of a change is never committed. */
+  <T> T call(Function<Tables, T> action) {
+    turn.lock();
+    try {
+      return action.apply(tables);
+    } catch (RuntimeException | Error e) {
+      tables.close();
+      throw e;
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  void change(Consumer<Tables> action) {
+    var _ =
+        call(
+            open -> {
+              action.accept(open);
+              return true;
+            });
+  }
+
+  void commit() {
+    change(open -> open.database().commit());
+  }
+
+  @Override
+  public void close() throws IOException {
+    change(Tables::close);
+    lock.close();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.server.http.EventJson;
+import dev.escrow.server.http.InvalidRequestException;
+import dev.escrow.server.http.Parameters;
+import dev.escrow.server.http.Problems;
+import dev.escrow.server.http.Responses;
+import dev.escrow.server.http.Target;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** What each request to the archiver means. docs/billing.md says the same for callers. */
+record ArchiveRoutes(Archive archive, TokenCheck tokens) {
+  FullHttpResponse answer(String method, String uri, @Nullable String authorization) {
+    Target target = Target.of(uri);
+    String account = target.segment(2);
+    if (!target.segments().equals(List.of("v1", "accounts", account, "statement"))) {
+      return Problems.noSuchPath();
+    }
+    if (!method.equals("GET")) {
+      return Problems.wrongMethod("GET");
+    }
+    String mistake = Call.balance(account).problem();
+    Reply.Problem objection =
+        mistake != null
+            ? new Reply.Problem(Code.INVALID, mistake)
+            : tokens.objection(authorization, account);
+    if (objection != null) {
+      return Problems.of(objection);
+    }
+    try (Tables tables = archive.snapshot()) {
+      return responseOf(statement(tables, account, target.parameters()));
+    } catch (InvalidRequestException e) {
+      return Problems.of(e.problem());
+    }
+  }
+
+  private static Statement statement(Tables tables, String account, String query)
+      throws InvalidRequestException {
+    var parameters = new Parameters(query, "since", "until", "from");
+    long sinceMillis = millis(parameters, "since").orElse(0);
+    long untilMillis =
+        millis(parameters, "until")
+            .orElse(Math.max(sinceMillis, tables.coverage().throughMillis()));
+    if (untilMillis < sinceMillis) {
+      throw new InvalidRequestException("until must not be before since");
+    }
+    String from = parameters.text("from");
+    if (from == null) {
+      return Statement.of(tables, account, sinceMillis, untilMillis);
+    }
+    Statement.Cursor cursor = Statement.Cursor.parse(from);
+    if (cursor == null) {
+      throw new InvalidRequestException("from must be the next of the page before");
+    }
+    return Statement.at(tables, account, cursor);
+  }
+
+  private static OptionalLong millis(Parameters parameters, String name)
+      throws InvalidRequestException {
+    String text = parameters.text(name);
+    return text == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(EventJson.time(name, text).toEpochMilli());
+  }
+
+  private static FullHttpResponse responseOf(Statement page) {
+    return Responses.json(
+        out -> {
+          out.writeNumberField("opening", page.cursor().opening());
+          out.writeNumberField("closing", page.cursor().closing());
+          EventJson.writeAll(page.events(), out);
+          out.writeBooleanField("complete", page.cursor().complete());
+          out.writeStringField(
+              "until", EventJson.text(Instant.ofEpochMilli(page.cursor().untilMillis())));
+          if (page.next() != null) {
+            out.writeStringField("next", page.next().text());
+          }
+        });
+  }
+}

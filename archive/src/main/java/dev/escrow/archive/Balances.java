@@ -1,0 +1,45 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Reads many accounts' balances, from a cluster or from an archive. */
+public final class Balances {
+  /** Units that remain in an account: one line of an export. */
+  public record Line(String account, long units) {}
+
+  private Balances() {}
+
+  /** Asks for all the accounts at once, and returns the replies in their order. */
+  public static Map<String, Reply> read(EscrowClient site, List<String> accounts) {
+    var replies = accounts.stream().map(account -> site.callAsync(Call.balance(account))).toList();
+    Map<String, Reply> byAccount = new LinkedHashMap<>();
+    for (int i = 0; i < accounts.size(); i++) {
+      byAccount.put(accounts.get(i), replies.get(i).join());
+    }
+    return byAccount;
+  }
+
+  /**
+   * Hands over what remains according to the archive in that folder, whose archiver may be running.
+   *
+   * @return false if the archive leaves out a site, or awaits adjustments
+   */
+  public static boolean export(Path folder, Consumer<Line> out) {
+    try (Tables tables = Tables.forReading(folder)) {
+      tables
+          .database()
+          .forEach(
+              "SELECT account, remaining FROM balances WHERE remaining > 0 AND account != '' ORDER BY account",
+              row -> new Line(row.getString(1), row.getLong(2)),
+              out);
+      return tables.coverage().addsUp();
+    }
+  }
+}

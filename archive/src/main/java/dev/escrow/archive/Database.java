@@ -1,0 +1,180 @@
+package dev.escrow.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteOpenMode;
+
+/**
+ * A connection to an archive's SQLite file, always within a transaction. One thread uses it at a
+ * time.
+ */
+final class Database implements AutoCloseable {
+  private static final String FILE = "archive.db";
+
+  /** The {@code user_version} of schema.sql. */
+  private static final int VERSION = 1;
+
+  private static final int WRITER_CACHE_KIB = 256 << 10;
+
+  interface RowReader<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  private interface Action<T> {
+    T run() throws SQLException;
+  }
+
+  private final Path file;
+  private final Connection connection;
+  private final Map<String, PreparedStatement> prepared = new HashMap<>();
+
+  private Database(Path folder, SQLiteConfig settings) {
+    file = folder.resolve(FILE);
+    settings.setGetGeneratedKeys(false);
+    settings.setOpenMode(SQLiteOpenMode.NOMUTEX);
+    settings.setBusyTimeout(60_000);
+    connection =
+        attempt(
+            () -> {
+              Connection opened = settings.createConnection("jdbc:sqlite:" + file.toUri());
+              opened.setAutoCommit(false);
+              return opened;
+            });
+  }
+
+  /** Makes the file if there is none. */
+  static Database forWriting(Path folder) throws IOException {
+    var settings = new SQLiteConfig();
+    settings.setJournalMode(SQLiteConfig.JournalMode.WAL);
+    settings.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
+    settings.setCacheSize(-WRITER_CACHE_KIB);
+    var database = new Database(folder, settings);
+    if (database.number("SELECT count(*) FROM sqlite_schema") == 0) {
+      try (var schema = requireNonNull(Database.class.getResourceAsStream("schema.sql"));
+          var script = database.connection.createStatement()) {
+        script.executeUpdate(new String(schema.readAllBytes(), UTF_8));
+      } catch (SQLException e) {
+        throw database.failure(e);
+      }
+    }
+    return database.ofThisRelease();
+  }
+
+  /** It sees the archive as of one moment, and holds up no writer. */
+  static Database forReading(Path folder) {
+    if (!Files.isRegularFile(folder.resolve(FILE))) {
+      throw new IllegalArgumentException(folder + " has no " + FILE);
+    }
+    var settings = new SQLiteConfig();
+    settings.setReadOnly(true);
+    return new Database(folder, settings).ofThisRelease();
+  }
+
+  private Database ofThisRelease() {
+    if (number("PRAGMA user_version") != VERSION) {
+      close();
+      throw new IllegalArgumentException(file + " is no archive of this release");
+    }
+    return this;
+  }
+
+  void update(String sql, Object... values) {
+    attempt(() -> bind(prepare(sql), values).executeUpdate());
+  }
+
+  /** Runs the statement once for each row of values. */
+  void updateAll(String sql, List<Object[]> rows) {
+    attempt(
+        () -> {
+          PreparedStatement statement = prepare(sql);
+          for (Object[] values : rows) {
+            bind(statement, values).addBatch();
+          }
+          return statement.executeLargeBatch();
+        });
+  }
+
+  <T> void forEach(String sql, RowReader<T> reader, Consumer<T> action, Object... values) {
+    try (ResultSet rows = bind(prepare(sql), values).executeQuery()) {
+      while (rows.next()) {
+        action.accept(reader.read(rows));
+      }
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  <T> List<T> list(String sql, RowReader<T> reader, Object... values) {
+    List<T> all = new ArrayList<>();
+    forEach(sql, reader, all::add, values);
+    return all;
+  }
+
+  /** The first column of the first row, or 0 if that is null or there is none. */
+  long number(String sql, Object... values) {
+    List<Long> numbers = list(sql, row -> row.getLong(1), values);
+    return numbers.isEmpty() ? 0 : numbers.getFirst();
+  }
+
+  void commit() {
+    try {
+      connection.commit();
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Drops whatever has not been committed. */
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  private PreparedStatement prepare(String sql) throws SQLException {
+    PreparedStatement statement = prepared.get(sql);
+    if (statement == null) {
+      statement = connection.prepareStatement(sql);
+      prepared.put(sql, statement);
+    }
+    return statement;
+  }
+
+  private static PreparedStatement bind(PreparedStatement statement, Object[] values)
+      throws SQLException {
+    for (int i = 0; i < values.length; i++) {
+      statement.setObject(i + 1, values[i]);
+    }
+    return statement;
+  }
+
+  private <T> T attempt(Action<T> action) {
+    try {
+      return action.run();
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  private UncheckedIOException failure(SQLException cause) {
+    return new UncheckedIOException(file + ": " + cause.getMessage(), new IOException(cause));
+  }
+}

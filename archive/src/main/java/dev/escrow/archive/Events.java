@@ -1,0 +1,129 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Event;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Appends events to an archive. An index by account would cost a random write for each event. So an
+ * account's events of one minute are chained instead, and only the heads of the chains are indexed.
+ */
+record Events(Database database) {
+  private static final long MINUTE_MILLIS = 60_000;
+
+  /** Adding to the totals rewrites most of that table, so it waits for this many events. */
+  private static final int MOST_UNTOTALLED = 1_000_000;
+
+  private record Chain(long minute, String account) {
+    /** That of the table, whose pages are then visited once each. */
+    static final Comparator<Chain> ORDER =
+        Comparator.comparingLong(Chain::minute).thenComparing(Chain::account);
+  }
+
+  static long minuteOf(long millis) {
+    return Math.floorDiv(millis, MINUTE_MILLIS);
+  }
+
+  long lastPosition() {
+    return database.number("SELECT max(position) FROM events");
+  }
+
+  void append(List<Event> events) {
+    Map<Chain, List<Event>> chains = new HashMap<>();
+    for (Event event : events) {
+      var chain = new Chain(minuteOf(event.time().toEpochMilli()), event.account());
+      chains.computeIfAbsent(chain, _ -> new ArrayList<>()).add(event);
+    }
+    List<Object[]> rows = new ArrayList<>();
+    List<Object[]> heads = new ArrayList<>();
+    long position = lastPosition();
+    for (var each :
+        chains.entrySet().stream().sorted(Map.Entry.comparingByKey(Chain.ORDER)).toList()) {
+      Chain chain = each.getKey();
+      long previous =
+          database.number(
+              "SELECT last_position FROM minutes WHERE minute = ? AND account = ?",
+              chain.minute,
+              chain.account);
+      long change = 0;
+      for (Event event : each.getValue()) {
+        rows.add(rowOf(++position, event, previous));
+        previous = position;
+        change += event.change();
+      }
+      heads.add(new Object[] {chain.minute, chain.account, change, position});
+    }
+    database.updateAll("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", rows);
+    database.updateAll(
+        """
+        INSERT INTO minutes VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE
+        SET change = change + excluded.change, last_position = excluded.last_position
+        """,
+        heads);
+    if (position - database.number("SELECT totalled_position FROM progress") >= MOST_UNTOTALLED) {
+      addToTotals();
+    }
+  }
+
+  void addToTotals() {
+    database.update(
+        """
+        INSERT INTO totals
+        SELECT account, sum(remaining), sum(purchased) FROM untotalled GROUP BY account
+        ON CONFLICT DO UPDATE
+        SET remaining = remaining + excluded.remaining, purchased = purchased + excluded.purchased
+        """);
+    database.update("UPDATE progress SET totalled_position = ?", lastPosition());
+  }
+
+  /** The accounts that have an event after that position. */
+  Set<String> accountsAfter(long position) {
+    return Set.copyOf(
+        database.list(
+            "SELECT DISTINCT account FROM events WHERE position > ?",
+            row -> row.getString(1),
+            position));
+  }
+
+  /** What the account's events came to at the last {@link #addToTotals}. */
+  long totalOf(String account) {
+    return database.number("SELECT remaining FROM totals WHERE account = ?", account);
+  }
+
+  private static Object[] rowOf(long position, Event event, long previous) {
+    return new Object[] {
+      position,
+      event.site(),
+      event.seq(),
+      event.time().toEpochMilli(),
+      event.type().text(),
+      event.account(),
+      event.id(),
+      event.ref(),
+      event.units(),
+      event.refunded(),
+      event.change(),
+      previous
+    };
+  }
+
+  static Event read(ResultSet row) throws SQLException {
+    return new Event(
+        row.getString("site"),
+        row.getLong("seq"),
+        Instant.ofEpochMilli(row.getLong("time_ms")),
+        Event.Type.ofText(row.getString("type")),
+        row.getString("account"),
+        row.getString("id"),
+        row.getString("ref"),
+        row.getLong("units"),
+        row.getLong("refunded"));
+  }
+}

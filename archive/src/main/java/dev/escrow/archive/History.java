@@ -1,0 +1,94 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Event;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One account's archived events, in order of time.
+ *
+ * @param lastPosition later arrivals are not listed, so that all of a statement's pages agree
+ */
+record History(Database database, String account, long lastPosition) {
+  /** Steps from each minute that has any events to the next, from ?1 up to ?2. */
+  private static final String MINUTES =
+      """
+      WITH RECURSIVE used(minute) AS (
+        SELECT min(minute) FROM minutes WHERE minute >= ?1
+        UNION ALL
+        SELECT (SELECT min(minute) FROM minutes WHERE minute > used.minute) FROM used WHERE minute < ?2)
+      """;
+
+  /** The positions of the events of minute ?1 and account ?2. */
+  private static final String CHAIN =
+      """
+      WITH RECURSIVE chain(position) AS (
+        SELECT last_position FROM minutes WHERE minute = ?1 AND account = ?2
+        UNION ALL
+        SELECT previous FROM chain CROSS JOIN events USING (position))
+      """;
+
+  /** A place in the order of events. Those of one millisecond are in order of arrival. */
+  record Place(long millis, long position) {
+    static Place before(long millis) {
+      return new Place(millis, 0);
+    }
+  }
+
+  record Entry(Place place, Event event) {}
+
+  /**
+   * The sum of all the events before that time. The work grows with the time that has passed since.
+   */
+  long balanceAt(long millis) {
+    long minute = Events.minuteOf(millis);
+    return database.number("SELECT remaining FROM balances WHERE account = ?", account)
+        - database.number(
+            MINUTES
+                + "SELECT sum(change) FROM used CROSS JOIN minutes USING (minute) WHERE account = ?3",
+            minute + 1,
+            Long.MAX_VALUE,
+            account)
+        - database.number(
+            CHAIN
+                + "SELECT sum(change) FROM chain CROSS JOIN events USING (position) WHERE time_ms >= ?3",
+            minute,
+            account,
+            millis);
+  }
+
+  /** The first so many events after that place and before that time. */
+  List<Entry> entries(Place after, long untilMillis, int most) {
+    List<Long> minutes =
+        database.list(
+            MINUTES
+                + "SELECT minute FROM used CROSS JOIN minutes USING (minute) WHERE account = ?3 LIMIT ?4",
+            row -> row.getLong(1),
+            Events.minuteOf(after.millis),
+            Events.minuteOf(untilMillis),
+            account,
+            most + 1);
+    List<Entry> entries = new ArrayList<>();
+    for (int i = 0; i < minutes.size() && entries.size() < most; i++) {
+      database.forEach(
+          CHAIN
+              + """
+              SELECT * FROM chain CROSS JOIN events USING (position)
+              WHERE (time_ms, position) > (?3, ?4) AND time_ms < ?5 AND position <= ?6
+              ORDER BY time_ms, position LIMIT ?7
+              """,
+          row ->
+              new Entry(
+                  new Place(row.getLong("time_ms"), row.getLong("position")), Events.read(row)),
+          entries::add,
+          minutes.get(i),
+          account,
+          after.millis,
+          after.position,
+          untilMillis,
+          lastPosition,
+          most - entries.size());
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Event;
+import dev.escrow.api.FeedReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the pages that the {@link FeedCopier}s have read, and commits. Pages gather while it
+ * works, so batches grow with the load, and each event of a larger batch costs less.
+ */
+final class PageWriter implements Task {
+  private static final Logger LOG = LoggerFactory.getLogger(PageWriter.class);
+  private static final int MOST_WAITING_PAGES = 40;
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private record Page(String site, FeedReply.Events content, Runnable onStored) {}
+
+  private final Archive archive;
+  private final BlockingQueue<Page> waiting = new ArrayBlockingQueue<>(MOST_WAITING_PAGES, true);
+
+  PageWriter(Archive archive) {
+    this.archive = archive;
+  }
+
+  /** Waits if the archive is behind. A site's pages must come in order. */
+  void add(String site, FeedReply.Events page, Runnable onStored) throws InterruptedException {
+    waiting.put(new Page(site, page, onStored));
+  }
+
+  @Override
+  public Duration step() {
+    List<Page> pages = new ArrayList<>();
+    waiting.drainTo(pages);
+    archive.change(
+        tables -> {
+          List<Event> events = new ArrayList<>();
+          for (Page page : pages) {
+            // After a fence, adjustments may stand for the site's events already.
+            if (!tables.coverage().cursorOf(page.site).isFenced()) {
+              cover(page, tables.coverage());
+              events.addAll(page.content.events());
+            }
+          }
+          tables.append(events);
+        });
+    archive.commit();
+    pages.forEach(page -> page.onStored.run());
+    return PAUSE;
+  }
+
+  private static void cover(Page page, Coverage coverage) {
+    List<Event> events = page.content.events();
+    long expected = coverage.cursorOf(page.site).seq() + 1;
+    if (!events.isEmpty() && events.getFirst().seq() > expected) {
+      LOG.warn(
+          "{} no longer keeps its events {} to {}, so adjustments will stand for them",
+          page.site,
+          expected,
+          events.getFirst().seq() - 1);
+      coverage.noteGap(page.site, events.getFirst().time().toEpochMilli());
+    }
+    coverage.advance(page.site, page.content);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.v1.StatusResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Learns which sites the cluster has and which are fenced, by asking its nodes in turn. */
+final class SiteWatch implements Task {
+  private final List<Archiver.Site> sites;
+  private final Archive archive;
+  private int turn;
+
+  SiteWatch(List<Archiver.Site> sites, Archive archive) {
+    this.sites = sites;
+    this.archive = archive;
+  }
+
+  /** It keeps to a node for as long as that is ready. */
+  @Override
+  public Duration step() throws InterruptedException {
+    Archiver.Site site = sites.get(turn % sites.size());
+    StatusResponse status = statusOf(site, turn / sites.size() % site.nodes());
+    if (!status.getReady()) {
+      turn++;
+      return Duration.ofMillis(200);
+    }
+    archive.change(
+        tables -> {
+          status.getReachMap().keySet().forEach(tables.coverage()::noteSite);
+          status
+              .getFencedList()
+              .forEach(fenced -> tables.coverage().noteFence(fenced, System.currentTimeMillis()));
+        });
+    turn +=
+        status.getReachMap().containsValue("cut") ? 1 : 0; // The others may have fenced this one.
+    return Duration.ofSeconds(1);
+  }
+
+  private static StatusResponse statusOf(Archiver.Site site, int node) throws InterruptedException {
+    try {
+      return site.client().status(node).get(2, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      return StatusResponse.getDefaultInstance();
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Event;
+import java.nio.file.Path;
+import java.util.List;
+
+/** An archive's tables, through one connection. */
+record Tables(Database database) implements AutoCloseable {
+  static Tables forReading(Path folder) {
+    return new Tables(Database.forReading(folder));
+  }
+
+  /** Adds the events, and the work that they call for. */
+  void append(List<Event> events) {
+    events().append(events);
+    for (Event event : events) {
+      if (event.type() == Event.Type.WRITE_OFF) {
+        // It can come after an adjustment that has already taken its units off.
+        coverage().markUnreconciled(event.account());
+      }
+    }
+  }
+
+  Events events() {
+    return new Events(database);
+  }
+
+  History historyOf(String account) {
+    return new History(database, account, events().lastPosition());
+  }
+
+  Coverage coverage() {
+    return new Coverage(database);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Guard;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a bearer may read the archive, by the rules that the nodes apply. */
+public interface TokenCheck {
+  /**
+   * Why the bearer may not read, or null if it may.
+   *
+   * @param account the account in question, or null for all
+   */
+  Reply.@Nullable Problem objection(@Nullable String authorization, @Nullable String account);
+
+  /** Uses the nodes' file of keys, and so works while no node does. */
+  static TokenCheck withKeys(Path keys) {
+    var guard = new Guard(keys, InstantSource.system());
+    return (authorization, account) -> {
+      guard.reload();
+      Access access = guard.newChecker().check(authorization);
+      return account == null
+          ? access.objectionToWatching()
+          : access.objection(Call.localBalance(account));
+    };
+  }
+
+  /**
+   * Tries the token on a read at the first site that answers, and so needs no keys.
+   *
+   * @param sites the settings of a client for each site, which nobody else may use
+   */
+  static TokenCheck byAsking(List<EscrowClient.Builder> sites) {
+    return (authorization, account) -> {
+      if (authorization == null || !authorization.matches("(?i)Bearer [!-~]{1,8192}")) {
+        return Guard.MISSING.problem();
+      }
+      String token = authorization.substring("Bearer ".length());
+      Reply.Problem objection = null;
+      for (EscrowClient.Builder site : sites) {
+        try (EscrowClient client = connect(site, token)) {
+          objection = objectionAt(client, account);
+        }
+        if (objection == null
+            || objection.code() == Code.UNAUTHENTICATED
+            || objection.code() == Code.FORBIDDEN) {
+          break;
+        }
+      }
+      return objection;
+    };
+  }
+
+  private static EscrowClient connect(EscrowClient.Builder site, String token) {
+    synchronized (site) {
+      return site.token(token).timeout(Duration.ofSeconds(3)).build();
+    }
+  }
+
+  private static Reply.@Nullable Problem objectionAt(
+      EscrowClient client, @Nullable String account) {
+    if (account == null) {
+      return client.accounts(Long.MAX_VALUE) instanceof FeedReply.Failure no ? no.problem() : null;
+    }
+    return client.localBalance(account) instanceof Reply.Problem no ? no : null;
+  }
+}

@@ -1,0 +1,65 @@
+-- Times are milliseconds since 1970. The tables are STRICT, so an ID such as 007 stays text.
+
+CREATE TABLE events (
+  position INTEGER PRIMARY KEY, -- It rises as events are archived.
+  site TEXT NOT NULL, -- Empty for an adjustment.
+  seq INTEGER NOT NULL,
+  time_ms INTEGER NOT NULL,
+  type TEXT NOT NULL,
+  account TEXT NOT NULL,
+  id TEXT NOT NULL,
+  ref TEXT NOT NULL,
+  units INTEGER NOT NULL,
+  refunded INTEGER NOT NULL,
+  change INTEGER NOT NULL, -- What the event adds to the account's remaining units.
+  previous INTEGER NOT NULL -- The position of the account's event before it in that minute, or 0.
+) STRICT;
+
+CREATE TABLE minutes (
+  minute INTEGER NOT NULL, -- time_ms / 60000
+  account TEXT NOT NULL,
+  change INTEGER NOT NULL,
+  last_position INTEGER NOT NULL, -- The head of the chain of its events.
+  PRIMARY KEY (minute, account)
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE totals (
+  account TEXT PRIMARY KEY,
+  remaining INTEGER NOT NULL, -- As of progress.totalled_position.
+  purchased INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE progress (
+  totalled_position INTEGER NOT NULL,
+  listed_gaps INTEGER NOT NULL -- For so many gaps, every account has been listed as unreconciled.
+) STRICT;
+
+INSERT INTO progress VALUES (0, 0);
+
+CREATE TABLE sites (
+  site TEXT PRIMARY KEY,
+  state TEXT NOT NULL CHECK (state IN ('copied', 'uncopied', 'fenced')),
+  seq INTEGER NOT NULL DEFAULT 0, -- How far its feed has been read.
+  seq_time_ms INTEGER, -- The time of that event, if it was archived.
+  through_ms INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+CREATE TABLE gaps (
+  site TEXT NOT NULL, -- Some of its events from this time may be missing.
+  since_ms INTEGER NOT NULL,
+  until_ms INTEGER NOT NULL
+) STRICT;
+
+CREATE TABLE unreconciled (
+  account TEXT PRIMARY KEY -- It may need an adjustment.
+) STRICT, WITHOUT ROWID;
+
+CREATE VIEW untotalled AS
+SELECT account, change AS remaining, units * (type IN ('purchase', 'refund', 'credit')) AS purchased
+FROM events WHERE position > (SELECT totalled_position FROM progress);
+
+CREATE VIEW balances AS
+SELECT account, sum(remaining) AS remaining, sum(purchased) AS purchased
+FROM (SELECT * FROM totals UNION ALL SELECT * FROM untotalled) GROUP BY account;
+
+PRAGMA user_version = 1;

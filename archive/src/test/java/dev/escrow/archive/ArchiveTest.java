@@ -1,0 +1,181 @@
+package dev.escrow.archive;
+
+import static dev.escrow.api.Event.Type.PURCHASE;
+import static dev.escrow.api.Event.Type.REDEMPTION;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.escrow.api.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Copying feeds into an archive, and the statements and exports that come of it. */
+class ArchiveTest {
+  private final Path folder;
+  private final FakeFeed east = new FakeFeed("east");
+  private final FakeFeed west = new FakeFeed("west");
+  private Archive archive;
+
+  ArchiveTest(@TempDir Path parent) throws IOException {
+    folder = parent.resolve("an archive?#%");
+    archive = new Archive(folder);
+    archive.change(tables -> tables.coverage().copyOnly(Set.of("east", "west")));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    archive.close();
+  }
+
+  private Statement statement(String account, long sinceMillis, long untilMillis) {
+    return archive.call(tables -> Statement.of(tables, account, sinceMillis, untilMillis));
+  }
+
+  private List<Event> allEvents(String account, Statement first) {
+    List<Event> events = new ArrayList<>(first.events());
+    Statement.Cursor next = first.next();
+    if (next != null) {
+      var parsed = requireNonNull(Statement.Cursor.parse(next.text()));
+      events.addAll(
+          allEvents(account, archive.call(tables -> Statement.at(tables, account, parsed))));
+    }
+    return events;
+  }
+
+  @Test
+  void anyStatementHasExactlyTheEventsOfItsTimeAndTheBalancesRoundThem() {
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 9_000; i++) {
+      FakeFeed feed = random.nextBoolean() ? east : west;
+      long millis =
+          Math.max(
+              1,
+              feed.throughMillis
+                  - 1
+                  + (random.nextInt(50) == 0 ? random.nextInt(200_000) : random.nextInt(2)));
+      feed.add(
+          millis,
+          random.nextInt(4) == 0 ? PURCHASE : REDEMPTION,
+          "a" + random.nextInt(3),
+          "job-" + i,
+          1 + random.nextInt(9));
+      if (i % 700 == 0) {
+        archive.change(tables -> tables.events().addToTotals());
+        feed.copyTo(archive);
+      }
+    }
+    east.copyTo(archive);
+    west.copyTo(archive);
+    List<Event> all =
+        Stream.concat(east.events.stream(), west.events.stream())
+            .filter(event -> event.account().equals("a1"))
+            .toList();
+
+    for (int i = 0; i < 20; i++) {
+      List<Instant> ends =
+          random.ints(2, 0, all.size()).mapToObj(at -> all.get(at).time()).sorted().toList();
+      List<Long> balances =
+          ends.stream()
+              .map(
+                  end ->
+                      all.stream()
+                          .filter(event -> event.time().isBefore(end))
+                          .mapToLong(Event::change)
+                          .sum())
+              .toList();
+      Statement first = statement("a1", ends.get(0).toEpochMilli(), ends.get(1).toEpochMilli());
+
+      assertThat(balances).containsExactly(first.cursor().opening(), first.cursor().closing());
+      List<Event> listed = allEvents("a1", first);
+      assertThat(listed).isSortedAccordingTo(Comparator.comparing(Event::time));
+      assertThat(Set.of(listed.toArray(Event[]::new)))
+          .isEqualTo(
+              all.stream()
+                  .filter(
+                      event ->
+                          !event.time().isBefore(ends.get(0)) && event.time().isBefore(ends.get(1)))
+                  .collect(Collectors.toSet()));
+    }
+  }
+
+  @Test
+  void anEventThatIsArchivedBetweenTwoPagesLeavesTheStatementAddingUp() {
+    IntStream.range(1, 1_500).forEach(i -> east.add(i, PURCHASE, "acme", "order-" + i, 1));
+    east.copyTo(archive);
+    Statement first = statement("acme", 0, 1_500);
+    west.add(1_400, REDEMPTION, "acme", "late", 7);
+    west.throughMillis = 1_500;
+    west.copyTo(archive);
+
+    assertThat(first.cursor().complete()).isFalse();
+    assertThat(allEvents("acme", first).stream().mapToLong(Event::change).sum())
+        .isEqualTo(first.cursor().closing());
+    assertThat(statement("acme", 0, 1_500).cursor())
+        .extracting(Statement.Cursor::closing, Statement.Cursor::complete)
+        .containsExactly(1_492L, true);
+  }
+
+  @Test
+  void anArchiverThatCrashesBeforeACommitArchivesEachEventOnce() throws IOException {
+    east.add(1, PURCHASE, "007", "1e3", 10);
+    east.copyTo(archive);
+    archive.commit();
+    east.add(2, REDEMPTION, "007", "'); DROP TABLE events;--", 3);
+    east.copyTo(archive);
+
+    archive.close();
+    archive = new Archive(folder);
+    east.copyTo(archive);
+
+    assertThat(statement("007", 0, 9).events()).isEqualTo(east.events);
+  }
+
+  @Test
+  void aGapLeavesOnlyItsOwnTimeIncompleteAndTheExportToo() {
+    west.throughMillis = 1_000;
+    west.copyTo(archive);
+    east.add(100, PURCHASE, "acme", "order", 10);
+    east.copyTo(archive);
+    archive.commit();
+    assertThat(Balances.export(folder, _ -> {})).isTrue();
+    east.add(200, REDEMPTION, "acme", "lost", 1);
+    east.add(300, REDEMPTION, "acme", "kept", 1);
+    east.trimmed = 2;
+    east.throughMillis = 1_000;
+
+    east.copyTo(archive);
+    archive.commit();
+
+    assertThat(statement("acme", 0, 101).cursor().complete()).isTrue();
+    assertThat(statement("acme", 150, 250).cursor().complete()).isFalse();
+    assertThat(statement("acme", 301, 1_000).cursor().complete()).isTrue();
+    assertThat(Balances.export(folder, _ -> {})).isFalse();
+  }
+
+  @Test
+  void anotherClustersFeedIsRefusedWhetherItIsShorterOrLonger() {
+    east.add(100, PURCHASE, "acme", "order", 10);
+    east.copyTo(archive);
+    var stranger = new FakeFeed("east");
+
+    for (int events = 0; events < 3; events++) {
+      assertThatThrownBy(() -> stranger.copyTo(archive)).hasMessageContaining("a new folder");
+      stranger.add(500 + events, PURCHASE, "acme", "order", 10);
+    }
+
+    assertThat(statement("acme", 0, 1_000).events()).isEqualTo(east.events);
+  }
+}

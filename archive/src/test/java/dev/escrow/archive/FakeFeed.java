@@ -1,0 +1,61 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.Event;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One site's feed in memory. */
+final class FakeFeed {
+  final String site;
+  final List<Event> events = new ArrayList<>();
+  long throughMillis;
+  int trimmed;
+
+  FakeFeed(String site) {
+    this.site = site;
+  }
+
+  void add(long millis, Event.Type type, String account, String id, long units) {
+    events.add(
+        new Event(
+            site,
+            events.size() + 1,
+            Instant.ofEpochMilli(millis),
+            type,
+            account,
+            id,
+            "ref-" + id,
+            units,
+            0));
+    throughMillis = millis + 1;
+  }
+
+  FeedReply read(EventQuery query) {
+    long after = query.after().orElse(trimmed);
+    if (after < trimmed || after > events.size()) {
+      return new FeedReply.Failure(after < trimmed ? Code.EXPIRED : Code.INVALID, "");
+    }
+    int end = (int) Math.min(events.size(), after + query.limit());
+    return new FeedReply.Events(
+        List.copyOf(events.subList((int) after, end)),
+        end,
+        end < events.size(),
+        Instant.ofEpochMilli(throughMillis));
+  }
+
+  /** Copies it as an archiver does that has just started. */
+  void copyTo(Archive archive) {
+    var writer = new PageWriter(archive);
+    var copier = new FeedCopier(site, this::read, archive, writer);
+    try {
+      while (copier.step().isZero()) {}
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+    writer.step();
+  }
+}

@@ -1,0 +1,125 @@
+package dev.escrow.cli;
+
+import dev.escrow.archive.Archiver;
+import dev.escrow.archive.TokenCheck;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.Address;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "archive",
+    description =
+        "Copy every site's events into an SQLite file and serve statements, until interrupted.",
+    footer = {
+      "",
+      "Example: ./escrow archive --config prod/cluster.json --ca prod/tls/ca.pem \\",
+      "    --to /var/lib/escrow-archive --listen 127.0.0.1:8400"
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills in the required options.
+final class ArchiveCommand implements Callable<Void> {
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "DIR",
+      description = "The archive's folder. It is made if need be, and otherwise resumed.")
+  Path folder;
+
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where to serve statements. Beyond loopback, it takes --certificate and --key.")
+  String listen;
+
+  @Option(
+      names = "--certificate",
+      paramLabel = "PEM",
+      description = "Serve HTTPS with this certificate.")
+  @Nullable Path certificate;
+
+  @Option(
+      names = "--key",
+      paramLabel = "PEM",
+      description = "That certificate's private key, in PKCS #8.")
+  @Nullable Path key;
+
+  // Lets statements be read while no site answers, and saves a call to a node for each; that was
+  // not
+  // measured. It is off because the file may hold secrets that sign tokens. Turn it on with a file
+  // of
+  // public keys. See journal/archive.md.
+  @Option(
+      names = "--token-keys",
+      paramLabel = "FILE",
+      description = "Check readers' tokens with these keys (default: ask a node about each).")
+  @Nullable Path tokenKeys;
+
+  @Mixin ClusterOptions cluster = new ClusterOptions();
+
+  @Override
+  public Void call() throws IOException {
+    Address address = Address.parse(listen);
+    var settings = new Archiver.Settings(folder, address, tlsFor(address), tokenCheck());
+    List<Archiver.Site> sites = new ArrayList<>();
+    for (String site : cluster.chosenSites()) {
+      sites.add(new Archiver.Site(site, cluster.connect(site), cluster.nodes(site).size()));
+    }
+    var archiver = new Archiver(sites, settings);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(archiver)));
+    System.out.printf(
+        "Archiving %s into %s. Statements are at %s.%n",
+        String.join(", ", cluster.chosenSites()), folder, archiver.uri());
+    Throwable failure = archiver.failure().join();
+    throw failure instanceof RuntimeException known ? known : new IllegalStateException(failure);
+  }
+
+  private @Nullable SSLContext tlsFor(Address address) throws IOException {
+    if (certificate != null && key != null) {
+      var context =
+          SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+              .sslProvider(SslProvider.JDK)
+              .build();
+      return ((JdkSslContext) context).context();
+    }
+    if (certificate != null || key != null) {
+      throw new IllegalArgumentException("give both --certificate and --key");
+    }
+    InetAddress host = address.resolve().getAddress();
+    if (host != null && !host.isLoopbackAddress() && !cluster.clearText.allowed) {
+      throw new IllegalArgumentException(
+          "readers' tokens would reach "
+              + address
+              + " in the clear; give --certificate and --key, or accept that with --insecure");
+    }
+    return null;
+  }
+
+  private TokenCheck tokenCheck() throws IOException {
+    List<EscrowClient.Builder> sites = new ArrayList<>();
+    for (String site : cluster.chosenSites()) {
+      sites.add(cluster.settingsFor(site));
+    }
+    return tokenKeys == null ? TokenCheck.byAsking(sites) : TokenCheck.withKeys(tokenKeys);
+  }
+
+  private static void stop(Archiver archiver) {
+    try {
+      archiver.close();
+    } catch (IOException e) {
+      System.err.println("escrow archive: " + e.getMessage());
+    }
+  }
+}

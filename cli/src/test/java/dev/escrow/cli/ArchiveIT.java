@@ -1,0 +1,169 @@
+package dev.escrow.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.archive.Balances;
+import dev.escrow.bench.cluster.LocalCluster;
+import dev.escrow.bench.demo.Demo;
+import dev.escrow.local.Folders;
+import dev.escrow.local.Layout;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** The archiver on real processes, from the first purchase to the loss of the whole cluster. */
+class ArchiveIT {
+  private static final List<String> SITES = List.of("iad", "fra", "sin");
+  private static final List<String> ACCOUNTS = List.of("007", "=1+1", "acme", "o'neil@example.com");
+
+  private final Path folder =
+      Files.createTempDirectory(Path.of("target").toAbsolutePath(), "archive-");
+  private final Path first = folder.resolve("first");
+  private final Path archive = first.resolve("archive");
+  private final Path backup = folder.resolve("backup.jsonl");
+  private final String listen = "127.0.0.1:" + FreePorts.take(1).getFirst();
+
+  ArchiveIT() throws IOException {}
+
+  private static Http node(Demo demo, String site) {
+    return new Http(demo.cluster().nodes(site).getFirst().endpoint().http(), demo.file().token());
+  }
+
+  private static Map<String, Long> figures(Http from, String path, String member) throws Exception {
+    Map<String, Long> byAccount = new TreeMap<>();
+    for (String account : ACCOUNTS) {
+      byAccount.put(
+          account, from.get("/v1/accounts/" + account + path).json().path(member).asLong(-1));
+    }
+    return byAccount;
+  }
+
+  private static Map<String, Long> balances(Demo demo) throws Exception {
+    return figures(node(demo, "iad"), "", "remaining");
+  }
+
+  private static void awaitStatements(Demo demo) throws Exception {
+    var archiver = new Http(requireNonNull(demo.file().archive()), demo.file().token());
+    SharedDemo.await(
+        "the statements add up",
+        () -> figures(archiver, "/statement", "closing").equals(balances(demo)));
+  }
+
+  @Test
+  void theArchiveGivesStatementsAndInvoicesAndRestoresADestroyedCluster() throws Exception {
+    Map<String, Long> before;
+    try (var demo = new Demo(first, Layout.of(SITES, 1), LocalCluster.Extra.ARCHIVER)) {
+      for (String account : ACCOUNTS) {
+        node(demo, "iad").buy(account, "order", 1_000);
+        for (String site : SITES) {
+          node(demo, site).redeem(account, "job-at-" + site, account.length());
+        }
+      }
+      awaitStatements(demo);
+      checkStatementAndInvoices(demo);
+      loseASiteWithUnarchivedEvents(demo);
+      before = balances(demo);
+      assertThat(Run.escrow("export", folder.resolve("live.jsonl"), "--dir", first).exit())
+          .isZero();
+    }
+    for (String site : SITES) {
+      Folders.delete(first.resolve(site + "-0"));
+    }
+
+    assertThat(Run.escrow("export", backup, "--from-archive", archive).exit()).isZero();
+
+    assertThat(backup).hasSameTextualContentAs(folder.resolve("live.jsonl"));
+    Path second = folder.resolve("second");
+    try (var demo = new Demo(second, Layout.of(List.of("iad"), 1))) {
+      Path broken =
+          Files.writeString(
+              folder.resolve("broken.jsonl"),
+              Files.readString(backup) + "{\"account\": 7, \"units\": 1}");
+      assertThat(Run.escrow("import", broken, "--batch", "other", "--dir", second).err())
+          .contains("nothing was bought");
+      for (int run = 0; run < 2; run++) {
+        assertThat(Run.escrow("import", backup, "--batch", "restore", "--dir", second).exit())
+            .isZero();
+        assertThat(balances(demo)).isEqualTo(before);
+      }
+      Run mistake = Run.escrow("archive", "--to", archive, "--listen", listen, "--dir", second);
+      assertThat(mistake.err()).contains("give a new cluster a new folder");
+      checkAnArchiverOfItsOwn(demo, second);
+    }
+  }
+
+  private void checkStatementAndInvoices(Demo demo) throws Exception {
+    assertThat(Run.escrow("statement", "acme", "--dir", first).out())
+        .contains("job-at-sin", "closing balance 988")
+        .doesNotContain("incomplete");
+    URI archiver = requireNonNull(demo.file().archive());
+    assertThat(new Http(archiver, "").get("/v1/accounts/acme/statement").status()).isEqualTo(401);
+    for (String query :
+        List.of(
+            "since=yesterday",
+            "from=1",
+            "limit=1",
+            "since=2027-02-01T00:00:00Z&until=2027-01-01T00:00:00Z")) {
+      assertThat(
+              new Http(archiver, demo.file().token())
+                  .get("/v1/accounts/acme/statement?" + query)
+                  .outcome())
+          .as(query)
+          .isEqualTo("400 invalid");
+    }
+    String month =
+        Run.escrow("statement", "acme", "--dir", first, "--json")
+            .json()
+            .at("/events/1/time")
+            .asText()
+            .substring(0, 7);
+    String script = Run.HOME.resolve("examples/invoices.py").toString();
+    Run invoices =
+        Run.of(
+            new ProcessBuilder(
+                "python3", script, archive.toString(), month, "--price", "0.25", "--draft"));
+    assertThat(invoices.out().lines())
+        .as(invoices.err())
+        .contains(
+            "'007,1000,9,0,0,9,2.25", "'=1+1,1000,12,0,0,12,3.00", "acme,1000,12,0,0,12,3.00");
+    assertThat(
+            Run.of(new ProcessBuilder("python3", script, archive.toString(), month, "--price", "1"))
+                .err())
+        .contains("not complete");
+  }
+
+  private void loseASiteWithUnarchivedEvents(Demo demo) throws Exception {
+    node(demo, "sin").redeem("acme", "last-job", 5);
+    demo.cluster().nodes("sin").getFirst().kill();
+    SharedDemo.await(
+        "sin is fenced",
+        () -> Run.escrow("fence", "sin", "--for-ever", "--dir", first).exit() == 0);
+    awaitStatements(demo);
+    SharedDemo.await("every account is reconciled", () -> Balances.export(archive, _ -> {}));
+  }
+
+  /** It has no keys, so it asks a node about each reader's token. */
+  private void checkAnArchiverOfItsOwn(Demo demo, Path home) throws Exception {
+    Process process =
+        Run.escrowCommand("archive", "--to", home.resolve("own"), "--listen", listen, "--dir", home)
+            .start();
+    try {
+      assertThat(process.inputReader().readLine()).contains("Archiving iad");
+      URI uri = URI.create("http://" + listen);
+      var archiver = new Http(uri, demo.file().token());
+      SharedDemo.await(
+          "the import is archived",
+          () -> figures(archiver, "/statement", "closing").equals(balances(demo)));
+      assertThat(new Http(uri, "wrong").get("/v1/accounts/acme/statement").status()).isEqualTo(401);
+    } finally {
+      process.destroy();
+      process.waitFor();
+    }
+  }
+}

@@ -1,0 +1,79 @@
+#!/usr/bin/env python3
+"""Turns one month of an archive into invoices, as CSV on standard output.
+
+Example: examples/invoices.py .demo/archive 2027-01 --price 0.25 --draft
+"""
+
+import argparse
+import csv
+import sqlite3
+import sys
+from contextlib import closing
+from datetime import datetime, timedelta, timezone
+from decimal import ROUND_HALF_UP, Decimal
+from pathlib import Path
+
+COLUMNS = ["account", "purchased", "redeemed", "refunded", "withdrawn", "billed", "amount"]
+
+# A duplicate undoes a charge, and any of its refunds, that another site has too.
+USAGE = """
+SELECT account,
+  sum(units * (type = 'purchase')),
+  sum(units * (type = 'redemption') - units * (type = 'duplicate')),
+  sum(units * (type = 'refund') - refunded),
+  sum(units * (type = 'withdrawal'))
+FROM events WHERE time_ms >= :since AND time_ms < :until
+GROUP BY account ORDER BY account
+"""
+
+INCOMPLETE_SITES = """
+SELECT site FROM sites WHERE state != 'fenced' AND through_ms < :until
+UNION SELECT site FROM gaps WHERE until_ms >= :since AND since_ms < :until
+"""
+
+
+def month(text: str) -> dict[str, int]:
+    """The bounds of a month in UTC, in milliseconds."""
+    start = datetime.strptime(text, "%Y-%m").replace(tzinfo=timezone.utc)
+    end = (start + timedelta(days=31)).replace(day=1)
+    return {"since": int(start.timestamp()) * 1000, "until": int(end.timestamp()) * 1000}
+
+
+def price(text: str) -> Decimal:
+    """An exact amount, such as 0.25."""
+    if not text.replace(".", "", 1).isdecimal():
+        raise ValueError(text)
+    return Decimal(text)
+
+
+def as_text(account: str) -> str:
+    """Keeps a spreadsheet from reading an account as a formula or a number."""
+    return account if account[:1].isalpha() else "'" + account
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("archive", type=Path, help="the folder of escrow archive")
+    parser.add_argument("month", type=month, help="YYYY-MM, in UTC")
+    parser.add_argument("--price", type=price, required=True, help="of one unit")
+    parser.add_argument("--draft", action="store_true", help="accept an incomplete month")
+    options = parser.parse_args()
+
+    file = options.archive.resolve() / "archive.db"
+    if not file.is_file():
+        parser.error(f"there is no {file}")
+    with closing(sqlite3.connect(file.as_uri() + "?mode=ro", uri=True)) as archive:
+        lacking = [site for (site,) in archive.execute(INCOMPLETE_SITES, options.month)]
+        if lacking and not options.draft:
+            sys.exit(f"That month is not complete for {', '.join(lacking)}; wait, or use --draft.")
+        out = csv.writer(sys.stdout)
+        out.writerow(COLUMNS)
+        for account, *units in archive.execute(USAGE, options.month):
+            _, redeemed, refunded, _ = units
+            billed = redeemed - refunded
+            amount = (billed * options.price).quantize(Decimal("0.01"), ROUND_HALF_UP)
+            out.writerow([as_text(account), *units, billed, amount])
+
+
+if __name__ == "__main__":
+    main()
