@@ -52,7 +52,7 @@ public final class Table {
     public void set(int column, long value) {
       byte[] bytes = table.chunks[chunk];
       if (!Chunk.fits(bytes, column, value)) {
-        table.chunks[chunk] = table.widths.fit(bytes, column, value);
+        table.replaceChunk(chunk, table.widths.fit(bytes, column, value));
       }
       Chunk.set(table.toChange(chunk, row), row, column, value);
     }
@@ -69,6 +69,7 @@ public final class Table {
   private Index index = new Index();
   private byte[][] chunks = new byte[1][];
   private int size;
+  private long rowBytes;
 
   /**
    * The rows that have been added or changed since the last snapshot, or since they were loaded.
@@ -131,7 +132,8 @@ public final class Table {
     if (size % Chunk.ROWS == 0) {
       addChunk(Chunk.empty());
     }
-    chunks[size / Chunk.ROWS] = Chunk.append(chunks[size / Chunk.ROWS], size % Chunk.ROWS, key);
+    int last = size / Chunk.ROWS;
+    replaceChunk(last, Chunk.append(chunks[last], size % Chunk.ROWS, key));
     index.add(key, size);
     changedRows.set(size);
     return row(size++);
@@ -180,6 +182,12 @@ public final class Table {
       chunks = Arrays.copyOf(chunks, 2 * chunks.length);
     }
     chunks[size / Chunk.ROWS] = chunk;
+    rowBytes += chunk.length;
+  }
+
+  private void replaceChunk(int number, byte[] chunk) {
+    rowBytes += chunk.length - chunks[number].length;
+    chunks[number] = chunk;
   }
 
   /** The array in which the row may now be changed. */
@@ -225,8 +233,9 @@ public final class Table {
     expectedCount = 0;
   }
 
+  /** The size of all chunks. It is a running total, since every check for disk space needs it. */
   public long rowBytes() {
-    return Arrays.stream(chunks, 0, Math.ceilDiv(size, Chunk.ROWS)).mapToLong(c -> c.length).sum();
+    return rowBytes;
   }
 
   /** All rows as they are now, or those that have changed since the last snapshot. */
@@ -246,6 +255,7 @@ public final class Table {
       index = new Index();
       chunks = new byte[1][];
       size = 0;
+      rowBytes = 0;
       lastKey = null;
     }
   }
@@ -267,7 +277,7 @@ public final class Table {
       addChunk(Chunk.empty());
     }
     byte[] chunk = patch.applyTo(chunks[number], oldRows);
-    chunks[number] = chunk;
+    replaceChunk(number, chunk);
     int rows = patch.rows().length();
     for (int row = oldRows; row < rows; row++) {
       touched += index.touch(Index.prefixOf(Chunk.key(chunk, row)));
