@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.store.ids.Charges;
 import dev.escrow.store.ids.SSTable;
+import dev.escrow.store.lsm.Filter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -68,7 +69,8 @@ class WrongLeaderTest {
     put(JOB, PAID);
     SSTable run = ((Charges) leader.charges()).runs().getFirst();
     int slot = run.shape().slotOf(JOB.high());
-    run.filter().planes()[0][0][slot / Long.SIZE] ^= 1L << slot;
+    run.filter().planes()[0][0][slot / Filter.SLOTS_PER_WORD] ^=
+        1L << (slot % Filter.SLOTS_PER_WORD);
 
     assertThat(followersAnswer()).isEqualTo(PAID);
   }

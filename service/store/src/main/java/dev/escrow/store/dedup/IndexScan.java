@@ -5,7 +5,7 @@ import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
-import dev.escrow.store.lsm.Filter;
+import dev.escrow.store.lsm.FilterQuery;
 import dev.escrow.store.lsm.Search;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -56,31 +56,31 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int 
   Page repeats(List<Search.Probe<RecordRun>> others) {
     Page all = recordsBeyond(Positions.START, ROWS_PER_STEP);
     List<ChargeRecord> sorted = all.records();
+    List<Key> keys = new ArrayList<>(sorted.size());
     long[] highs = new long[sorted.size()];
-    long[] selections = new long[sorted.size()];
     var repeated = new BitSet();
     for (int i = 0; i < highs.length; i++) {
       Key key = RecordCursor.keyOf(sorted.get(i).id());
       highs[i] = key.high();
-      selections[i] = Filter.selection(key.high(), (int) key.low());
+      keys.add(key);
       if (i > 0 && highs[i] == highs[i - 1]) {
         repeated.set(i - 1, i + 1);
       }
     }
     List<ChargeRecord> found = new ArrayList<>();
-    int[] matching = new int[highs.length];
+    var query = new FilterQuery(keys);
     double share = (double) (all.next() - from) / END;
     for (Search.Probe<RecordRun> other : others) {
-      int matches = other.filter().match(highs, selections, matching);
-      if ((long) matches * ROWS_PER_READ > share * other.run().bounds().rows()) {
+      List<Integer> matching = new ArrayList<>();
+      query.match(List.of(other.filter()), (_, key) -> matching.add(key));
+      if ((long) matching.size() * ROWS_PER_READ > share * other.run().bounds().rows()) {
         join(highs, other.run().cursorFrom(highs[0]), repeated, found);
         continue;
       }
-      for (int i = 0; i < matches; i++) {
-        List<ChargeRecord> records =
-            other.run().read(RecordCursor.keyOf(sorted.get(matching[i]).id()));
+      for (int key : matching) {
+        List<ChargeRecord> records = other.run().read(keys.get(key));
         if (records != null) {
-          repeated.set(matching[i]);
+          repeated.set(key);
           found.addAll(records);
         }
       }

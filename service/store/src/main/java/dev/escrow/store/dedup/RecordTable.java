@@ -19,6 +19,9 @@ public final class RecordTable {
   /** Rows are allocated in blocks, so that a table grows without copying them. */
   private static final int BLOCK_ROWS = 128;
 
+  /** Sorted rows lie scattered, so this many are loaded at once, and their cache misses overlap. */
+  private static final int ROWS_AHEAD = 64;
+
   // A record's words.
   private static final int ID_HIGH = 0;
   private static final int ID_LOW = 1;
@@ -175,6 +178,10 @@ public final class RecordTable {
     private final long[] order;
     private int next;
 
+    /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     Rows(long[] order) {
       this.order = order;
     }
@@ -184,8 +191,17 @@ public final class RecordTable {
       if (next == order.length) {
         return false;
       }
+      if (next % ROWS_AHEAD == 0) {
+        loadAhead();
+      }
       moveTo((int) order[next++] & (MAX_ROWS - 1));
       return true;
+    }
+
+    private void loadAhead() {
+      for (int i = next; i < Math.min(order.length, next + ROWS_AHEAD); i++) {
+        touched += word(order[i], 0) + word(order[i], WORDS - 1);
+      }
     }
 
     void moveTo(int row) {

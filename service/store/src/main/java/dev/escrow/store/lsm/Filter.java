@@ -28,6 +28,11 @@ public record Filter(
   /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
   private static final double CROWDED_SHARE = 1.5e-4;
 
+  /** A word in memory holds its own parity, which therefore costs no second cache miss. */
+  public static final int SLOTS_PER_WORD = Long.SIZE - 1;
+
+  private static final long SLOTS_MASK = Long.MAX_VALUE;
+
   /** A filter that matches every key. */
   static Filter empty(Shape shape) {
     return new Filter(shape, Slice.WHOLE, new long[0][][], 0, shape.partitions());
@@ -39,13 +44,21 @@ public record Filter(
     return (mixed ^ (mixed >>> 32)) | 1;
   }
 
-  /** The words of one partition's plane, followed by a parity bit for each. */
+  /** One partition's plane as it lies in memory, with a parity bit at the top of each word. */
   static long[] withParity(long[] words) {
-    long[] guarded = Arrays.copyOf(words, words.length + Math.ceilDiv(words.length, Long.SIZE));
-    for (int word = 0; word < words.length; word++) {
-      guarded[words.length + word / Long.SIZE] |= (Long.bitCount(words[word]) & 1L) << word;
+    long[] guarded = new long[wordsWithParity(words.length)];
+    for (int word = 0; word < guarded.length; word++) {
+      int slot = word * SLOTS_PER_WORD;
+      int from = slot / Long.SIZE;
+      long next = from + 1 < words.length ? words[from + 1] : 0;
+      long bits = (words[from] >>> slot | next << 1 << ~slot) & SLOTS_MASK;
+      guarded[word] = bits | (long) Long.bitCount(bits) << SLOTS_PER_WORD;
     }
     return guarded;
+  }
+
+  static int wordsWithParity(int words) {
+    return Math.ceilDiv(words * Long.SIZE, SLOTS_PER_WORD);
   }
 
   /** The first partition that has planes in memory. */
@@ -112,47 +125,16 @@ public record Filter(
   }
 
   /**
-   * Writes the positions of the keys that match into {@code matching}, and returns their number.
-   * The keys are tested a plane at a time and without branches, so that their cache misses overlap.
+   * 1 if the plane rules out the key with this slot and selection, and otherwise 0. It has no
+   * branch, so the cache misses of successive tests overlap.
    */
-  public int match(long[] highs, long[] selections, int[] matching) {
-    int first = firstResident();
-    int end = endResident();
-    int count = 0;
-    for (int key = 0; key < highs.length; key++) {
-      int partition = shape.partitionOf(highs[key]);
-      matching[count] = key;
-      count += partition >= first && partition < end ? 1 : 0;
-    }
-    boolean allResident = count == highs.length;
-    int parityAt = shape.planeWords();
-    for (int plane = 0; plane < planes.length && count > 0; plane++) {
-      long[][] partitions = planes[plane];
-      int kept = 0;
-      for (int i = 0; i < count; i++) {
-        int key = matching[i];
-        long[] words = partitions[shape.partitionOf(highs[key])];
-        int slot = shape.slotOf(highs[key]);
-        int word = slot >>> 6;
-        long bits = words[word] >>> slot | words[word + 1] << 1 << ~slot;
-        int damaged = damage(words, parityAt, word) | damage(words, parityAt, word + 1);
-        matching[kept] = key;
-        kept += (~Long.bitCount(bits & selections[key]) & 1) | damaged;
-      }
-      count = kept;
-    }
-    for (int key = 0; !allResident && key < highs.length; key++) {
-      int partition = shape.partitionOf(highs[key]);
-      boolean resident = partition >= first && partition < end;
-      if (!resident && partition >= firstPartition && partition < endPartition) {
-        matching[count++] = key;
-      }
-    }
-    return count;
-  }
-
-  /** 1 if the word fails its parity, and otherwise 0. */
-  private static int damage(long[] words, int parityAt, int word) {
-    return (Long.bitCount(words[word]) ^ (int) (words[parityAt + (word >>> 6)] >>> word)) & 1;
+  static long rulesOut(long[] plane, int slot, long selection) {
+    int word = slot / SLOTS_PER_WORD;
+    int offset = slot - word * SLOTS_PER_WORD;
+    long first = plane[word];
+    long second = plane[word + 1];
+    long bits = (first & SLOTS_MASK) >>> offset | second << (SLOTS_PER_WORD - offset);
+    int damaged = Long.bitCount(first) | Long.bitCount(second);
+    return Long.bitCount(bits & selection) & ~damaged & 1;
   }
 }

@@ -32,7 +32,11 @@ public final class Search<R extends SortedFile, T> {
   /** A run with the filter that it had when the search began, since a merge narrows filters. */
   public record Probe<R>(R run, Filter filter) {
     public static <R extends SortedFile> List<Probe<R>> of(List<R> runs) {
-      return runs.stream().map(run -> new Probe<>(run, run.filter())).toList();
+      List<Probe<R>> probes = new ArrayList<>(runs.size());
+      for (R run : runs) {
+        probes.add(new Probe<>(run, run.filter()));
+      }
+      return probes;
     }
   }
 
@@ -126,20 +130,15 @@ public final class Search<R extends SortedFile, T> {
   }
 
   private static <R> List<Match<R>> match(List<Probe<R>> probes, List<Key> keys) {
-    long[] highs = new long[keys.size()];
-    long[] selections = new long[keys.size()];
-    for (int i = 0; i < highs.length; i++) {
-      highs[i] = keys.get(i).high();
-      selections[i] = Filter.selection(highs[i], (int) keys.get(i).low());
-    }
-    int[] matching = new int[highs.length];
-    List<Match<R>> matches = new ArrayList<>();
+    List<Filter> filters = new ArrayList<>(probes.size());
     for (Probe<R> probe : probes) {
-      int count = probe.filter.match(highs, selections, matching);
-      for (int i = 0; i < count; i++) {
-        matches.add(new Match<>(keys.get(matching[i]), probe.run));
-      }
+      filters.add(probe.filter);
     }
+    List<Match<R>> matches = new ArrayList<>();
+    new FilterQuery(keys)
+        .match(
+            filters,
+            (probe, key) -> matches.add(new Match<>(keys.get(key), probes.get(probe).run)));
     return matches;
   }
 

@@ -44,7 +44,7 @@ public record Shape(int partitions, int slots, int planes) {
 
   /** The size of one plane of one partition in memory, with its parity. */
   long partitionPlaneBytes() {
-    return (long) (planeWords() + Math.ceilDiv(planeWords(), Long.SIZE)) * Long.BYTES;
+    return (long) Filter.wordsWithParity(planeWords()) * Long.BYTES;
   }
 
   /** How many partitions have keys of the slice. A run of one partition has it in every slice. */

@@ -1,0 +1,98 @@
+package dev.escrow.store.lsm;
+
+import dev.escrow.ledger.model.Key;
+import java.util.List;
+
+/**
+ * Tests some keys against many {@link Filter}s.
+ *
+ * <p>Each test is likely to miss the caches, and a plane is tested only for the keys that the plane
+ * before it has left. So all filters' first planes are tested before any second plane. The misses
+ * of different filters then overlap, even if there are few keys.
+ *
+ * <p>Keys are taken in blocks of 64, and a set of a block's keys is a word with a bit for each.
+ */
+public final class FilterQuery {
+  /** Is told the positions of a filter, and of a key that the filter matches. */
+  public interface MatchListener {
+    void onMatch(int filter, int key);
+  }
+
+  private final long[] highs;
+  private final long[] selections;
+
+  public FilterQuery(List<Key> keys) {
+    highs = new long[keys.size()];
+    selections = new long[keys.size()];
+    for (int i = 0; i < highs.length; i++) {
+      Key key = keys.get(i);
+      highs[i] = key.high();
+      selections[i] = Filter.selection(key.high(), (int) key.low());
+    }
+  }
+
+  /** Reports the matches in the order of the filters, and for each in the order of the keys. */
+  public void match(List<Filter> filters, MatchListener listener) {
+    Filter[] all = filters.toArray(new Filter[0]);
+    long[][] byBlock = new long[Math.ceilDiv(highs.length, Long.SIZE)][];
+    for (int block = 0; block < byBlock.length; block++) {
+      byBlock[block] = matchBlock(all, block * Long.SIZE);
+    }
+    for (int filter = 0; filter < all.length; filter++) {
+      for (int block = 0; block < byBlock.length; block++) {
+        for (long rest = byBlock[block][filter]; rest != 0; rest &= rest - 1) {
+          listener.onMatch(filter, block * Long.SIZE + Long.numberOfTrailingZeros(rest));
+        }
+      }
+    }
+  }
+
+  /** For each filter, the keys of the block that it matches. */
+  private long[] matchBlock(Filter[] filters, int firstKey) {
+    long[] matching = new long[filters.length];
+    long[] resident = new long[filters.length];
+    for (int i = 0; i < filters.length; i++) {
+      Filter filter = filters[i];
+      matching[i] =
+          keysIn(filter.shape(), filter.firstPartition(), filter.endPartition(), firstKey);
+      resident[i] = keysIn(filter.shape(), filter.firstResident(), filter.endResident(), firstKey);
+    }
+    boolean anyTested = true;
+    for (int plane = 0; anyTested; plane++) {
+      anyTested = false;
+      for (int i = 0; i < filters.length; i++) {
+        long keys = matching[i] & resident[i];
+        if (keys != 0 && plane < filters[i].planes().length) {
+          matching[i] &= ~ruledOut(filters[i].shape(), filters[i].planes()[plane], keys, firstKey);
+          anyTested = true;
+        }
+      }
+    }
+    return matching;
+  }
+
+  /** The keys of the block that lie in a range of partitions. */
+  private long keysIn(Shape shape, int firstPartition, int endPartition, int firstKey) {
+    int count = Math.min(Long.SIZE, highs.length - firstKey);
+    if (endPartition - firstPartition == shape.partitions()) {
+      return -1L >>> (Long.SIZE - count);
+    }
+    long keys = 0;
+    for (int bit = 0; bit < count; bit++) {
+      int partition = shape.partitionOf(highs[firstKey + bit]);
+      keys |= partition >= firstPartition && partition < endPartition ? 1L << bit : 0;
+    }
+    return keys;
+  }
+
+  private long ruledOut(Shape shape, long[][] plane, long keys, int firstKey) {
+    long ruledOut = 0;
+    for (long rest = keys; rest != 0; rest &= rest - 1) {
+      int bit = Long.numberOfTrailingZeros(rest);
+      long high = highs[firstKey + bit];
+      long[] words = plane[shape.partitionOf(high)];
+      ruledOut |= Filter.rulesOut(words, shape.slotOf(high), selections[firstKey + bit]) << bit;
+    }
+    return ruledOut;
+  }
+}
