@@ -115,6 +115,19 @@ class RestrictedMachineIT {
 
   @Test
   void theLauncherSizesANodeByItsContainersQuota() throws Exception {
+    assertThat(flagsOnTwoCores("")).contains("-Xmn128m");
+  }
+
+  @Test
+  void anOperatorsHeapKeepsTheFixedYoungGenerationUnlessItMayBeSmall() throws Exception {
+    assertThat(flagsOnTwoCores("-Xmx3g -Xms1g")).contains("-Xmn128m");
+    assertThat(flagsOnTwoCores("-Xmx1784m")).contains("-Xmn128m");
+    assertThat(flagsOnTwoCores("-Xmx3g -Xmx256m")).doesNotContain("-Xmn");
+    assertThat(flagsOnTwoCores("-Xms64m")).doesNotContain("-Xmn");
+  }
+
+  /** What the launcher passes to a JVM whose container has two cores. */
+  private String flagsOnTwoCores(String options) throws Exception {
     Path bin = Files.createDirectories(dir.resolve("jdk/bin"));
     Files.writeString(dir.resolve("jdk/release"), "JAVA_VERSION=\"25\"");
     for (String program : List.of("java", "javac")) {
@@ -125,9 +138,8 @@ class RestrictedMachineIT {
     ProcessBuilder command = Run.escrowCommand("node");
     command
         .environment()
-        .putAll(Map.of("JAVA_HOME", dir.resolve("jdk").toString(), "ESCROW_JAVA_OPTS", ""));
-
-    assertThat(Run.of(command).out()).contains("-Xmn128m");
+        .putAll(Map.of("JAVA_HOME", dir.resolve("jdk").toString(), "ESCROW_JAVA_OPTS", options));
+    return Run.of(command).out();
   }
 
   /** The same command, in a shell that first runs the script. */
