@@ -30,7 +30,6 @@ public final class NodeProcess {
   private boolean powerless;
   private int earlierCrashes;
   private Duration earlierCpu = Duration.ZERO;
-  private long earlierWrittenBytes;
 
   NodeProcess(
       NodeId id,
@@ -112,7 +111,6 @@ public final class NodeProcess {
       }
       earlierCrashes = crashes();
       earlierCpu = cpu();
-      earlierWrittenBytes = writtenBytes();
       process.destroyForcibly().onExit().join();
     }
     if (powerless) {
@@ -209,23 +207,6 @@ public final class NodeProcess {
     return process == null
         ? earlierCpu
         : earlierCpu.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
-  }
-
-  /** What all its lives have written to a disk. Only Linux tells, and elsewhere it is 0. */
-  public synchronized long writtenBytes() {
-    return earlierWrittenBytes + (process == null ? 0 : writtenBy(process));
-  }
-
-  private static long writtenBy(Process process) {
-    String label = "write_bytes: ";
-    try {
-      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/io")).stream()
-          .filter(line -> line.startsWith(label))
-          .mapToLong(line -> Long.parseLong(line.substring(label.length())))
-          .sum();
-    } catch (IOException _) {
-      return 0;
-    }
   }
 
   private void emptyRuntime() {

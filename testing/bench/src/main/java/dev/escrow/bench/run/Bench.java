@@ -72,7 +72,7 @@ public final class Bench {
               null,
               faults,
               lookout,
-              () -> meter(cluster));
+              () -> meter(cluster, folder));
       List<String> mishaps = new ArrayList<>(faults.mishaps());
       if (checksFeeds) {
         mishaps.addAll(FeedAudit.check(cluster.file(), cluster.credentials(), out));
@@ -267,16 +267,14 @@ public final class Bench {
         .toList();
   }
 
-  private static Map<String, Double> meter(LocalCluster cluster) {
+  private static Map<String, Double> meter(LocalCluster cluster, Path folder) {
     long cpuMillis =
         cluster.nodes().stream().map(NodeProcess::cpu).mapToLong(Duration::toMillis).sum();
     Map<String, Double> totals = new HashMap<>();
     totals.put(Costs.CPU_SECONDS, cpuMillis / 1e3);
     totals.put(Costs.WAN_BYTES, (double) cluster.injector().wanBytes());
-    long diskBytes = cluster.nodes().stream().mapToLong(NodeProcess::writtenBytes).sum();
-    if (diskBytes > 0) {
-      totals.put(Costs.DISK_BYTES, (double) diskBytes);
-    }
+    DeviceWrites.bytesUnder(folder)
+        .ifPresent(bytes -> totals.put(Costs.DISK_BYTES, (double) bytes));
     return totals;
   }
 }
