@@ -13,15 +13,25 @@ A lookup, a replayed redemption and a local balance each showed it. So would the
 
 | Option | Outcome |
 |---|---|
-| Make those three answers wait too | It leaves the cause, and the next reader of the state repeats the bug |
 | Hold back every answer about the account | Each local yes would wait for a wide-area round trip, and the charge stream would still show the capture |
-| Announce, wait for the steward, and then do everything | The ceiling is high for a round trip before the rights can be had. On an account that is at its limit and closes a hold in every round trip, no request could ever be refused |
-| **Announce and hand the freed rights over, and do the rest after the steward's reply** | Chosen |
+| Announce, wait for the steward, and then do everything | The ceiling is high for a round trip before the rights can be had, so an account at its limit that closes holds often can refuse nothing |
+| Announce and hand the freed rights over, and make the charge after the steward's reply | Built first, as `a5e15160`. It had the same fault for own IDs, as measured below |
+| **Announce the rights and the charge together, and hide the ID until the reply** | Chosen |
 
-These were argued, and only the last was built. The steward gets the news and the rights together, as before. The record, the charge and the answers all change in the later entry, so there is nothing to see early.
-Two things need care meanwhile. A local balance adds the rights that have left, and a redemption of the same ID waits to replay the capture.
+The third is the cleanest, since there is nothing to hide. But the charge of an own ID may be a duplicate and cost nothing, so its units could not count against the ceiling while it waited.
+The first 40 seeds of `escrow simulate --holds` did not show that: they had 297 late attempts before and 295 after. A seed with refunds did.
+So one account of 3,000 units was given 300 holds a second from six of twelve sites, each captured within 3 s. Each cell is one simulated run of about 3,900 calls.
 
-The units of a waiting capture stay declared under a minted ID. Under an own ID they cannot, since the charge may be a duplicate and cost nothing. A whole capture under a minted ID frees nothing, so it no longer waits at all.
+| Version | Own IDs: p99.9, and answers over 500 ms | Minted IDs |
+|---|--:|--:|
+| With the wrong refusals | 682 ms, 70 | 697 ms, 113 |
+| The charge waits | 1,292 ms, 682 | 621 ms, 63 |
+| **The charge is hidden** | 682 ms, 70 | 697 ms, 113 |
+
+Each way out of a site is closed in one place. The router lets no request under the ID through, whatever its kind. The close's event waits, and a local balance still counts the hold. Replies to the steward follow the announcement in its lane.
+The charge stream can overtake that lane, so a steward that replays a charge counts none of its payer's holds until the payer's totals include it.
+
+A whole capture under a minted ID frees nothing, so it no longer waits at all.
 
 ## A site that loses its steward stops waiting
 
@@ -38,7 +48,5 @@ A purchase or a refund that a site makes in a cut still counts for its steward o
 
 ## Checks
 
-The exact oracle now counts a hold only until its site closes it, where it used to count it until a caller had been told.
+The exact oracle now counts a hold only until its site stops hiding its close, where it used to count it until a caller had been told.
 The simulator's `RefusalsFounded` and `EnoughRights` left out every account with a hold. They now judge free rights, and the second excuses only a site where a hold has closed or may have timed out.
-
-The first 40 seeds of `escrow simulate --holds` gave no wrong answer before or after. They had 297 late attempts in 10 seeds before, and 295 in 12 after, all near faults.

@@ -28,7 +28,7 @@ The black-box check showed it on real processes in six tries of six. The oracle 
 ### The rule now
 
 A site that asks, passes a barrier or falls short of a recall *declares* what it has reserved, and only declared rights come off the ceiling.
-A close that leaves at least that much reserved is answered at once. Any other lowers the declared figure, sends its freed rights to the steward behind that news, and [takes effect on `Heard`](announcing-freed-units.md).
+A close that leaves at least that much reserved is answered at once. Any other lowers the declared figure, sends its freed rights to the steward behind that news, and [is hidden until `Heard`](announcing-freed-units.md).
 So there is no pool of withheld rights and no timer: the declared figure is a running minimum, which a busy account's reserved rights soon stop touching.
 
 Reserved and declared rights are levels and not cumulative totals, since only the steward needs them and reports are ordered. A fenced site's holds are therefore part of its write-off with no further rule.

@@ -16,13 +16,21 @@ The code follows it, with these choices.
 | Which lane? | Urgent or bulk | Bulk. Each message costs its receiver a lookup, and a cut would fill the urgent lane with them |
 | How is `refunded` counted? | Two sums that only grow, or one figure | One. It falls when a void meets a refund, but `returned` rises then, so two totals can still be ordered |
 
-A refund is recorded before the steward has heard, unlike a hold's close, since a void that came meanwhile must see it. Only a refund reads that record, and its reply waits for the same announcement.
+A refund is recorded before the steward has heard, since a void that came meanwhile must see it. Only a refund reads that record, and its reply waits for the same announcement. Its event does not wait, just as a purchase's does not.
 
 Each reply says how much of the total its sender has given back. With no fence those shares add up to the total at least, because each unit of a charge is unvoided at the earliest payer that covers it. So one test finds every charge that no member can refund, whether it is migrated, forgotten or lost.
 
 ## Balances
 
 A balance adds the voids that follow its poll. If such a void meets a refund, the balance cannot tell whether its replies included that refund, so it polls again. That needs a duplicate that is refunded before it is found.
+
+## What is left
+
+**A fence.** A refund that is due at a fenced site should go into its write-off, and does not. The members cannot tell which of the refunds that they saw the lost site had applied, because they keep no record of refunds that are not their own.
+Such records would cost every site a write for each refund. Adding each retry to the write-off without them would count some refunds twice. So a refund that finds its payer fenced is `expired`.
+For the same reason a recount takes a lost site's duplicate off in full, though that site may have refunded a part.
+
+**An empty account that lives on refunds** answers late, as one that lives on top-ups does. With 300 redemptions a second and four in five refunded, the simulated p99.9 was 1,005 ms for own IDs and 1,181 for minted ones. With 200 small purchases a second instead, it was 1,166.
 
 ## Checks
 

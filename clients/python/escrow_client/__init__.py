@@ -2,9 +2,21 @@
 
 from ._tokens import token_file
 from .client import Client
-from .results import AccountPage, Balance, Event, EventPage, Hold, LocalBalance, PartialBalance, Problem, Yes
+from .results import (
+    AccountPage,
+    Balance,
+    Event,
+    EventPage,
+    Freeze,
+    Hold,
+    LocalBalance,
+    PartialBalance,
+    Problem,
+    Refund,
+    Yes,
+)
 
 __all__ = [
-    "AccountPage", "Balance", "Client", "Event", "EventPage", "Hold", "LocalBalance", "PartialBalance", "Problem",
-    "Yes", "token_file",
+    "AccountPage", "Balance", "Client", "Event", "EventPage", "Freeze", "Hold", "LocalBalance", "PartialBalance",
+    "Problem", "Refund", "Yes", "token_file",
 ]

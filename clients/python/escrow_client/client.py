@@ -11,7 +11,19 @@ from ._node import Members, Node, Request, T, build
 from ._router import Router
 from ._site import Site
 from ._tokens import Tokens
-from .results import AccountPage, Balance, Event, EventPage, Hold, LocalBalance, PartialBalance, Problem, Yes
+from .results import (
+    AccountPage,
+    Balance,
+    Event,
+    EventPage,
+    Freeze,
+    Hold,
+    LocalBalance,
+    PartialBalance,
+    Problem,
+    Refund,
+    Yes,
+)
 
 
 class Client:
@@ -80,6 +92,28 @@ class Client:
 
     def get_hold(self, account: str, site: str, id: str) -> Hold | Problem:
         return self._call(Hold, Request("GET", _path(account, "holds", site, id), site=site))
+
+    def refund(self, account: str, id: str, total_units: int) -> Refund | Problem:
+        """Gives back units of a redemption or a capture, until so many have been in all."""
+        path = _path(account, "redemptions", id, "refund")
+        return self._call(Refund, Request("PUT", path, id, {"units": total_units}, _ids.site_of(id), wait_s=2))
+
+    def withdraw(self, account: str, id: str, units: int) -> Yes | Problem:
+        """Takes all of the units or none out of an account, even a frozen one."""
+        return self._call(Yes, _keyed("POST", _path(account, "withdrawals"), id, {"units": units}))
+
+    def lookup_withdrawal(self, account: str, id: str) -> Yes | Problem:
+        return self._call(Yes, _keyed("GET", _path(account, "withdrawals"), id))
+
+    def lookup_purchase(self, account: str, id: str) -> Yes | Problem:
+        return self._call(Yes, _keyed("GET", _path(account, "purchases"), id))
+
+    def freeze(self, account: str) -> Freeze | Problem:
+        """Has every site in reach refuse new redemptions and holds. Repeat it until it is complete."""
+        return self._call(Freeze, Request("PUT", _path(account, "freeze"), wait_s=2))
+
+    def unfreeze(self, account: str) -> Freeze | Problem:
+        return self._call(Freeze, Request("DELETE", _path(account, "freeze"), wait_s=2))
 
     def balance(self, account: str) -> Balance | PartialBalance | Problem:
         """Asks every site, so it is far slower than a redemption."""

@@ -51,6 +51,23 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class Refund:
+    """`units` is the highest total known. If it is not `complete`, some sites have yet to apply it."""
+
+    units: int
+    complete: bool
+    replayed: bool
+
+
+@dataclass(frozen=True)
+class Freeze:
+    """The sites that have applied a freeze or its end, and whether those are all."""
+
+    sites: list[str]
+    complete: bool
+
+
+@dataclass(frozen=True)
 class Balance:
     """An account's exact totals, with each site's rights in `held`."""
 
@@ -59,6 +76,8 @@ class Balance:
     remaining: int
     reserved: int
     available: int
+    refunded: int
+    withdrawn: int
     held: dict[str, int]
 
 
@@ -72,6 +91,8 @@ class PartialBalance:
     remaining: int | None = None
     reserved: int | None = None
     available: int | None = None
+    refunded: int | None = None
+    withdrawn: int | None = None
     unchecked: int | None = None
 
 
@@ -82,6 +103,7 @@ class LocalBalance:
     site: str
     held: int
     reserved: int
+    frozen: bool
 
 
 @dataclass(frozen=True)

@@ -4,7 +4,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import demo
-from escrow_client import AccountPage, EventPage, Hold, LocalBalance, Problem, Yes
+from escrow_client import AccountPage, Balance, EventPage, Freeze, Hold, LocalBalance, Problem, Refund, Yes
 
 
 class AgainstDemo(unittest.TestCase):
@@ -40,6 +40,19 @@ class AgainstDemo(unittest.TestCase):
             self.check(self.escrow.release(self.account, "fra", job), Problem, code="closed", state="captured")
             self.check(self.escrow.get_hold(self.account, "fra", job), Hold, state="captured")
             self.check(self.escrow.lookup(self.account, job), Yes, units=30)
+
+    def test_a_frozen_account_is_refunded_and_withdrawn_from(self) -> None:
+        self.check(self.escrow.purchase(self.account, "top-up", 7), Yes)
+        self.check(self.escrow.redeem(self.account, "a/b", 5), Yes)
+        self.check(self.escrow.freeze(self.account), Freeze, complete=True)
+        self.check(self.escrow.redeem(self.account, "next", 1), Problem, code="frozen")
+        self.check(self.escrow.refund(self.account, "a/b", 2), Refund, units=2)
+        self.check(self.escrow.withdraw(self.account, "a/b", 3), Yes)
+        self.check(self.escrow.lookup_withdrawal(self.account, "a/b"), Yes, units=3)
+        self.check(self.escrow.lookup_purchase(self.account, "top-up"), Yes, units=7)
+        self.check(self.escrow.balance(self.account), Balance, refunded=2, withdrawn=3)
+        self.check(self.escrow.unfreeze(self.account), Freeze, complete=True)
+        self.check(self.escrow.local_balance(self.account), LocalBalance, frozen=False)
 
     def test_a_redemption_is_in_its_sites_feed_and_its_account_is_listed(self) -> None:
         self.check(self.escrow.redeem(self.account, "job", 3), Yes, site="fra")

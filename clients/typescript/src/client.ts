@@ -1,6 +1,6 @@
 import { mint, siteOf } from "./ids.js";
 import { Node, type Request } from "./node.js";
-import type { AccountPage, Balance, EventPage, Hold, LocalBalance, PartialBalance, Result, Yes } from "./results.js";
+import type { AccountPage, Balance, EventPage, Freeze, Hold, LocalBalance, PartialBalance, Refund, Result, Yes } from "./results.js";
 import { problem } from "./results.js";
 import { Router } from "./router.js";
 import { Site } from "./site.js";
@@ -84,6 +84,33 @@ export class Client {
 
   getHold(account: string, site: string, id: string): Promise<Result<Hold>> {
     return this.#call({ method: "GET", path: path(account, "holds", site, id), site });
+  }
+
+  /** Gives back units of a redemption or a capture, until so many have been in all. */
+  refund(account: string, id: string, totalUnits: number): Promise<Result<Refund>> {
+    return this.#call({ ...keyed("PUT", path(account, "redemptions", id, "refund"), id, { units: totalUnits }), waitS: 2 });
+  }
+
+  /** Takes all of the units or none out of an account, even a frozen one. */
+  withdraw(account: string, id: string, units: number): Promise<Result<Yes>> {
+    return this.#call(keyed("POST", path(account, "withdrawals"), id, { units }));
+  }
+
+  lookupWithdrawal(account: string, id: string): Promise<Result<Yes>> {
+    return this.#call(keyed("GET", path(account, "withdrawals"), id));
+  }
+
+  lookupPurchase(account: string, id: string): Promise<Result<Yes>> {
+    return this.#call(keyed("GET", path(account, "purchases"), id));
+  }
+
+  /** Has every site in reach refuse new redemptions and holds. Repeat it until it is complete. */
+  freeze(account: string): Promise<Result<Freeze>> {
+    return this.#call({ method: "PUT", path: path(account, "freeze"), waitS: 2 });
+  }
+
+  unfreeze(account: string): Promise<Result<Freeze>> {
+    return this.#call({ method: "DELETE", path: path(account, "freeze"), waitS: 2 });
   }
 
   /** Asks every site, so it is far slower than a redemption. */

@@ -5,7 +5,7 @@ export type Result<T> = (T & { ok: true }) | Problem;
 
 export type Code =
   | "insufficient" | "cut_off" | "unavailable" | "overloaded" | "id_reused" | "expired" | "not_found"
-  | "invalid" | "unauthenticated" | "forbidden" | "too_large" | "closed" | "exceeds";
+  | "invalid" | "unauthenticated" | "forbidden" | "too_large" | "closed" | "exceeds" | "frozen";
 
 export type HoldState = "open" | "captured" | "released" | "timed_out";
 
@@ -45,12 +45,27 @@ export interface Hold {
   replayed?: boolean;
 }
 
+/** `units` is the highest total known. If it is not `complete`, some sites have yet to apply it. */
+export interface Refund {
+  units: number;
+  complete: boolean;
+  replayed: boolean;
+}
+
+/** The sites that have applied a freeze or its end, and whether those are all. */
+export interface Freeze {
+  sites: string[];
+  complete: boolean;
+}
+
 interface Totals {
   purchased: number;
   redeemed: number;
   remaining: number;
   reserved: number;
   available: number;
+  refunded: number;
+  withdrawn: number;
 }
 
 /** An account's exact totals, with each site's rights in `held`. */
@@ -71,6 +86,7 @@ export interface LocalBalance {
   site: string;
   held: number;
   reserved: number;
+  frozen: boolean;
 }
 
 /** One change that a site has made to an account. docs/billing.md lists the types. */

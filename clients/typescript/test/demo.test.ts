@@ -75,6 +75,21 @@ test("a hold with any punctuation in its ID is extended, captured and looked up"
   }
 });
 
+test("a frozen account is refunded and withdrawn from", async () => {
+  const account = await newAccount();
+  await check(escrow.purchase(account, "top-up", 7), { ok: true });
+  await check(escrow.redeem(account, "a/b", 5), { ok: true });
+  await check(escrow.freeze(account), { complete: true });
+  await check(escrow.redeem(account, "next", 1), { code: "frozen" });
+  await check(escrow.refund(account, "a/b", 2), { units: 2 });
+  await check(escrow.withdraw(account, "a/b", 3), { ok: true });
+  await check(escrow.lookupWithdrawal(account, "a/b"), { units: 3 });
+  await check(escrow.lookupPurchase(account, "top-up"), { units: 7 });
+  await check(escrow.balance(account), { refunded: 2, withdrawn: 3 });
+  await check(escrow.unfreeze(account), { complete: true });
+  await check(escrow.localBalance(account), { frozen: false });
+});
+
 test("a redemption is in its site's feed, and its account is listed", async () => {
   const account = await newAccount();
   await check(escrow.redeem(account, "job", 3), { site: "fra" });

@@ -120,13 +120,11 @@ public final class Ledger {
   private final Purchases purchases;
   private final Barriers barriers;
   private final Refusals refusals;
-  private final UnneededOffers unneededOffers;
   private final Steward steward;
   private final Reads reads;
   private final SaleCopies saleCopies;
   private final PurchaseList purchaseList;
   private final Recount recount;
-  private final Sales sales;
   private final TotalsSweep totalsSweep;
   private final Settlement settlement;
   private final Handover handover;
@@ -139,11 +137,11 @@ public final class Ledger {
   private final Headroom headroom;
   private final IndexPort indexPort;
   private final Holds holds;
-  private final RefundPayer refundPayer;
   private final Refunds refunds;
   private final Freezes freezes;
   final UnheardCloses unheardCloses;
-  final RequestRouter requests;
+  private final RequestRouter requests;
+  private final MessageRouter messages;
   private final long[] departedBySite = new long[Topology.MAX_SITES];
   private Objections objections = Objections.NONE;
   private long entries;
@@ -200,7 +198,7 @@ public final class Ledger {
     purchaseList =
         components.add(
             "purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(storage)));
-    sales = new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals);
+    Sales sales = new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals);
     suspensions = components.add("suspensions", new Suspensions(site, purchaseIds));
     totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
     recount = components.add("recount", new Recount(site, books, totalsSweep));
@@ -215,7 +213,8 @@ public final class Ledger {
     claims = components.add("claims", new Claims(site, new BarrierWaits(site, books, barriers)));
     var hints = components.add("remainder hints", new RemainderHints(site));
     refusals = components.add("refusals", new Refusals(site, claims, hints));
-    unneededOffers = components.add("unneeded offers", new UnneededOffers(site, books, hints));
+    UnneededOffers unneededOffers =
+        components.add("unneeded offers", new UnneededOffers(site, books, hints));
     steward =
         components.add(
             "steward",
@@ -271,7 +270,8 @@ public final class Ledger {
     unheardCloses = components.add("unheard closes", new UnheardCloses(site));
     holds =
         new Holds(site, holdStore, unheardCloses, holdings, redemptionIds, redemptions, holdLimits);
-    refundPayer = components.add("refund payer", new RefundPayer(site, holdings, redemptionIds));
+    RefundPayer refundPayer =
+        components.add("refund payer", new RefundPayer(site, holdings, redemptionIds));
     refunds = components.add("refunds", new Refunds(site, redemptionIds, reads, refundPayer));
     freezes = components.add("freezes", new Freezes(site));
     requests =
@@ -291,6 +291,33 @@ public final class Ledger {
             quorum,
             membership,
             handover);
+    messages =
+        new MessageRouter(
+            site,
+            books,
+            deferrals,
+            holdings,
+            asks,
+            redemptions,
+            lateRefusals,
+            givenLeases,
+            heldLeases,
+            subscriptions,
+            purchases,
+            barriers,
+            unneededOffers,
+            steward,
+            reads,
+            sales,
+            handover,
+            suspensions,
+            quorum,
+            membership,
+            headroom,
+            holds,
+            refundPayer,
+            refunds,
+            freezes);
     indexPort =
         new IndexPort(site, redemptionIds, claims, steward, reads, voids, recount, settlement);
   }
@@ -435,25 +462,6 @@ public final class Ledger {
     }
   }
 
-  /** Units that are withheld now may be acknowledged before the borrower's retry. */
-  private void lend(int borrower, Message.Borrow request) {
-    long withheld = purchases.unheardUnits(request.account());
-    if (withheld > 0) {
-      site.send(borrower, new Message.ToppedUp(request.account(), withheld));
-    }
-    holdings.onBorrow(
-        borrower, request, withheld, redemptions.borrower.keptFrom(borrower, request));
-  }
-
-  private void expect(Message message, int prefix) {
-    switch (message) {
-      case Message.BookCopy _, Message.Sale _ -> books.table.expect(prefix);
-      case Message.Ask _, Message.Report _, Message.Return _, Message.Offer _, Message.Bought _ ->
-          books.expect(prefix);
-      default -> holdings.table.expect(prefix);
-    }
-  }
-
   /** What an entry should carry of its leader's view. */
   public View linksOf(View links) {
     return membership.linksOf(links);
@@ -518,10 +526,10 @@ public final class Ledger {
           site.streams.takeToSelf(),
           message -> {
             if (message instanceof Message.About about) {
-              expect(about, Index.prefixOf(about.account()));
+              messages.expect(about, Index.prefixOf(about.account()));
             }
           },
-          message -> receive(site.self, message));
+          message -> messages.receive(site.self, message));
     }
     return any;
   }
@@ -538,120 +546,9 @@ public final class Ledger {
 
   private void receive(Frame frame) {
     if (membership.admit(frame)) {
-      site.streams.receive(frame, this::expect, message -> receive(frame.from(), message));
+      site.streams.receive(
+          frame, messages::expect, message -> messages.receive(frame.from(), message));
     }
-  }
-
-  private void receive(int from, Message message) {
-    switch (message) {
-      case Message.VoidCharge m -> onVoid(from, m);
-      case Message.Voided m -> {
-        books.onVoided(from, m);
-        reads.onVoided(from, m);
-      }
-      case Message.Report m -> steward.onReport(from, m);
-      case Message.Ask m -> steward.onAsk(from, m);
-      case Message.Confirm m -> steward.onConfirm(from, m);
-      case Message.Bound m -> steward.onBound(from, m);
-      case Message.Stale m -> steward.onStale(from, m);
-      case Message.Withdraw m -> steward.onWithdraw(from, m);
-      case Message.Return m -> {
-        books.onReturn(from, m);
-        steward.onReturn(from, m);
-      }
-      case Message.Offer m -> unneededOffers.onOffer(from, m, books.onOffer(from, m));
-      case Message.Bought m -> sales.onBought(from, m);
-      case Message.Pong _ -> steward.onPong(from);
-      case Message.Barrier m -> pass(from, m);
-      case Message.Passed m -> steward.onPassed(from, m);
-      case Message.Lend m -> holdings.onLend(m);
-      case Message.Recall m -> holdings.onRecall(from, m);
-      case Message.Race m -> race(m.account());
-      case Message.Help m -> help(from, m);
-      case Message.ToppedUp m -> redemptions.onTopUp(m);
-      case Message.Subscribe _ -> subscriptions.onSubscribe(from);
-      case Message.ToppedUpEarlier m ->
-          lateRefusals.endThoseBy(m.account(), site.nowMillis - m.ageMillis());
-      case Message.Subscribed m -> subscriptions.onSubscribed(m);
-      case Message.Unsubscribe _ -> subscriptions.onUnsubscribe(from);
-      case Message.Watch m -> givenLeases.onWatch(from, m);
-      case Message.Lease m -> heldLeases.onLease(from, m);
-      case Message.Revoke m -> heldLeases.onRevoke(from, m);
-      case Message.Renew m -> givenLeases.onRenew(from, m);
-      case Message.Renewed m -> heldLeases.onRenewed(from, m);
-      case Message.Release m -> holdings.onRelease(m);
-      case Message.Borrow m -> lend(from, m);
-      case Message.Gift m -> redemptions.onGift(from, m);
-      case Message.Grant m -> redemptions.verdicts.onGrant(from, m);
-      case Message.GrantCopy m -> redemptions.verdicts.onGrantCopy(m);
-      case Message.Yield m -> redemptions.verdicts.onYield(m.ticket());
-      case Message.Counted m -> redemptions.verdicts.onCounted(from, m);
-      case Message.Refuse m -> redemptions.verdicts.onRefuse(from, m);
-      case Message.Remainder m -> asks.hints.onRemainder(m);
-      case Message.Replay m -> redemptions.verdicts.onReplay(from, m);
-      case Message.Heard m -> {
-        site.streams.releaseYes(m.id());
-        purchases.onHeard(from, m.id());
-        holds.onHeard(m.id());
-        refundPayer.onHeard(m.id());
-      }
-      case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
-      case Message.ChargeRefunded m -> refunds.onReply(from, m);
-      case Message.SetFreeze m -> freezes.onSetFreeze(from, m);
-      case Message.FreezeState m -> freezes.onFreezeState(from, m);
-      case Message.Attest m -> sales.onAttest(m);
-      case Message.Sale m -> sales.learn(m);
-      case Message.Copy m -> sales.onCopy(from, m);
-      case Message.BookCopy m -> sales.onBookCopy(from, m);
-      case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
-      case Message.Token m -> suspensions.takeToken(m.slot());
-      case Message.PassedOn m -> handover.onPassedOn(from, m);
-      case Message.Poll m ->
-          reads.onPoll(from, m, redemptions.onPoll(m) || holds.mayCapture(m.id()));
-      case Message.Polled m -> reads.onPolled(from, m);
-      case Message.Ping _ -> deferrals.onPing(from);
-      case Message.Trace _ -> {}
-      case Message.Intent m -> headroom.onIntent(from, m);
-      case Message.Large m -> headroom.onLarge(from, m);
-      case Message.Intents m -> headroom.onIntents(from, m);
-      case Message.Room m -> headroom.onRoom(m);
-      case Message.Clock m -> site.wallClock.onClock(from, m);
-      case Message.Ready m -> site.generations.onReady(from, m);
-      case Message.Listed m -> site.listings.record(from, m.sites());
-      case Message.Expected m -> site.listings.onExpected(m.sites());
-      case Message.Adopted m -> quorum.onAdopted(from, m);
-      case Message.Restated m -> membership.onRestated(from, m);
-    }
-  }
-
-  /** A claim that waits for a duplicate's units should not wait for their recall too. */
-  private void onVoid(int from, Message.VoidCharge order) {
-    Key account = order.charge().account();
-    long units = holdings.onVoid(from, order);
-    if (units > 0 && from != site.self && asks.isWanted(account)) {
-      holdings.offerBought(account, units);
-    }
-  }
-
-  private void race(Key account) {
-    asks.onRace(account);
-    holdings.offerBought(account, purchases.unheardUnits(account));
-  }
-
-  /** Another site waits for these accounts, so fresh purchases go to their steward unrecalled. */
-  private void pass(int origin, Message.Barrier barrier) {
-    if (origin != site.self) {
-      for (Key account : barrier.accounts()) {
-        asks.noteWanted(account);
-        holdings.offerBought(account, purchases.unheardUnits(account));
-      }
-    }
-    barriers.onBarrier(origin, barrier);
-  }
-
-  private void help(int asker, Message.Help help) {
-    asks.onHelp(asker, help.account());
-    holdings.onHelp(asker, help);
   }
 
   public boolean hasEntries() {

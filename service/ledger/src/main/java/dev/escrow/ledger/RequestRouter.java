@@ -62,6 +62,9 @@ record RequestRouter(
       site.answer(ticket, Answer.No.UNDECIDED);
       return;
     }
+    if (id != null && holds.hideCapture(ticket, request, id)) {
+      return;
+    }
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
       case Request.Redeem hold when ours && hold.isHold() ->
@@ -100,14 +103,13 @@ record RequestRouter(
   }
 
   private void redeem(long ticket, Request.Redeem request, boolean disksFull) {
-    if (!holds.replayCapture(ticket, request)) {
-      Answer.No shortage = disksFull ? Answer.No.DISKS_FULL : null;
-      boolean isFrozen = freezes.isFrozen(request.account()) && !request.withdrawal();
-      redemptions.redeem(ticket, request, isFrozen ? Answer.No.FROZEN : shortage);
-    }
+
+    Answer.No shortage = disksFull ? Answer.No.DISKS_FULL : null;
+    boolean isFrozen = freezes.isFrozen(request.account()) && !request.withdrawal();
+    redemptions.redeem(ticket, request, isFrozen ? Answer.No.FROZEN : shortage);
   }
 
-  Answer.Held localBalance(Key account) {
+  private Answer localBalance(Key account) {
 
     long announced = holds.announcedUnits(account);
     return new Answer.Held(

@@ -266,10 +266,7 @@ final class Oracle {
           .sorted(Comparator.comparing(Oracle::meetsAnEarlierYes))
           .forEach(this::judgeAsHold);
       holds.checkSite(
-          site,
-          ledger().requests.localBalance(account).reserved(),
-          ledger().unheardCloses::has,
-          ledger().nowMillis());
+          site, ledger().reserved(account), ledger().unheardCloses::has, ledger().nowMillis());
       noteWhatIsAvailable(answered);
       answered.forEach(Oracle.this::judge);
       answered.clear();
@@ -437,7 +434,9 @@ final class Oracle {
     return call.answer instanceof Yes yes && !yes.replayed();
   }
 
-  /** A hold counts only until its site has closed it, since any caller may then see that. */
+  /**
+   * A hold counts only until its site stops hiding its close, since any caller may then see that.
+   */
   private void noteWhatIsAvailable(List<Call> justAnswered) {
     if (holds.isEmpty()) {
       return;

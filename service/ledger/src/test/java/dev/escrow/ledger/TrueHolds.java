@@ -33,12 +33,12 @@ final class TrueHolds {
     long deadlineMillis;
     long closedMillis;
 
-    /** How many holds had closed before this one. */
+    /** How many closes callers could see before they could see this one. */
     long closing = Long.MAX_VALUE;
 
     boolean closeWasAcknowledged;
 
-    /** Whether its site has been waiting for the steward in order to close it. */
+    /** Whether its site has been waiting for the steward in order to show its close. */
     boolean wasAnnounced;
 
     Fact(int site, Redeem request, long nowMillis) {
@@ -176,7 +176,6 @@ final class TrueHolds {
         status.state() != State.TIMED_OUT || nowMillis >= fact.deadlineMillis,
         "lost: a hold has timed out early");
     fact.status = status;
-    fact.closing = closings++;
     fact.closedMillis = nowMillis;
     count.accept("holds " + status.state());
     return fact.request.id().minted() ? status.captured() : 0;
@@ -186,18 +185,16 @@ final class TrueHolds {
   void checkSite(int site, long reserved, Predicate<Key> isAnnounced, long nowMillis) {
     check(reserved == reservedAt(1 << site), "books: what is reserved is not what is in holds");
     for (Fact fact : facts) {
-      if (fact.site == site
-          && fact.status.isOpen()
-          && !fact.wasAnnounced
-          && isAnnounced.test(fact.request.id().key())) {
-        fact.wasAnnounced = true;
-        count.accept("closes announced");
+      if (fact.site == site && !fact.status.isOpen() && fact.closing == Long.MAX_VALUE) {
+        if (!isAnnounced.test(fact.request.id().key())) {
+          fact.closing = closings++;
+        } else if (!fact.wasAnnounced) {
+          fact.wasAnnounced = true;
+          count.accept("closes announced");
+        }
       }
       check(
-          fact.site != site
-              || !fact.status.isOpen()
-              || fact.wasAnnounced
-              || nowMillis < fact.deadlineMillis + 1_000,
+          fact.site != site || !fact.status.isOpen() || nowMillis < fact.deadlineMillis + 1_000,
           "stall: a hold has not timed out");
     }
   }

@@ -24,10 +24,6 @@ record Close(
     this(account, hold, units, status, charge, Label.NONE);
   }
 
-  long freedUnits() {
-    return units - (charge == null ? 0 : charge.units());
-  }
-
   /** Whether more may be available afterwards. The charge of an own ID may be a duplicate. */
   boolean mayFreeUnits() {
     return charge == null || charge.units() < units || !charge.id().minted();

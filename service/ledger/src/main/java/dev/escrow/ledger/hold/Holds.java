@@ -11,6 +11,7 @@ import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.HoldStatus.State;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.HoldCall;
 import dev.escrow.ledger.model.Request.Redeem;
 import dev.escrow.ledger.model.RequestId;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what happens to this site's holds. A new hold gets its rights as a redemption does, by
  * {@link Redemptions}. From then on they are here, so every other call is decided in its own entry.
- * Only the close of a hold that the steward counts takes effect later: see {@link UnheardCloses}.
+ * Only the close of a hold that the steward counts is shown later: see {@link UnheardCloses}.
  */
 public final class Holds {
   /** Every request in an entry waits for its timers. */
@@ -58,7 +59,7 @@ public final class Holds {
 
   /** Times out the holds that are due. It comes before an entry's requests. */
   public void beginEntry() {
-    unheard.endForMissingStewards(this::finish);
+    unheard.endForMissingStewards(this::addEvent);
     store.advance(unheard.isFull() ? 0 : TIMERS_PER_ENTRY, this::timeOut);
     timers = store.timers();
   }
@@ -76,12 +77,14 @@ public final class Holds {
 
   private void close(Close close) {
     if (mustAnnounce(close)) {
-      holdings.announceClose(close.account(), close.hold(), close.freedUnits(), close.charge());
+      holdings.announceClose(close.account(), close.hold(), close.units(), close.charge());
       unheard.add(close);
     } else {
       holdings.closeHold(close.account(), close.units(), close.charge());
-      record(close);
+      addEvent(close);
     }
+    site.observer.holdClosed(close.account(), close.hold(), close.status());
+    store.close(close.hold(), close.units(), close.status());
   }
 
   private boolean mustAnnounce(Close close) {
@@ -91,46 +94,38 @@ public final class Holds {
   }
 
   public void onHeard(Key announcement) {
-    unheard.onHeard(announcement, this::finish);
+    unheard.onHeard(announcement, this::addEvent);
   }
 
-  private void finish(Close announced) {
-    holdings.finishClose(announced.account(), announced.charge());
-    record(announced);
-  }
-
-  private void record(Close close) {
-    if (close.status().state() == State.TIMED_OUT) {
+  private void addEvent(Close close) {
+    Redeem charge = close.charge();
+    if (charge != null) {
+      site.feed.add(EventType.REDEMPTION, charge.id().label(), charge.units());
+    } else if (close.status().state() == State.TIMED_OUT) {
       site.feed.add(EventType.HOLD_TIMED_OUT, close.label(), close.units());
     }
-    site.observer.holdClosed(close.account(), close.hold(), close.status());
-    store.close(close.hold(), close.units(), close.status());
   }
 
-  /** The hold as it has been decided, which its record may not show yet. */
-  private @Nullable Hold find(Key hold) {
-    Close close = unheard.find(hold);
-    return close == null
-        ? store.find(hold)
-        : Hold.closed(close.units(), close.status(), site.nowSecond());
-  }
-
-  /** The rights that have left for the steward, of holds that callers must still see as open. */
+  /** The units of the closed holds that callers must still see as open. */
   public long announcedUnits(Key account) {
-    return unheard.freedUnits(account);
+    return unheard.units(account);
   }
 
   /**
-   * Answers a redemption whose ID an announced capture will charge, and tells whether it was one.
+   * Answers a request under an ID that an unheard capture has charged, and tells whether it was
+   * one. A redemption waits for its replay, and any other request is undecided.
    */
-  public boolean replayCapture(long ticket, Redeem request) {
-    Close close =
-        store.openHolds() == 0 ? null : unheard.find(RequestId.holdKeyOf(request.id().key()));
+  public boolean hideCapture(long ticket, Request request, RequestId id) {
+    Close close = unheard.isEmpty() ? null : unheard.find(RequestId.holdKeyOf(id.key()));
     if (close == null || close.charge() == null) {
       return false;
     }
-    boolean isSame = close.charge().units() == request.units();
-    unheard.answer(close.hold(), ticket, isSame ? request.yes(site.self, true) : No.ID_REUSED);
+    if (request instanceof Redeem retry) {
+      boolean isSame = close.charge().units() == retry.units();
+      unheard.answer(close.hold(), ticket, isSame ? retry.yes(site.self, true) : No.ID_REUSED);
+    } else {
+      site.answer(ticket, No.UNDECIDED);
+    }
     return true;
   }
 
@@ -171,9 +166,8 @@ public final class Holds {
     if (redemption == null || store.openHolds() == 0) {
       return false;
     }
-    Key key = RequestId.holdKeyOf(redemption);
-    Hold hold = store.find(key);
-    return unheard.has(key) || (hold != null && hold.status().isOpen());
+    Hold hold = store.find(RequestId.holdKeyOf(redemption));
+    return hold != null && hold.status().isOpen();
   }
 
   public void decide(long ticket, HoldCall call) {
@@ -184,7 +178,7 @@ public final class Holds {
     if (call.site() != site.self) {
       return site.topology.roster().isFenced(call.site()) ? No.HOLD_AT_FENCED : No.UNDECIDED;
     }
-    Hold hold = find(call.hold());
+    Hold hold = store.find(call.hold());
     if (hold == null) {
       return redemptions.ruleOutEarlierAttempts(call.account(), call.hold())
           ? No.NO_SUCH_HOLD

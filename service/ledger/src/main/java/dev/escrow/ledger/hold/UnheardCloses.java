@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The closes that have been {@linkplain Announcements announced}, and have yet to take effect.
- * Their freed rights have left for the steward. Their records, their charges and every answer about
- * them wait until the steward has replied, or is cut off or fenced.
+ * The closes that have been {@linkplain Announcements announced}, and that no caller may see yet.
+ * Their events, and every answer about their holds or their charges, wait until the steward has
+ * replied, or is cut off or fenced.
  */
 public final class UnheardCloses implements Component {
   private static final int MAX_CLOSES = 100_000;
@@ -31,11 +31,15 @@ public final class UnheardCloses implements Component {
 
   private final LedgerContext site;
   private final Announcements<Waiting> byHold;
-  private final Map<Key, Long> freedByAccount = new HashMap<>();
+  private final Map<Key, Long> unitsByAccount = new HashMap<>();
 
   public UnheardCloses(LedgerContext site) {
     this.site = site;
     byHold = new Announcements<>(site);
+  }
+
+  boolean isEmpty() {
+    return byHold.all().isEmpty();
   }
 
   boolean isFull() {
@@ -51,9 +55,9 @@ public final class UnheardCloses implements Component {
     return waiting == null ? null : waiting.close;
   }
 
-  /** The rights that the account's closes have sent to the steward. */
-  long freedUnits(Key account) {
-    return freedByAccount.getOrDefault(account, 0L);
+  /** What these closes' holds had reserved of the account. */
+  long units(Key account) {
+    return unitsByAccount.getOrDefault(account, 0L);
   }
 
   void add(Close close) {
@@ -62,12 +66,12 @@ public final class UnheardCloses implements Component {
 
   private void add(Close close, int steward) {
     byHold.add(close.hold(), steward, new Waiting(close, new LinkedHashMap<>()));
-    addFreed(close.account(), close.freedUnits());
+    addUnits(close.account(), close.units());
   }
 
-  private void addFreed(Key account, long units) {
-    freedByAccount.merge(account, units, Long::sum);
-    freedByAccount.remove(account, 0L);
+  private void addUnits(Key account, long units) {
+    unitsByAccount.merge(account, units, Long::sum);
+    unitsByAccount.remove(account, 0L);
   }
 
   /** Gives the answer now, unless it would show a close that is unheard. */
@@ -82,17 +86,17 @@ public final class UnheardCloses implements Component {
     }
   }
 
-  void onHeard(Key hold, Consumer<Close> apply) {
-    byHold.onHeard(hold, waiting -> finish(waiting, apply));
+  void onHeard(Key hold, Consumer<Close> show) {
+    byHold.onHeard(hold, waiting -> finish(waiting, show));
   }
 
-  void endForMissingStewards(Consumer<Close> apply) {
-    byHold.endForMissingStewards(waiting -> finish(waiting, apply));
+  void endForMissingStewards(Consumer<Close> show) {
+    byHold.endForMissingStewards(waiting -> finish(waiting, show));
   }
 
-  private void finish(Waiting waiting, Consumer<Close> apply) {
-    addFreed(waiting.close.account(), -waiting.close.freedUnits());
-    apply.accept(waiting.close);
+  private void finish(Waiting waiting, Consumer<Close> show) {
+    addUnits(waiting.close.account(), -waiting.close.units());
+    show.accept(waiting.close);
     waiting.byTicket.forEach(site::answer);
   }
 

@@ -91,17 +91,11 @@ public final class Holdings implements Component {
   /** How much of RESERVED the steward has been told that it may count. It is never more. */
   private static final int DECLARED = 14;
 
-  /**
-   * The part of RESERVED that announced captures will charge to own IDs. It is never declared,
-   * since such a charge may be a duplicate.
-   */
-  private static final int CAPTURING = 15;
-
-  private static final int REFUNDED = 16;
-  private static final int WITHDRAWN = 17;
+  private static final int REFUNDED = 15;
+  private static final int WITHDRAWN = 16;
 
   /** The first of the {@link UnsettledColumns}. */
-  private static final int UNSETTLED = 18;
+  private static final int UNSETTLED = 17;
 
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
@@ -265,6 +259,15 @@ public final class Holdings implements Component {
   }
 
   private void charge(Row row, Request.Redeem request) {
+    pay(row, request);
+    if (!request.isHold()) {
+      EventType type = request.withdrawal() ? EventType.WITHDRAWAL : EventType.REDEMPTION;
+      site.feed.add(type, request.id().label(), request.units());
+    }
+  }
+
+  /** The same without an event, which a capture gets only when its close may be shown. */
+  private void pay(Row row, Request.Redeem request) {
     row.add(HELD, -request.units());
     long position = ids.charge(request);
     if (position != Position.START) {
@@ -279,8 +282,6 @@ public final class Holdings implements Component {
         site.feed.learnName(request.account(), request.id().label());
       }
       row.add(SPENT, request.units());
-      EventType type = request.withdrawal() ? EventType.WITHDRAWAL : EventType.REDEMPTION;
-      site.feed.add(type, request.id().label(), request.units());
     }
     if (request.withdrawal()) {
       row.add(WITHDRAWN, request.units());
@@ -290,11 +291,7 @@ public final class Holdings implements Component {
   /** Whether closing a hold of so many units would leave less reserved than the steward counts. */
   public boolean isDeclared(Key account, long units) {
     Row row = table.findOrBlank(account);
-    return declarable(row) - units < row.get(DECLARED);
-  }
-
-  private static long declarable(Row row) {
-    return row.get(RESERVED) - row.get(CAPTURING);
+    return row.get(RESERVED) - units < row.get(DECLARED);
   }
 
   /**
@@ -324,9 +321,7 @@ public final class Holdings implements Component {
   public void closeHold(Key account, long units, Request.@Nullable Redeem capture) {
     Row row = open(account);
     boolean wasDeclared = isDeclared(account, units);
-    long freed = units - (capture == null ? 0 : capture.units());
-    unreserve(account, row, freed);
-    endHold(row, capture);
+    long freed = unreserve(account, row, units, capture);
     if (wasDeclared && !defer(account)) {
       site.noteGivenBack(account, freed);
       report(account, row);
@@ -336,54 +331,37 @@ public final class Holdings implements Component {
     }
   }
 
-  /** The first half of {@link #closeHold}. The units of the capture stay reserved. */
-  public void announceClose(Key account, Key hold, long freed, Request.@Nullable Redeem capture) {
-    Row row = open(account);
-    unreserve(account, row, freed);
-    row.add(CAPTURING, ownIdUnits(capture));
-    row.set(DECLARED, Math.min(row.get(DECLARED), declarable(row)));
-    announce(account, hold, freed);
+  /** The same, but the freed rights are announced under the hold's key. */
+  public void announceClose(Key account, Key hold, long units, Request.@Nullable Redeem capture) {
+    announce(account, hold, unreserve(account, open(account), units, capture));
   }
 
-  /** The second half, once the steward has heard the announcement or is out of reach. */
-  public void finishClose(Key account, Request.@Nullable Redeem capture) {
-    Row row = open(account);
-    row.add(CAPTURING, -ownIdUnits(capture));
-    endHold(row, capture);
-  }
-
-  private static long ownIdUnits(Request.@Nullable Redeem capture) {
-    return capture == null || capture.id().minted() ? 0 : capture.units();
-  }
-
-  private void unreserve(Key account, Row row, long units) {
+  /** Returns the rights that are left over. */
+  private long unreserve(Key account, Row row, long units, Request.@Nullable Redeem capture) {
+    check(row.get(RESERVED) >= units, "a hold frees only what was reserved");
     if (has(row, COUNTED_WITH_HOLDS)) {
       lower(row, COUNTED_WITH_HOLDS);
       site.noteGivenBack(account, row.get(RESERVED)); // This covers the other open holds too.
     }
     row.add(RESERVED, -units);
-    row.add(HELD, units);
-    row.add(SPENT_LATELY, -units);
-  }
-
-  private void endHold(Row row, Request.@Nullable Redeem capture) {
-    if (capture != null) {
-      row.add(RESERVED, -capture.units());
-      row.add(HELD, capture.units());
-      charge(row, capture);
-    }
-    check(declarable(row) >= 0, "a hold frees only what was reserved");
     row.add(OPEN_HOLDS, -1);
-    row.set(DECLARED, Math.min(row.get(DECLARED), declarable(row)));
+    row.add(HELD, units);
+    row.set(DECLARED, Math.min(row.get(DECLARED), row.get(RESERVED)));
+    if (capture != null) {
+      pay(row, capture);
+    }
+    long freed = units - (capture == null ? 0 : capture.units());
+    row.add(SPENT_LATELY, -freed);
     raise(row, UNREPORTED);
     site.leaveTrace();
     sweep.schedule();
+    return freed;
   }
 
   /** Lets the steward count what is reserved here, from the next report on. */
   private static void declare(Row row) {
-    if (row.get(DECLARED) < declarable(row)) {
-      row.set(DECLARED, declarable(row));
+    if (row.get(DECLARED) < row.get(RESERVED)) {
+      row.set(DECLARED, row.get(RESERVED));
       raise(row, UNREPORTED);
     }
   }

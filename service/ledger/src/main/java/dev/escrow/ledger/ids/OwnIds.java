@@ -120,8 +120,7 @@ public final class OwnIds {
   }
 
   /**
-   * Stores and lists this site's charge of an ID that does not replay, and returns its position. It
-   * reads nothing, since an announced capture is charged in an entry that has looked up no ID.
+   * Stores and lists this site's charge of an ID that does not replay, and returns its position.
    */
   long charge(Request.Redeem request) {
     long position = site.chargeStreams.append(request);

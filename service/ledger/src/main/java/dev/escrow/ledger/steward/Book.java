@@ -3,6 +3,7 @@ package dev.escrow.ledger.steward;
 import static dev.escrow.base.Invariants.check;
 
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Message.Report;
@@ -69,7 +70,11 @@ public final class Book {
 
   // The columns of the rare figures, which are repeated likewise.
   private static final int GRANTED = 0;
-  private static final int RARE_COLUMNS_PER_SITE = 1;
+
+  /** See {@link #noteReplayed}. */
+  private static final int REPLAYED_POSITION = 1;
+
+  private static final int RARE_COLUMNS_PER_SITE = 2;
 
   public final Key account;
   public final Table.Row row;
@@ -311,7 +316,20 @@ public final class Book {
    * steward.
    */
   public long declared(int holder) {
-    return get(DECLARED, holder);
+    long units = get(DECLARED, holder);
+    return units > 0 && getRare(REPLAYED_POSITION, holder) > position(holder) ? 0 : units;
+  }
+
+  /**
+   * A caller is being shown this charge, which may be a capture whose stream has overtaken its
+   * report. So its payer's holds do not count until its totals include it.
+   */
+  void noteReplayed(ChargeRecord charge) {
+    int payer = charge.payer();
+    if (charge.position() > Math.max(position(payer), getRare(REPLAYED_POSITION, payer))
+        && charge.kind() != ChargeRecord.Kind.IMPORTED) {
+      setRare(REPLAYED_POSITION, payer, charge.position());
+    }
   }
 
   long declaredAt(int holders) {

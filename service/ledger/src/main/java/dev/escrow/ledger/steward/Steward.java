@@ -122,7 +122,10 @@ public final class Steward implements Component {
   }
 
   public void onAskMatch(AskMatch match) {
+    Book book = books.read(match.charge().account());
+    book.noteReplayed(match.charge());
     claims.match(match, this::noteChange);
+    claims.barrierWaits.askForDeclarations(book);
   }
 
   /** News of a claim that has been closed is ignored. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a refund gives back, wherever and however often it is sent. */
 class RefundsTest {
@@ -215,5 +216,40 @@ class RefundsTest {
     assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
         .containsExactly(new Loss("acme", 40, 0));
     assertBooks(balance(), 50, 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No member records what a lost payer has yet to refund",
+      withExceptions = AssertionError.class)
+  void aRefundThatIsDueAtAFencedSiteGoesIntoItsWriteOff() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    sites.isolate(EAST);
+    refund(WEST, JOB, 4);
+
+    fenceEast();
+
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", 44, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A recount takes a duplicate off without knowing of its refund",
+      withExceptions = AssertionError.class)
+  void aRefundedDuplicateOfAFencedSiteIsWrittenOffLessItsRefund() {
+    sites.stoppedIndexes = ~0;
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    sites.elapse(1_000);
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    refund(WEST, JOB, 4);
+    sites.stoppedIndexes = 0;
+    sites.deliverCharges(EAST, STEWARD, 1);
+
+    fenceEast();
+
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", 46, 0));
   }
 }

@@ -81,17 +81,30 @@ class ClosesAndRefusalsTest {
   }
 
   @Test
-  void aCaptureEntersTheChargeStreamOnlyOnceTheStewardHasHeardOfIt() {
-    askBesideAHold(Sites.own("job"));
-    long end = sites.ledger(EAST).indexInput().ownStreams().end(0);
+  void aCaptureEntersTheFeedOnlyOnceTheStewardHasHeardOfIt() {
+    askBesideAHold(minted);
+    long seq = sites.ledger(EAST).site.feed.lastSeq();
 
-    Pending capture = captureOneUnit(Sites.own("job"));
+    captureOneUnit(minted);
     sites.reload(EAST);
-    assertThat(sites.ledger(EAST).indexInput().ownStreams().end(0)).isEqualTo(end);
+    assertThat(sites.ledger(EAST).site.feed.lastSeq()).isEqualTo(seq);
     sites.runUntilQuiet();
 
-    assertThat(capture.isYes()).isTrue();
-    assertThat(sites.ledger(EAST).indexInput().ownStreams().end(0)).isEqualTo(end + 1);
+    assertThat(sites.ledger(EAST).site.feed.lastSeq()).isEqualTo(seq + 1);
+  }
+
+  @Test
+  void aRefusalCountsNoHoldWhoseCaptureTheStewardsIndexHasReplayed() {
+    Pending request = askBesideAHold(Sites.own("job"));
+    captureOneUnit(Sites.own("job"));
+    sites.deliverCharges(EAST, STEWARD, 1);
+
+    assertThat(sites.send(STEWARD, new Redeem(ACME, Sites.own("job"), 1)).answer)
+        .isEqualTo(new Answer.Yes(1, EAST, true));
+    spendAtWestAndPassTheBarrier();
+    sites.runUntilQuiet();
+
+    assertThat(request.answer).isInstanceOf(Answer.Yes.class);
   }
 
   @ParameterizedTest

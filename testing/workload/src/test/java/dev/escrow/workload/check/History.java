@@ -69,6 +69,16 @@ final class History {
     return new Id(site, Call.hold("acme", "held", units, seconds));
   }
 
+  Id call(Call call) {
+    return new Id(Request.OWN_ID, call);
+  }
+
+  void audit(Reply.Balance balance) {
+    Try read = call(Call.balance("acme")).at(EAST, 60_000);
+    read.ends(5, balance);
+    events.add(new Event(60_005, () -> checker.settled(read.attempt)));
+  }
+
   Id buy(long units) {
     return new Id(Request.OWN_ID, Call.purchase("acme", "order", units));
   }
