@@ -86,7 +86,8 @@ public final class EscrowClient implements AutoCloseable {
     thread = new ClientThread("escrow-client-" + site);
     Map<String, Retrier> retriers = new LinkedHashMap<>();
     settings.sites.forEach((name, nodes) -> retriers.put(name, connect(name, nodes, settings)));
-    router = new SiteRouter(retriers, thread, nanosOf(settings.failoverAfter));
+    router =
+        new SiteRouter(retriers, thread, nanosOf(settings.failoverAfter), settings.maxUnfinished);
     home = sites.get(0);
     inbox = new Inbox(thread, settings.maxUnfinished, home.dispatcher::batchGapNanos);
     feed = new FeedCalls(home.connector, home.addresses, idRandom.nextInt(nodeCount));
@@ -521,7 +522,10 @@ public final class EscrowClient implements AutoCloseable {
       return this;
     }
 
-    /** Beyond this many open calls, new ones are {@code overloaded}. 100,000 by default. */
+    /**
+     * Beyond this many open calls, new ones are {@code overloaded}. So are those of an account
+     * whose retries take more room than is left. 100,000 by default.
+     */
     public Builder maxOpenCalls(int calls) {
       this.maxUnfinished = calls;
       return this;

@@ -7,6 +7,8 @@ import dev.escrow.api.Code;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -59,6 +61,10 @@ public final class Retrier {
   private final SharedTimers sharedTimers;
   private final RandomGenerator random;
   private final RetryBudget budget;
+
+  /** How many open calls of each account have had an attempt that decided nothing. */
+  private final Map<String, Integer> failingByAccount = new HashMap<>();
+
   private long nextNumber;
   private int openCalls;
   private boolean closed;
@@ -79,7 +85,7 @@ public final class Retrier {
   public void call(Call call, long deadlineNanos, Consumer<Reply> done) {
     openCalls++;
     budget.callBegan();
-    new Effort(call, deadlineNanos, done.andThen(reply -> callEnded())).attempt();
+    new Effort(call, deadlineNanos, done).attempt();
   }
 
   /**
@@ -93,6 +99,14 @@ public final class Retrier {
     closed = true;
     finishClosingIfIdle();
     budget.dismissAll();
+  }
+
+  int openCalls() {
+    return openCalls;
+  }
+
+  int failingCalls(String account) {
+    return failingByAccount.isEmpty() ? 0 : failingByAccount.getOrDefault(account, 0);
   }
 
   private void callEnded() {
@@ -151,6 +165,7 @@ public final class Retrier {
     private boolean toldUnavailable;
     private OptionalInt undecidedAt = OptionalInt.empty();
     private int retries;
+    private boolean failing;
     private boolean watching;
     private String detail = "";
 
@@ -188,7 +203,16 @@ public final class Retrier {
 
     private void decided(Reply reply) {
       budget.decidedAfter(retries);
+      end(reply);
+    }
+
+    private void end(Reply reply) {
+      if (failing) {
+        failingByAccount.computeIfPresent(
+            call.account(), (account, count) -> count == 1 ? null : count - 1);
+      }
       done.accept(reply);
+      callEnded();
     }
 
     /** A door that turns a retry away, as when a token expires, knows of no earlier attempt. */
@@ -236,6 +260,10 @@ public final class Retrier {
     }
 
     private void rest(long delayNanos) {
+      if (!failing) {
+        failing = true;
+        failingByAccount.merge(call.account(), 1, Integer::sum);
+      }
       long leftNanos = deadlineNanos + OpenAttempts.EXPIRY_SLACK_NANOS - timers.nanos();
       sharedTimers.schedule(Math.max(0, Math.min(delayNanos, leftNanos)), this::wake);
     }
@@ -266,10 +294,10 @@ public final class Retrier {
 
     private void retryOrEnd() {
       if (closed) {
-        done.accept(new Reply.Problem(Code.UNAVAILABLE, "the client was closed"));
+        end(new Reply.Problem(Code.UNAVAILABLE, "the client was closed"));
       } else if (deadlineNanos - timers.nanos() <= 0) {
         Code code = turnedAway && !mayHaveCounted ? Code.OVERLOADED : Code.UNAVAILABLE;
-        done.accept(new Reply.Problem(code, detail));
+        end(new Reply.Problem(code, detail));
       } else {
         retries++;
         undecidedAt.ifPresent(dispatcher::avoid);

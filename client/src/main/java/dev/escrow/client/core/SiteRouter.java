@@ -12,13 +12,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the sites that a call goes to. A call that only one site can decide goes there. Any other
  * starts at the home site, and moves on to the next, with the same ID, while it gets no decision.
+ *
+ * <p>Calls that keep failing stay open until their deadlines, and could take all of a client's
+ * room. So an account's new calls are turned away while its failing ones take more room than is
+ * left.
  */
 public final class SiteRouter {
+  /** An account with no more failing calls than this is never turned away for them. */
+  private static final int FEW_FAILING = 16;
+
+  private static final Reply TOO_MANY_FAILING =
+      new Reply.Problem(Code.OVERLOADED, "this client is retrying too many calls of this account");
+
   private final Map<String, Retrier> byName;
   private final List<Retrier> inOrder;
   private final String homeName;
   private final Timers timers;
   private final long turnNanos;
+  private final int maxOpenCalls;
   private boolean closed;
   private int closedSites;
 
@@ -26,18 +37,21 @@ public final class SiteRouter {
    * @param sites in order, from the home site
    * @param turnNanos how long each site gets
    */
-  public SiteRouter(Map<String, Retrier> sites, Timers timers, long turnNanos) {
+  public SiteRouter(Map<String, Retrier> sites, Timers timers, long turnNanos, int maxOpenCalls) {
     byName = Map.copyOf(sites);
     inOrder = List.copyOf(sites.values());
     homeName = sites.keySet().iterator().next();
     this.timers = timers;
     this.turnNanos = turnNanos;
+    this.maxOpenCalls = maxOpenCalls;
   }
 
   /** Gives {@code done} one reply, as {@link Retrier#call} does. */
   public void call(Call call, long deadlineNanos, Consumer<Reply> done) {
     String decider = inOrder.size() == 1 ? homeName : onlyDecider(call);
-    if (decider == null) {
+    if (isOverItsShare(call.account())) {
+      done.accept(TOO_MANY_FAILING);
+    } else if (decider == null) {
       takeTurn(0, call, deadlineNanos, done);
     } else {
       byName.getOrDefault(decider, inOrder.get(0)).call(call, deadlineNanos, done);
@@ -55,6 +69,16 @@ public final class SiteRouter {
             }
           });
     }
+  }
+
+  private boolean isOverItsShare(String account) {
+    int failing = 0;
+    int room = maxOpenCalls;
+    for (Retrier site : inOrder) {
+      failing += site.failingCalls(account);
+      room -= site.openCalls();
+    }
+    return failing > Math.max(FEW_FAILING, room);
   }
 
   private @Nullable String onlyDecider(Call call) {

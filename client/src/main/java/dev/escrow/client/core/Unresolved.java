@@ -3,50 +3,60 @@ package dev.escrow.client.core;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the writes whose attempts lately ended without a verdict, so that their retries are
- * known whoever makes them. It keeps only a hash of each, and a newer one may take its place. A
- * fresh call that was taken for a retry would wait behind the backlog, so the hash is a long one.
+ * known whoever makes them. It keeps only a 64-bit hash of each, in two generations.
+ *
+ * <p>It grows with the backlog. A forgotten retry competes with fresh calls, and those that it
+ * displaces join the backlog, so an overload would outlast its cause.
  */
 final class Unresolved {
-  private static final int SLOT_BITS = 18;
-  private static final long KEPT_NANOS = SECONDS.toNanos(10);
+  private static final long GENERATION_NANOS = SECONDS.toNanos(10);
 
-  /** Null while all is well, so that calls then cost nothing here. */
-  private long @Nullable [] hashes;
+  /** A generation of so many takes 32 MB. */
+  private static final int GENERATION_HASHES = 1 << 21;
 
-  private long addedNanos;
+  private Hashes young = new Hashes();
+  private Hashes old = new Hashes();
+  private long turnedNanos;
 
   void add(Call call, long nowNanos) {
     if (call.writes()) {
-      if (hashes == null) {
-        hashes = new long[1 << SLOT_BITS];
+      if (isEmpty() || young.size == GENERATION_HASHES) {
+        turn(nowNanos);
       }
-      long hash = hashOf(call);
-      hashes[slotOf(hash)] = hash;
-      addedNanos = nowNanos;
+      young.add(hashOf(call));
     }
   }
 
   boolean contains(Call call) {
-    if (hashes == null || !call.writes()) {
+    if (isEmpty() || !call.writes()) {
       return false;
     }
     long hash = hashOf(call);
-    return hashes[slotOf(hash)] == hash;
+    return young.contains(hash) || old.contains(hash);
   }
 
   void forgetOld(long nowNanos) {
-    if (nowNanos - addedNanos > KEPT_NANOS) {
-      hashes = null;
+    if (!isEmpty() && nowNanos - turnedNanos > GENERATION_NANOS) {
+      turn(nowNanos);
     }
+  }
+
+  private boolean isEmpty() {
+    return young.size + old.size == 0;
+  }
+
+  private void turn(long nowNanos) {
+    old = young;
+    young = new Hashes();
+    turnedNanos = nowNanos;
   }
 
   private static long hashOf(Call call) {
     // A capture or a refund is no retry of the call whose ID it has.
-    return mix(mix(call.kind().name().hashCode(), call.account()), call.id());
+    return mix(mix(call.kind().name().hashCode(), call.account()), call.id()) | 1;
   }
 
   /** Multiplying by the golden ratio spreads similar IDs over the high bits (Fibonacci hashing). */
@@ -58,7 +68,38 @@ final class Unresolved {
     return hash;
   }
 
-  private static int slotOf(long hash) {
-    return (int) (hash >>> (Long.SIZE - SLOT_BITS));
+  /** A set of hashes other than zero, with linear probing. It is at most half full. */
+  private static final class Hashes {
+    private long[] slots = new long[2];
+    int size;
+
+    boolean contains(long hash) {
+      return slots[slotOf(hash)] == hash;
+    }
+
+    void add(long hash) {
+      int slot = slotOf(hash);
+      size += slots[slot] == 0 ? 1 : 0;
+      slots[slot] = hash;
+      if (2 * size > slots.length) {
+        long[] smaller = slots;
+        slots = new long[2 * smaller.length];
+        for (long each : smaller) {
+          if (each != 0) {
+            slots[slotOf(each)] = each;
+          }
+        }
+      }
+    }
+
+    /** Where the hash is, or where it would go. */
+    private int slotOf(long hash) {
+      int mask = slots.length - 1;
+      int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask));
+      while (slots[slot] != 0 && slots[slot] != hash) {
+        slot = (slot + 1) & mask;
+      }
+      return slot;
+    }
   }
 }

@@ -23,6 +23,13 @@ class UnresolvedTest {
   }
 
   @Test
+  void knowsEveryRetryOfABacklogOfAMillion() {
+    IntStream.range(0, 1_000_000).forEach(job -> unresolved.add(redemption(job), 0));
+
+    assertThat(known(0, 1_000_000)).isEqualTo(1_000_000);
+  }
+
+  @Test
   void takesNoFreshCallForARetry() {
     var random = new SplittableRandom(1);
     Supplier<Call> next = () -> Call.redeem("acme", Long.toHexString(random.nextLong()), 1);
@@ -32,12 +39,12 @@ class UnresolvedTest {
   }
 
   @Test
-  void forgetsAllOnceNoAttemptHasFailedForAWhile() {
+  void forgetsAWriteAfterTwoGenerations() {
     unresolved.add(redemption(0), 0);
-    unresolved.forgetOld(SECONDS.toNanos(9));
+    unresolved.forgetOld(SECONDS.toNanos(11));
     assertThat(known(0, 1)).isOne();
 
-    unresolved.forgetOld(SECONDS.toNanos(11));
+    unresolved.forgetOld(SECONDS.toNanos(22));
     assertThat(known(0, 1)).isZero();
   }
 

@@ -86,6 +86,9 @@ final class ClientStream implements Connector.Connection {
     private final OpenQuestions questions = new OpenQuestions();
     private List<Tagged> replies = new ArrayList<>();
 
+    /** How long the last batch waited to be read, which a real door also tells its client. */
+    private long waitedNanos;
+
     /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
     @SuppressWarnings("UnusedVariable")
     private int touched;
@@ -95,6 +98,7 @@ final class ClientStream implements Connector.Connection {
     }
 
     void admit(long sentNanos, List<TimedCall> calls) {
+      waitedNanos = Math.max(0, running.loop().nanos() - sentNanos - 2 * oneWayNanos);
       if (calls.isEmpty()) flush();
       // A real door has just read its calls. These have left the cache, and return faster together.
       for (TimedCall timed : calls) {
@@ -138,7 +142,7 @@ final class ClientStream implements Connector.Connection {
               running.node().batchGapNanos(),
               running.node().serving(),
               running.loop().nanos(),
-              running.node().behind(),
+              running.node().behind().plus(waitedNanos),
               running.node().addedDelayNanos());
       List<Tagged> batch = replies;
       replies = new ArrayList<>();
