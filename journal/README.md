@@ -38,7 +38,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Refusing the loser of a race](racers.md) | Partly superseded by [cumulative-totals](cumulative-totals.md) and [read-barriers](read-barriers.md) |
 | [A grant is a plain transfer, but an ID should rarely get two](duplicate-grants.md) | Stands |
 | [A request for too much leaves the rights where they are](oversized-requests.md) | Stands |
-| [Where rights wait](placement.md) | Stands |
+| [Where rights wait](placement.md) | Partly superseded by [spreading-purchases](spreading-purchases.md) |
+| [When a purchase is spread](spreading-purchases.md) | Stands |
 | [Which calls wait on the WAN](waits-on-the-wan.md) | Stands |
 | [Where the opening's time goes](opening-accounts.md) | Stands |
 | [An exact balance while duplicates come and go](balances-amid-voids.md) | Stands |
@@ -232,6 +233,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [The first redemptions](first-redemptions.md) | Stands |
 | [What an entry and a call still cost](cost-of-an-entry.md) | Stands |
 | [Overload: the sender holds the excess](overload.md) | Stands |
+| [An overload ends when its cause does](ending-an-overload.md) | Stands |
 | [Fresh calls go first](fresh-calls-first.md) | Stands |
 | [Room for bursts](room-for-bursts.md) | Partly superseded by [pacing-a-site](pacing-a-site.md) |
 | [Recovering on one core](one-core.md) | Stands |

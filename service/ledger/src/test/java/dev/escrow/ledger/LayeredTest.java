@@ -55,10 +55,37 @@ class LayeredTest {
 
   @Test
   void aLargePurchaseIsSpreadEvenlyWhereverItWasMade() {
+    pass(1); // A book takes the time 0 for no purchase.
     sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("m", WEST), 400_000, WEST));
     pass(1_000);
     IntStream.range(0, SITES).forEach(site -> assertThat(held(site)).isBetween(99_000L, 101_000L));
     assertThat(sites.ledger(STEWARD).wantsTicks()).isFalse();
+  }
+
+  @Test
+  void aPurchaseIsSpreadAsSoonAsItsWitnessesHaveIt() {
+    sites.send(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 400_000, STEWARD));
+    assertThat(held(STEWARD)).isEqualTo(400_000);
+
+    sites.runUntilQuiet();
+    assertThat(held(WEST)).isBetween(99_000L, 101_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdleAccountsPurchaseIsSpreadAfterTheHealToASiteThatMissedIt(boolean isTopUp) {
+    if (isTopUp) {
+      buy(EAST, 1_000);
+    }
+    sites.isolate(WEST);
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("missed"), 400_000, EAST));
+    pass(60_000);
+    assertThat(held(WEST)).isLessThan(1_000);
+
+    sites.reload(STEWARD);
+    sites.heal();
+    pass(100);
+    assertThat(held(WEST)).isBetween(99_000L, 101_000L);
   }
 
   @Test

@@ -1,9 +1,14 @@
 package dev.escrow.simulator;
 
+import static dev.escrow.ledger.model.Topology.DEFAULT_RETENTION_SECONDS;
+import static dev.escrow.node.Node.Settings.DEFAULT;
 import static dev.escrow.simulator.Story.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.ledger.steward.Book;
+import dev.escrow.ledger.steward.Placement;
+import dev.escrow.node.Node;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
@@ -87,13 +92,46 @@ class FoundByTheCheckTest {
   @Test
   void theLoserOfARaceHearsInTimeFromAnyDistance() {
     for (String loser : List.of("ord", "fra", "jnb")) {
-      var story = new Story(3, "iad", "sin", loser);
-      story.buy("iad", story.ownId(), 100).answer();
-      Asked winner = story.redeem("sin", story.ownId(), 100);
-      story.pass(130);
-      story.redeem(loser, story.ownId(), 100).gets("insufficient", 400);
-      winner.gets("yes", 300);
+      var settings = new Node.Settings(new NoLoans(), DEFAULT.log(), DEFAULT.store());
+      var pooled = new Story(_ -> {}, settings, DEFAULT_RETENTION_SECONDS, 3, "iad", "sin", loser);
+      winnerOfARaceForAPurchase(pooled, loser).gets("yes", 300);
     }
+  }
+
+  @Test
+  void bothRacersHearInTimeThoughThePurchaseIsJustBeingSpread() {
+    for (String loser : List.of("ord", "fra", "jnb")) {
+      winnerOfARaceForAPurchase(new Story(3, "iad", "sin", loser), loser).gets("yes", 500);
+    }
+  }
+
+  private static Asked winnerOfARaceForAPurchase(Story story, String loser) {
+    story.buy("iad", story.ownId(), 100).answer();
+    Asked winner = story.redeem("sin", story.ownId(), 100);
+    story.pass(130);
+    story.redeem(loser, story.ownId(), 100).gets("insufficient", 400);
+    return winner;
+  }
+
+  /** Leaves all rights in the pool. */
+  private static final class NoLoans implements Placement {
+    @Override
+    public int notes(int sites) {
+      return 0;
+    }
+
+    @Override
+    public boolean worthReporting(long held, long spent, long requests) {
+      return true;
+    }
+
+    @Override
+    public long gift(long held, long wanted) {
+      return wanted;
+    }
+
+    @Override
+    public void place(Book book) {}
   }
 
   @Test

@@ -21,8 +21,8 @@ final class Shares {
   private static final double REFILL_SECONDS = 3;
   private static final double JUMP_SECONDS = 1;
 
-  /** A cut of two hours, and half as much again for demand that was judged too low. */
-  private static final double CUT_SECONDS = 3 * 3600;
+  /** Four times a cut of two hours, since a few minutes' requests often understate a habit. */
+  private static final double CUT_SECONDS = 8 * 3600;
 
   /** A site is refilled once it is down to this much of what its pace calls for. */
   private static final double LOW_WATER = 0.7;

@@ -472,6 +472,7 @@ public final class Purchases implements Component {
 
   private void acknowledge(Unheard purchase) {
     unheard.remove(purchase.sale.id());
+    books.onWitnessed(purchase.sale.account());
     releaseForwarders(purchase);
     urgentCount -= purchase.urgent ? 1 : 0;
     if (purchase.steward != Topology.NOBODY) {

@@ -109,7 +109,7 @@ public final class Book {
     return (int) row.get(BUYER);
   }
 
-  /** Until this time, the latest purchase may well be claimed whole by whoever made it. */
+  /** From this time on the latest purchase may be spread: see {@link Settling}. */
   public long settlesMillis() {
     return row.get(SETTLES_MILLIS);
   }

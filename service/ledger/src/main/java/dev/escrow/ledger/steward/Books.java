@@ -94,6 +94,9 @@ public final class Books implements Component {
     book.setTransfers(from, report);
     if (report.bought()) {
       notePurchase(book, from);
+      if (from != site.self) {
+        settling.onWitnessed(book.account); // This steward is the seller's witness.
+      }
     }
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), spent);
@@ -118,6 +121,30 @@ public final class Books implements Component {
       book.row.set(Book.SETTLES_MILLIS, site.nowMillis + Settling.MILLIS);
       settling.add(book.account, book.settlesMillis());
     }
+  }
+
+  /** A sale by this site has reached its witnesses, so its units may be spread. */
+  public void onWitnessed(Key account) {
+    if (site.topology.stewardOf(account) == site.self) {
+      settling.onWitnessed(account);
+    }
+  }
+
+  /** These sites are back in reach, and get their shares of the purchases that they missed. */
+  void onReturned(int sites) {
+    settling.onReturned(sites);
+  }
+
+  /** Lets placement spread some purchases in this entry. */
+  private void settle() {
+    settling.take(
+        site.nowMillis,
+        site.congestion,
+        site.others() & ~site.upSites(),
+        account -> {
+          open(account).row.set(Book.SETTLES_MILLIS, site.nowMillis);
+          changed.add(account);
+        });
   }
 
   public void onVoided(int payer, Message.Voided reply) {
@@ -164,7 +191,7 @@ public final class Books implements Component {
   public void advance() {
     notes.advance(site.nowMillis);
     checked.dropNeedlessRows();
-    settling.takeSettled(site.nowMillis, site.congestion, changed::add);
+    settle();
     while (!offered.isEmpty()
         && site.nowMillis - offered.firstEntry().getValue() >= OFFER_LEAD_MILLIS) {
       changed.add(offered.pollFirstEntry().getKey());

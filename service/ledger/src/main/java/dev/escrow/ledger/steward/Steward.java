@@ -170,6 +170,7 @@ public final class Steward implements Component {
    */
   public void viewChanged(int returned) {
     refusals.catchUpWith(returned);
+    books.onReturned(returned);
     reviewAllBut(_ -> false);
   }
 
