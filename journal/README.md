@@ -184,6 +184,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Entry | Status |
 |---|---|
 | [Slicing the request IDs over a site's nodes](sliced-ids.md) | Stands |
+| [Screening a backlog by sorted merges, at a pace](screening-backlogs.md) | Stands |
 | [Storing a day of request IDs](a-day-of-ids.md) | Stands for small sites; [sliced-ids](sliced-ids.md) extends it |
 | [The duplicate index's files](duplicate-index-files.md) | Stands |
 | [Checkpoints, spools and damage in the store](store-checkpoints.md) | Stands; [incremental-checkpoints](incremental-checkpoints.md) extends it |

@@ -44,7 +44,8 @@ final class SizeCommand implements Runnable {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "The site's nodes. From 9 on, they divide the IDs' filters among them.")
+      description =
+          "The site's nodes. From 9 on, they divide the IDs' filters and the duplicate index among them.")
   int nodes = 3;
 
   @Option(
@@ -105,10 +106,11 @@ final class SizeCommand implements Runnable {
     text.append(
         "Add %,d GB if they are callers' own IDs, or a share of that if only some are.%n%n"
             .formatted(Math.ceilDiv(listBytes, 1_000_000_000)));
-    long indexBytes = Sizing.indexDiskBytes(averaged(stewarded + copied), ownKeptSeconds());
+    long indexBytes =
+        Sizing.indexDiskBytes(averaged(stewarded + copied) / slices(), ownKeptSeconds());
     if (indexBytes > 0) {
       text.append(
-          "Add %,d GB for the duplicate indexes, on any node that may hold them all.%n%n"
+          "Add %,d GB for the duplicate indexes, on every node, since any may be chosen.%n%n"
               .formatted(Math.ceilDiv(indexBytes, 1_000_000_000)));
     }
     if (slices() > 1) {
@@ -152,9 +154,9 @@ final class SizeCommand implements Runnable {
 
   private Machine machine(Sizing sizing, int memoryGib) {
     long heapBytes = (long) (HEAP_SHARE * ((long) memoryGib << 30));
-    long records = (long) (averaged(stewarded) * ownKeptSeconds());
+    long records = (long) (averaged(stewarded) / slices() * ownKeptSeconds());
     Sizing.Reads each = sizing.reads(Store.Settings.filterBytesIn(heapBytes), slices(), records);
-    long reads = Math.round(rate / slices() * each.perId() + stewarded * each.perRecord());
+    long reads = Math.round((rate * each.perId() + stewarded * each.perRecord()) / slices());
     return new Machine(memoryGib, each.perId(), reads, reads <= Sizing.MOST_READS_PER_SECOND);
   }
 }

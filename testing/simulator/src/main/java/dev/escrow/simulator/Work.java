@@ -49,6 +49,9 @@ final class Work implements Observer, WorkListener {
   /** Writing and merging one record of a duplicate index. */
   private static final long INDEX_RECORD_NANOS = 2_600;
 
+  /** Merging one such record with the other runs, in place of a lookup. */
+  private static final long SCREENED_RECORD_NANOS = 1_000;
+
   private final Processor processor;
   private final BooleanSupplier leads;
   private final Observer next;
@@ -100,6 +103,11 @@ final class Work implements Observer, WorkListener {
   @Override
   public void indexed(int records) {
     processor.workInBackground(Activity.DUPLICATE_INDEX, times(records, INDEX_RECORD_NANOS));
+  }
+
+  @Override
+  public void screened(int records) {
+    processor.workInBackground(Activity.DUPLICATE_INDEX, times(records, SCREENED_RECORD_NANOS));
   }
 
   @Override

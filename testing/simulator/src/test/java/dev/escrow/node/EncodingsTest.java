@@ -55,7 +55,7 @@ class EncodingsTest {
     "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
     "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, 6f64e44c",
     "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, fab895c",
-    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, a31a8b40",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 855d1988",
     "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",
     "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, Formats.VERSION, 92126a99",
   })

@@ -141,7 +141,8 @@ final class ChargeStream {
         ChargeBlock block =
             left > 0 ? blockIfInMemory(segment.firstBlock + passed / ChargeBlock.CAPACITY) : null;
         if (block == null) {
-          return new StreamBatch(payer, slot, ranges, after, through, records, first, checksum);
+          return new StreamBatch(
+              payer, slot, ranges, after, through, records, first, checksum, chargesAfter(through));
         }
         int index = (int) (passed % ChargeBlock.CAPACITY);
         for (; index < block.size() && left > 0; index++, left--) {
@@ -155,7 +156,24 @@ final class ChargeStream {
       }
     }
     return new StreamBatch(
-        payer, slot, ranges, after, Math.max(through, end(generation)), records, first, checksum);
+        payer,
+        slot,
+        ranges,
+        after,
+        Math.max(through, end(generation)),
+        records,
+        first,
+        checksum,
+        0);
+  }
+
+  private long chargesAfter(long position) {
+    long charges = 0;
+    for (Segment segment : segments) {
+      charges +=
+          Math.clamp(segment.lastPosition - position, 0, Position.sequence(segment.lastPosition));
+    }
+    return charges;
   }
 
   /** See {@link ChargeSource#checksumAt}. */

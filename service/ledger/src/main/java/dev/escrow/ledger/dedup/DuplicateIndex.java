@@ -6,6 +6,7 @@ import dev.escrow.ledger.dedup.IndexStorage.Eviction;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Roster;
+import dev.escrow.ledger.model.Topology;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class DuplicateIndex {
   private static final int OWN_RECORDS_PER_STEP = 4096;
 
+  /** Records that so many others follow are compared by a scan, and not looked up one by one. */
+  public static final long LONG_BACKLOG = 1 << 18;
+
   /**
    * How far the storage had got with ranges that it has since left. Their records are still there.
    */
@@ -33,6 +37,7 @@ public final class DuplicateIndex {
   private final int slot;
   private final IndexStorage storage;
   private final Runnable wake;
+  private final long[] backlogs = new long[Topology.MAX_SITES];
   private IndexInput input;
   private Recovery recovery;
   private @Nullable Matcher matcher;
@@ -41,6 +46,7 @@ public final class DuplicateIndex {
   private @Nullable Progress earlier;
   private boolean hasOverflowed;
   private int rewinds;
+  private long stored;
 
   /**
    * @param wake asks the host to call {@link #advance} and {@link #report} soon. It may be run
@@ -103,6 +109,11 @@ public final class DuplicateIndex {
 
   /** Catches up with the node's ledger, own stream included, and does a bounded step of work. */
   public void advance(IndexInput latest) {
+    advance(latest, /* readsOwnStream= */ true);
+  }
+
+  /** The same, for a host that spaces out the steps through a backlog of its own site's. */
+  public void advance(IndexInput latest, boolean readsOwnStream) {
     follow(latest);
     if (input.topology().stewardOfSlot(slot) != input.self()) {
       setMatcher(null);
@@ -113,7 +124,7 @@ public final class DuplicateIndex {
       matcher.advance(input);
     }
     followRoom();
-    if (lacksOwnRecords()) {
+    if (readsOwnStream && lacksOwnRecords()) {
       // Without room, the cursor still follows the generations, or no record would ever expire.
       int most = takesRecords() ? OWN_RECORDS_PER_STEP : 0;
       StreamBatch own = input.ownStreams().read(slot, ranges(), cursor(input.self()), most);
@@ -130,6 +141,7 @@ public final class DuplicateIndex {
     if (matcher == null || !storage.isFull()) {
       endOverflow();
     } else if (overflow == null) {
+      matcher.endBacklogs(~0);
       overflow = new Overflow(matcher, storage);
       hasOverflowed = true;
     }
@@ -278,16 +290,52 @@ public final class DuplicateIndex {
     if (hasOverflowed && batch.after() > cursor(payer)) {
       return false; // It was on its way when a pass ended, and would take the backlog's room.
     }
-    long stored = held(payer).position();
+    long held = held(payer).position();
     if (overflow == null) {
-      store(batch.recordsAfter(stored));
+      store(batch, held);
     } else {
       overflow.take(batch);
     }
-    if (batch.after() <= stored && (overflow == null || batch.records().isEmpty())) {
+    if (batch.after() <= held && (overflow == null || batch.records().isEmpty())) {
       storage.advance(payer, batch.end());
     }
     return true;
+  }
+
+  private void store(StreamBatch batch, long held) {
+    List<ChargeRecord> records = batch.recordsAfter(held);
+    boolean continues = batch.after() <= held && held < batch.through();
+    stored += records.size();
+    if (continues) {
+      backlogs[batch.payer()] = batch.backlog();
+    }
+    if (matcher == null || !continues) {
+      store(records);
+    } else if (batch.backlog() >= LONG_BACKLOG) {
+      matcher.compareLater(batch.payer(), records);
+      storage.add(records);
+    } else {
+      matcher.endBacklogs(1 << batch.payer());
+      store(records);
+    }
+  }
+
+  /** How many records followed the last batch that it stored of the payer's stream. */
+  public long backlog(int payer) {
+    return backlogs[payer];
+  }
+
+  /** How many records it has stored from batches. */
+  public long stored() {
+    return stored;
+  }
+
+  /** Compares what it has of the payer's backlog, of which no more is coming for now. */
+  public void endBacklog(int payer) {
+    backlogs[payer] = 0;
+    if (matcher != null) {
+      matcher.endBacklogs(1 << payer);
+    }
   }
 
   private void store(List<ChargeRecord> records) {

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The part of a steward's {@link DuplicateIndex} that compares. All of its state is in memory.
  *
  * <p>Each record and each ask is looked up once, as it arrives, so a pair is found by the second of
- * the two. Records that were stored before the matcher was made are compared by one scan. Lookups
- * finish in any order, so the watermarks are those from before the oldest that is unfinished.
+ * the two. Records that were stored before the matcher was made, and those of long backlogs, are
+ * left to its {@link Screening}. Lookups finish in any order, so the watermarks are those from
+ * before the oldest that is unfinished.
  */
 final class Matcher {
   /** Bounds the memory that a slow disk can tie up. */
@@ -41,12 +42,10 @@ final class Matcher {
   private final WatchedAsks asks;
   private final Set<Match> matches = new LinkedHashSet<>();
   private final SequencedMap<Long, Watermarks> marksBeforeLookup = new LinkedHashMap<>();
-  private final Positions scanFloors;
+  private final Screening screening;
   private IndexInput input;
   private long lookups;
   private int idsInLookups;
-  private long scanPoint;
-  private boolean awaitsPage;
 
   Matcher(
       int slot,
@@ -61,7 +60,7 @@ final class Matcher {
     this.wake = wake;
     ranges = storage.ranges();
     asks = new WatchedAsks(slot, ranges);
-    scanFloors = scanFloors(slot, input);
+    screening = new Screening(storage, scanFloors(slot, input), this::takeRepeated);
   }
 
   /**
@@ -89,11 +88,7 @@ final class Matcher {
   }
 
   boolean isBusy() {
-    return isScanning() || !marksBeforeLookup.isEmpty();
-  }
-
-  private boolean isScanning() {
-    return scanPoint < IndexStorage.SCAN_END;
+    return !screening.isDone() || !marksBeforeLookup.isEmpty();
   }
 
   void advance(IndexInput latest) {
@@ -101,9 +96,9 @@ final class Matcher {
     if (!matches.isEmpty()) {
       input.lastLoggedMatches().forEach(matches::remove);
     }
-    if (isScanning() && !awaitsPage && hasRoom()) {
-      awaitsPage = true;
-      storage.scanRepeated(scanFloors, scanPoint, this::takePage);
+    screening.stopAwaiting(input.topology().roster().fenced());
+    if (hasRoom()) {
+      screening.advance();
     }
     if (input.lastAsk(slot) > asks.last() && idsInLookups < 2 * MAX_IDS_IN_LOOKUPS) {
       Watermarks before = arrived();
@@ -111,11 +106,20 @@ final class Matcher {
     }
   }
 
-  private void takePage(IndexStorage.Page page) {
-    pairUp(page.records(), this::keep);
-    scanPoint = page.next();
-    awaitsPage = false;
+  private void takeRepeated(List<ChargeRecord> records) {
+    pairUp(records, this::keep);
     wake.run();
+  }
+
+  /** Leaves a part of the payer's backlog, which is about to be stored, to a later scan. */
+  void compareLater(int payer, List<ChargeRecord> records) {
+    records.forEach(asks::compare);
+    screening.add(payer);
+  }
+
+  /** Lets that scan begin without more of these payers' records. */
+  void endBacklogs(int payers) {
+    screening.stopAwaiting(payers);
   }
 
   /** Compares records that are about to be stored. */
@@ -195,9 +199,9 @@ final class Matcher {
     return lookups;
   }
 
-  /** Whether the first so many lookups have finished, and the scan too. */
+  /** Whether the first so many lookups have finished, and the scans too. */
   boolean hasFinished(long count) {
-    return !isScanning()
+    return screening.isDone()
         && (marksBeforeLookup.isEmpty() || marksBeforeLookup.firstEntry().getKey() >= count);
   }
 
@@ -224,9 +228,12 @@ final class Matcher {
     List<Match> needed = neededMatches(MAX_MATCHES + 1);
     List<AskMatch> askMatches = asks.matches(input, MAX_MATCHES + 1);
     Watermarks marks =
-        marksBeforeLookup.isEmpty() ? arrived() : marksBeforeLookup.firstEntry().getValue();
+        screening.limit(
+            marksBeforeLookup.isEmpty() ? arrived() : marksBeforeLookup.firstEntry().getValue());
     boolean complete =
-        !isScanning() && needed.size() <= MAX_MATCHES && askMatches.size() <= MAX_MATCHES;
+        !screening.isFirstScan()
+            && needed.size() <= MAX_MATCHES
+            && askMatches.size() <= MAX_MATCHES;
     int advanced = complete ? ranges & rangesAdvancedBy(marks) : 0;
     if (advanced == 0 && needed.isEmpty() && askMatches.isEmpty()) {
       return null;

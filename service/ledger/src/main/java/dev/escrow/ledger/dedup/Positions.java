@@ -75,6 +75,10 @@ public final class Positions {
     return byPayer(payer -> (payers >> payer & 1) != 0 ? Math.min(of(payer), position) : of(payer));
   }
 
+  public Positions min(Positions others) {
+    return byPayer(payer -> Math.min(of(payer), others.of(payer)));
+  }
+
   public Encoder encode(Encoder out) {
     out.count(byPayer.length);
     for (long position : byPayer) {

@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param checksumAfter the whole stream's checksum at {@code after}: see {@link StreamMark}
  * @param checksumThrough the same at {@code through}
+ * @param backlog how many records of the whole stream follow it
  */
 public record StreamBatch(
     int payer,
@@ -20,9 +21,10 @@ public record StreamBatch(
     long through,
     List<ChargeRecord> records,
     int checksumAfter,
-    int checksumThrough) {
+    int checksumThrough,
+    long backlog) {
 
-  /** A batch of all ranges. */
+  /** A batch of all ranges that ends the stream. */
   public StreamBatch(
       int payer,
       int slot,
@@ -39,7 +41,8 @@ public record StreamBatch(
         through,
         records,
         checksumAfter,
-        checksumThrough);
+        checksumThrough,
+        0);
   }
 
   /** The same stretch of the stream, without the records of any other range. */
@@ -54,7 +57,15 @@ public record StreamBatch(
       }
     }
     return new StreamBatch(
-        payer, slot, ranges & wanted, after, through, kept, checksumAfter, checksumThrough);
+        payer,
+        slot,
+        ranges & wanted,
+        after,
+        through,
+        kept,
+        checksumAfter,
+        checksumThrough,
+        backlog);
   }
 
   public StreamMark end() {

@@ -89,6 +89,19 @@ final class FakeLog implements IndexInput, ChargeSource {
         payer, 0, after, through, records, StreamMark.UNKNOWN, StreamMark.UNKNOWN);
   }
 
+  static StreamBatch inLongBacklog(StreamBatch batch) {
+    return new StreamBatch(
+        batch.payer(),
+        0,
+        batch.ranges(),
+        batch.after(),
+        batch.through(),
+        batch.records(),
+        StreamMark.UNKNOWN,
+        StreamMark.UNKNOWN,
+        DuplicateIndex.LONG_BACKLOG);
+  }
+
   /** Offers the index all that it lacks of the payer's stream. */
   boolean feed(DuplicateIndex index, int payer) {
     return index.accept(batch(payer, index.cursor(payer), Integer.MAX_VALUE));

@@ -34,7 +34,7 @@ class IndexGameTest {
   }
 
   @Test
-  void theSameHoldsWhenReplicasHaveSomeOfTheRangesAndChangeThem() {
+  void theSameHoldsWhenReplicasChangeTheirRangesAndScreenBacklogs() {
     for (int seed = 0; seed < GAMES / 2; seed++) {
       new Game(seed, 2 + seed / 2 % 2).play();
     }
@@ -153,6 +153,9 @@ class IndexGameTest {
         index.advance(log);
       } else if (dice < 48) {
         StreamBatch batch = log.batch(payer, index.cursor(payer), 1 + random.nextInt(6));
+        if (slices > 1 && random.nextInt(4) == 0) {
+          batch = FakeLog.inLongBacklog(batch);
+        }
         // The part may be meant for other ranges, as it is just after a change.
         index.accept(batch.part((dice < 33 ? replicas.get(dice % 3).index : index).ranges()));
       } else if (dice < 49) {
@@ -223,6 +226,7 @@ class IndexGameTest {
 
     private void drain() {
       source.standBy(log);
+      replicas.forEach(each -> IntStream.of(log.members()).forEach(each.index::endBacklog));
       for (int round = 0; round < 30 || (isTight && round < 1000 && isBehind()); round++) {
         for (Replica replica : replicas) {
           replica.index.advance(log);

@@ -51,14 +51,19 @@ final class BatchCodec {
   private static final Kind[] KINDS = Kind.values();
 
   /** The start of a batch, which can be read without any window. */
-  record Header(int payer, int slot, long after, long through, int size) {
+  record Header(int payer, int slot, long after, long through, int size, long backlog) {
     static Header of(byte[] message) {
       return decode(new Decoder(message));
     }
 
     static Header of(StreamBatch batch) {
       return new Header(
-          batch.payer(), batch.slot(), batch.after(), batch.through(), batch.records().size());
+          batch.payer(),
+          batch.slot(),
+          batch.after(),
+          batch.through(),
+          batch.records().size(),
+          batch.backlog());
     }
 
     static Header decode(Decoder in) {
@@ -70,7 +75,7 @@ final class BatchCodec {
       if (through < 0) {
         throw new MalformedException("a batch that ends beyond every position");
       }
-      return new Header(payer, slot, after, through, in.below(MAX_RECORDS + 1));
+      return new Header(payer, slot, after, through, in.below(MAX_RECORDS + 1), in.count());
     }
 
     void checkStream(int expectedPayer, int expectedSlot) {
@@ -81,7 +86,7 @@ final class BatchCodec {
 
     void encode(Encoder out) {
       out.count(payer).count(slot);
-      out.count(after).count(through - after).count(size);
+      out.count(after).count(through - after).count(size).count(backlog);
     }
   }
 
@@ -170,11 +175,13 @@ final class BatchCodec {
     return new StreamBatch(
         header.payer,
         header.slot,
+        ChargeRecord.ALL_RANGES,
         header.after,
         header.through,
         records,
         checksumAfter,
-        checksumThrough);
+        checksumThrough,
+        header.backlog);
   }
 
   private @Nullable ChargeRecord decodeRecord(

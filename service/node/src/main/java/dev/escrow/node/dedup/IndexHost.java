@@ -8,7 +8,6 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.model.Configuration;
-import dev.escrow.node.config.Ownership;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,9 +59,10 @@ public final class IndexHost {
     this.log = log;
     this.ledger = ledger;
     roomyNanos = host.loop().nanos();
+    var pace = new IntakePace(host.loop());
     for (int slot = 0; slot < ledger.get().topology().slots(); slot++) {
       replicas.add(
-          new IndexReplica(host, slot, ledger, storage.apply(slot), this::send, onMalformed));
+          new IndexReplica(host, slot, ledger, storage.apply(slot), pace, this::send, onMalformed));
     }
   }
 
@@ -172,10 +172,9 @@ public final class IndexHost {
 
   private void send(Letter letter, int site) {
     if (toLeader != null) {
-      boolean isSliced = Ownership.sliceCount(log.members().size()) > 1;
       toLeader.send(
           new Hop(/* toLeader= */ true, term, sent++, site, letter),
-          isSliced ? Outbox.AWAITED_NANOS : 0);
+          replicas.get(letter.slot()).spacingNanos());
     }
   }
 }

@@ -23,8 +23,9 @@ sealed interface IndexMessage {
    * From the leader, at each poll: the node is one of the slot's replicas.
    *
    * @param ranges those that it is to hold, or none if it is to keep those that it has
+   * @param spacingNanos how long its letters may wait in its {@link Outbox}
    */
-  record Poll(int ranges) implements IndexMessage {}
+  record Poll(int ranges, long spacingNanos) implements IndexMessage {}
 
   /** From a leader that lacks a replica which can report. The node may have been one before. */
   record Survey() implements IndexMessage {}
@@ -72,7 +73,7 @@ sealed interface IndexMessage {
   default byte[] encode() {
     var out = new Encoder();
     switch (this) {
-      case Poll m -> out.tag(1).count(m.ranges);
+      case Poll m -> out.tag(1).count(m.ranges).count(m.spacingNanos);
       case Status m ->
           out.tag(2).count(m.ranges).all(m.cursors, cursor -> cursor.encode(out)).flag(m.hasRoom);
       case Report m -> m.report.encode(out.tag(3));
@@ -91,7 +92,7 @@ sealed interface IndexMessage {
   static IndexMessage decode(byte[] encoded) {
     var in = new Decoder(encoded);
     return switch (in.tag()) {
-      case 1 -> new Poll(Ranges.decode(in));
+      case 1 -> new Poll(Ranges.decode(in), in.count());
       case 2 -> new Status(Ranges.decode(in), in.all(() -> StreamMark.decode(in)), in.flag());
       case 3 -> new Report(IndexReport.decode(in));
       case 4 -> new Fetch(in.checksum(), in.count());

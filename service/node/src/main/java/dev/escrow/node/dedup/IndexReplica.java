@@ -47,16 +47,22 @@ final class IndexReplica {
   /** A backlog is acknowledged at every so many bytes, so that its feed never waits for a poll. */
   private static final int ACKNOWLEDGE_BYTES = 256 << 10;
 
+  /** A backlog has been interrupted if no batch of it has come in so many polls. */
+  private static final int POLLS_TO_AWAIT_BACKLOG = 8;
+
   /** One payer's batches that wait for room in the index. */
   private static final class Inflow {
     final int payer;
+    final IntakePace.Stream pace;
     final ArrayDeque<byte[]> batches = new ArrayDeque<>();
     final BatchCodec codec = new BatchCodec();
     int bytes;
     int unacknowledgedBytes;
+    int silentPolls;
     @Nullable Fetch lastFetch;
 
-    Inflow(int payer) {
+    Inflow(int payer, IntakePace.Stream pace) {
+      this.pace = pace;
       this.payer = payer;
     }
   }
@@ -70,8 +76,7 @@ final class IndexReplica {
   private final Runnable onMalformed;
   private final DuplicateIndex index;
   private final RecoveryExchange recovery;
-  private final List<Inflow> inflows =
-      IntStream.range(0, Topology.MAX_SITES).mapToObj(Inflow::new).toList();
+  private final List<Inflow> inflows;
 
   /** The inflows that have batches. They take turns, so that one backlog delays no other payer. */
   private final ArrayDeque<Inflow> turns = new ArrayDeque<>();
@@ -79,6 +84,7 @@ final class IndexReplica {
   private int epoch;
   private int rewinds;
   private long polledNanos;
+  private long spacingNanos;
   private boolean awake;
   private @Nullable IndexReport lastReport;
 
@@ -87,9 +93,14 @@ final class IndexReplica {
       int slot,
       Supplier<Ledger> ledger,
       IndexStorage storage,
+      IntakePace pace,
       ObjIntConsumer<Letter> toSite,
       Runnable onMalformed) {
     this.slot = slot;
+    inflows =
+        IntStream.range(0, Topology.MAX_SITES)
+            .mapToObj(payer -> new Inflow(payer, pace.new Stream()))
+            .toList();
     this.ledger = ledger;
     this.toSite = toSite;
     this.onMalformed = onMalformed;
@@ -111,6 +122,11 @@ final class IndexReplica {
     index.shed();
   }
 
+  /** How long its letters may wait in the {@link Outbox}. */
+  long spacingNanos() {
+    return spacingNanos;
+  }
+
   private boolean isPolled() {
     return loop.nanos() - polledNanos < POLL_LASTS_NANOS;
   }
@@ -122,7 +138,7 @@ final class IndexReplica {
     }
     followLedger();
     switch (IndexMessage.decode(letter.message())) {
-      case Poll(var ranges) when site == self -> onPoll(ranges);
+      case Poll poll when site == self -> onPoll(poll);
       case Survey _ when site == self -> sendStatus();
       case FetchAgain _ -> {
         inflows.get(site).lastFetch = null;
@@ -145,14 +161,23 @@ final class IndexReplica {
       turns.add(inflow);
     }
     inflow.batches.add(batch);
+    inflow.silentPolls = 0;
     inflow.bytes += batch.length;
     wake();
   }
 
-  private void onPoll(int ranges) {
+  private void onPoll(Poll poll) {
     polledNanos = loop.nanos();
-    if (ranges != 0) {
-      index.assign(ranges);
+    spacingNanos = poll.spacingNanos();
+    if (poll.ranges() != 0) {
+      index.assign(poll.ranges());
+    }
+    for (Inflow inflow : inflows) {
+      if (inflow.payer != self
+          && inflow.batches.isEmpty()
+          && ++inflow.silentPolls == POLLS_TO_AWAIT_BACKLOG) {
+        index.endBacklog(inflow.payer);
+      }
     }
     followLedger();
     if (!index.takesRecords()) {
@@ -208,20 +233,32 @@ final class IndexReplica {
   private void step() {
     awake = false;
     followLedger(); // It may use up the room, with this site's own records.
-    if (!turns.isEmpty() && index.takesRecords()) {
-      Inflow inflow = turns.remove();
+    Inflow inflow = nextTurn();
+    if (inflow != null) {
+      turns.remove(inflow);
       byte[] batch = inflow.batches.remove();
       inflow.bytes -= batch.length;
       if (!inflow.batches.isEmpty()) {
         turns.add(inflow);
       }
+      long stored = index.stored();
       accept(inflow.payer, batch);
+      inflow.pace.took(index.stored() - stored, index.backlog(inflow.payer));
       inflow.unacknowledgedBytes += batch.length;
       if (inflow.unacknowledgedBytes >= ACKNOWLEDGE_BYTES && isPolled()) {
         fetch(inflow);
       }
     }
     advance();
+  }
+
+  private @Nullable Inflow nextTurn() {
+    for (Inflow inflow : turns) {
+      if (!inflow.pace.holdsBack()) {
+        return index.takesRecords() ? inflow : null;
+      }
+    }
+    return null;
   }
 
   /** These need no room, and move the cursors to later generations, so that old records expire. */
@@ -261,7 +298,10 @@ final class IndexReplica {
 
   private void followLedger() {
     if (isPolled()) {
-      index.advance(ledger.get().indexInput());
+      long stored = index.stored();
+      IntakePace.Stream pace = inflows.get(self).pace;
+      index.advance(ledger.get().indexInput(), !pace.holdsBack());
+      pace.took(index.stored() - stored, index.backlog(self));
     } else {
       index.standBy(ledger.get().indexInput());
     }
@@ -275,7 +315,7 @@ final class IndexReplica {
   void advance() {
     IndexInput input = ledger.get().indexInput();
     followLedger();
-    if (!turns.isEmpty() && index.takesRecords()) {
+    if (nextTurn() != null) {
       wake();
     }
     IndexReport report = isPolled() ? index.report() : null;

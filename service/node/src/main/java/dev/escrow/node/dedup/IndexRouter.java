@@ -32,6 +32,9 @@ import java.util.stream.IntStream;
 public final class IndexRouter {
   static final long POLL_NANOS = MILLISECONDS.toNanos(250);
 
+  /** One slice's report waits this long for the others', so that one entry takes them all. */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
+
   private final Host host;
   private final int self;
   private final long term;
@@ -42,6 +45,7 @@ public final class IndexRouter {
   private final Runnable onReport;
   private final int slots;
   private final ReplicaChoice choice;
+  private final PollSchedule polls;
   private final StreamCursors cursors;
   private final BatchSplitter splitter;
   private final StreamSenders senders;
@@ -52,6 +56,9 @@ public final class IndexRouter {
   private final long[] received = new long[Long.SIZE];
 
   private long polledNanos;
+
+  /** When the oldest of the pending reports came. */
+  private long reportedNanos;
 
   /** Whether a replica has asked for sources since the last poll. */
   private boolean recovering;
@@ -79,6 +86,7 @@ public final class IndexRouter {
     long now = host.loop().nanos();
     choice = new ReplicaChoice(slots, now);
     cursors = new StreamCursors(ledger.indexInput());
+    polls = new PollSchedule(ledger.indexInput());
     splitter = new BatchSplitter(slots);
     senders =
         new StreamSenders(
@@ -95,17 +103,26 @@ public final class IndexRouter {
     if (nowNanos - polledNanos >= POLL_NANOS) {
       polledNanos = nowNanos;
       chooseReplicas(nowNanos);
+      polls.beginRound();
       for (int slot = 0; slot < slots; slot++) {
-        for (int node : Bits.of(choice.replicas(slot))) {
-          var poll = new Poll(choice.rangesToPoll(slot, node));
-          deliver(self, Letter.toNodes(slot, host.self().number(), 1L << node, poll));
-        }
-        long surveyed = choice.beginPoll(slot, recovering, nowNanos);
-        deliver(self, Letter.toNodes(slot, host.self().number(), surveyed, new Survey()));
+        poll(slot, nowNanos);
       }
       recovering = false;
     }
     sendStreams();
+  }
+
+  private void poll(int slot, long nowNanos) {
+    for (int node : Bits.of(choice.replicas(slot))) {
+      var poll = new Poll(choice.rangesToPoll(slot, node), spacingNanos(slot, node));
+      if (polls.take(slot, node, poll, choice.isBackup(slot, node))
+          || recovering
+          || !choice.isSliced()) {
+        deliver(self, Letter.toNodes(slot, host.self().number(), 1L << node, poll));
+      }
+    }
+    long surveyed = choice.beginPoll(slot, recovering, nowNanos);
+    deliver(self, Letter.toNodes(slot, host.self().number(), surveyed, new Survey()));
   }
 
   private void chooseReplicas(long nowNanos) {
@@ -126,8 +143,10 @@ public final class IndexRouter {
     senders.send(ledger.topology().configuration(), ledger.view().cut(), host.loop().nanos());
   }
 
+  /** Whether reports need an entry now. */
   public boolean hasReports() {
-    return !reports.isEmpty();
+    return !reports.isEmpty()
+        && (host.loop().nanos() - reportedNanos >= GATHER_NANOS || !reports.awaitsSlices());
   }
 
   /** Takes the reports for the next entry. */
@@ -143,7 +162,9 @@ public final class IndexRouter {
 
   /** Takes a message from that site's pipe. */
   public void receiveFromSite(int site, byte[] message) {
-    deliver(site, Letter.decode(new Decoder(message), slots));
+    Letter letter = Letter.decode(new Decoder(message), slots);
+    polls.noteBusy(letter.slot());
+    deliver(site, letter);
   }
 
   void receiveFromNode(int node, Hop hop) {
@@ -169,22 +190,29 @@ public final class IndexRouter {
   private void passOn(int fromSite, Letter letter, long nodes) {
     StreamBatch batch = choice.isSliced() ? splitter.open(fromSite, letter) : null;
     if (batch == null) {
-      send(fromSite, letter, nodes, choice.isSliced() ? Outbox.AWAITED_NANOS : 0);
+      send(fromSite, letter, nodes);
     } else if (cursors.admit(batch)) {
-      boolean compares = ledger.topology().stewardOfSlot(letter.slot()) == self;
-      long spacingNanos = compares ? Outbox.AWAITED_NANOS : Outbox.COPIES_NANOS;
-      BatchSplitter.split(
-          letter, batch, nodes, choice, (part, some) -> send(fromSite, part, some, spacingNanos));
+      BatchSplitter.split(letter, batch, nodes, choice, (part, some) -> send(fromSite, part, some));
     }
   }
 
-  private void send(int fromSite, Letter letter, long nodes, long spacingNanos) {
+  private void send(int fromSite, Letter letter, long nodes) {
     for (int node : Bits.of(nodes)) {
       var hop = new Hop(/* toLeader= */ false, term, sent[node]++, fromSite, letter);
       if (Bits.has(choice.heard(), node)) {
-        outboxes[node].send(hop, spacingNanos);
+        outboxes[node].send(hop, spacingNanos(letter.slot(), node));
       }
     }
+  }
+
+  private long spacingNanos(int slot, int node) {
+    if (!choice.isSliced()) {
+      return 0;
+    }
+    if (ledger.topology().stewardOfSlot(slot) != self) {
+      return Outbox.COPIES_NANOS;
+    }
+    return choice.isBackup(slot, node) ? Outbox.BACKUP_NANOS : Outbox.FIRST_NANOS;
   }
 
   private void open(NodeId author, Letter letter) {
@@ -194,13 +222,26 @@ public final class IndexRouter {
       case ListSources question -> listSources(letter.slot(), author, question);
       case Status status when author.site() == self ->
           onStatus(letter.slot(), author.number(), status, now);
-      case Report(var report) when author.site() == self && report.slot() == letter.slot() -> {
-        reports.offer(author.number(), report);
-        if (hasReports()) {
-          onReport.run();
-        }
-      }
+      case Report(var report) when author.site() == self && report.slot() == letter.slot() ->
+          onReport(author.number(), report, now);
       default -> throw new MalformedException("an index message that is not for a leader");
+    }
+  }
+
+  private void onReport(int node, IndexReport report, long nowNanos) {
+    polls.noteBusy(report.slot());
+    boolean isFirst = reports.isEmpty();
+    reportedNanos = isFirst ? nowNanos : reportedNanos;
+    reports.offer(node, report);
+    if (isFirst && reports.awaitsSlices()) {
+      host.loop().schedule(GATHER_NANOS, this::askForEntry);
+    }
+    askForEntry();
+  }
+
+  private void askForEntry() {
+    if (hasReports()) {
+      onReport.run();
     }
   }
 

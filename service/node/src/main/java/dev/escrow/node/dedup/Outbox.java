@@ -14,8 +14,11 @@ import java.util.function.Consumer;
  * closely are sent together.
  */
 final class Outbox {
-  /** The spacing of hops for which a caller may be waiting, in a sliced site. */
-  static final long AWAITED_NANOS = MILLISECONDS.toNanos(10);
+  /** The spacing between a sliced site's leader and the first replica of each slice. */
+  static final long FIRST_NANOS = MILLISECONDS.toNanos(10);
+
+  /** The same for the other replicas, for which callers wait only while the first is stalled. */
+  static final long BACKUP_NANOS = MILLISECONDS.toNanos(40);
 
   /** The same for records that a site only stores. */
   static final long COPIES_NANOS = MILLISECONDS.toNanos(100);
@@ -51,12 +54,13 @@ final class Outbox {
     hop.encode(waiting);
     long latestNanos = sentNanos + spacingNanos;
     long delayNanos = latestNanos - host.loop().nanos();
-    if (delayNanos <= 0 || waiting.size() >= FULL_BYTES) {
+    if (spacingNanos == 0 || waiting.size() >= FULL_BYTES) {
       flush();
     } else if (isFirst || latestNanos - dueNanos < 0) {
       dueNanos = latestNanos;
       long packet = packets;
-      host.loop().schedule(delayNanos, () -> flushUnlessSent(packet));
+      // Even a hop that is due waits for those of the same task.
+      host.loop().schedule(Math.max(0, delayNanos), () -> flushUnlessSent(packet));
     }
   }
 

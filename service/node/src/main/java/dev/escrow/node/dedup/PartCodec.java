@@ -89,6 +89,7 @@ final class PartCodec {
         header.through(),
         records,
         checksumAfter,
-        checksumThrough);
+        checksumThrough,
+        header.backlog());
   }
 }

@@ -3,8 +3,10 @@ package dev.escrow.node.dedup;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.Watermarks;
+import dev.escrow.ledger.model.ChargeRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -33,6 +35,14 @@ final class PendingReports {
 
   boolean isEmpty() {
     return latest.isEmpty();
+  }
+
+  /** Whether some slot's reports so far speak for only some of its ranges. */
+  boolean awaitsSlices() {
+    int[] rangesBySlot = new int[input.topology().slots()];
+    latest.values().forEach(report -> rangesBySlot[report.slot()] |= report.ranges());
+    return Arrays.stream(rangesBySlot)
+        .anyMatch(ranges -> ranges != 0 && ranges != ChargeRecord.ALL_RANGES);
   }
 
   /** Takes those for the next entry. The newest goes first, since it usually covers the others. */

@@ -44,6 +44,9 @@ final class ReplicaChoice {
   /** By slot and node, the ranges that it is to hold, or none if it is no replica. */
   private final int[][] assigned;
 
+  /** For each slot, the replicas whose ranges a higher-ranking replica can report. */
+  private final long[] backups;
+
   private final long[] replicas;
   private final IndexLayout[] layouts;
   private List<Integer> members = List.of();
@@ -53,6 +56,7 @@ final class ReplicaChoice {
   ReplicaChoice(int slots, long nowNanos) {
     caughtUp = new long[slots];
     replicas = new long[slots];
+    backups = new long[slots];
     held = new int[slots][Long.SIZE];
     assigned = new int[slots][Long.SIZE];
     layouts = new IndexLayout[slots];
@@ -99,6 +103,22 @@ final class ReplicaChoice {
       if (holders(slot, share.ranges(), able) == 0) {
         startRebuild(slot, share, able);
       }
+    }
+    chooseBackups(slot, proven);
+  }
+
+  private void chooseBackups(int slot, long proven) {
+    long first = 0;
+    for (int node : layouts[slot].ranking()) {
+      if (Bits.has(proven, node)
+          && !Ranges.include(reportedBy(slot, first), assigned[slot][node])) {
+        first |= 1L << node;
+      }
+    }
+    int reported = reportedBy(slot, first);
+    backups[slot] = 0;
+    for (int node : Bits.of(replicas[slot] & ~first)) {
+      backups[slot] |= Ranges.include(reported, assigned[slot][node]) ? 1L << node : 0;
     }
   }
 
@@ -206,6 +226,10 @@ final class ReplicaChoice {
       return ALL_RANGES;
     }
     return Bits.has(replicas[slot], node) ? assigned[slot][node] : held[slot][node];
+  }
+
+  boolean isBackup(int slot, int node) {
+    return Bits.has(backups[slot], node);
   }
 
   boolean isSliced() {

@@ -398,7 +398,7 @@ public final class DiskIndexStorage implements IndexStorage {
   @Override
   public void scanRepeated(Positions floors, long from, Consumer<Page> done) {
     runs.keepFilters();
-    reader(ranges).scanRepeated(floors, from, done);
+    reader(ranges).scanRepeated(floors, from, reads, done);
   }
 
   private IndexReader reader(int scanned) {

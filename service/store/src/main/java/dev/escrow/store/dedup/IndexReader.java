@@ -81,7 +81,7 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
   }
 
   /** Merges the tables and the runs that pass the floors, and probes the other runs' filters. */
-  void scanRepeated(Positions floors, long from, Consumer<Page> done) {
+  void scanRepeated(Positions floors, long from, ReadCounts reads, Consumer<Page> done) {
     if (firstGenerationBeyond(floors, 0).isEmpty()) {
       done.accept(new Page(List.of(), SCAN_END));
       return;
@@ -98,8 +98,10 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
     compute(
         all,
         () -> scan.repeats(others),
-        step ->
-            done.accept(step.next() < IndexScan.END ? step : new Page(step.records(), SCAN_END)));
+        step -> {
+          reads.listener.screened(scan.rowsBefore(step.next()));
+          done.accept(step.next() < IndexScan.END ? step : new Page(step.records(), SCAN_END));
+        });
   }
 
   private IndexScan scanOf(Predicate<RecordBounds> chosen, long from) {

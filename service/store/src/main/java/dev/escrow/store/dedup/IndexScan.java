@@ -52,6 +52,12 @@ record IndexScan(List<RecordRun> runs, List<Supplier<RecordCursor>> tables, int 
     return new Page(found, END);
   }
 
+  /** About how many of its runs' rows lie between its start and that point. */
+  int rowsBefore(long point) {
+    long rows = runs.stream().mapToLong(run -> run.bounds().rows()).sum();
+    return (int) (rows * ((double) (point - from) / END));
+  }
+
   /** The records of the IDs that occur again, here or in the other runs. */
   Page repeats(List<Search.Probe<RecordRun>> others) {
     Page all = recordsBeyond(Positions.START, ROWS_PER_STEP);

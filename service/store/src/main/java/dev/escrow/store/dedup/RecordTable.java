@@ -106,8 +106,9 @@ public final class RecordTable {
     index[slot] = tagOf(low) | row;
   }
 
+  /** A short ID has only 32 bits in its low half, of which the lower 16 choose the slot. */
   private static int tagOf(long low) {
-    return ((int) (low >>> Integer.SIZE) & -MAX_ROWS) | USED;
+    return (((int) low >>> 1) & -MAX_ROWS) | USED;
   }
 
   /** Adds the records under these {@linkplain RecordCursor#keyOf keys} to the list. */

@@ -16,6 +16,9 @@ public interface WorkListener {
   /** So many request IDs are tested against all the runs of a duplicate index. */
   default void searchedIndex(int keys) {}
 
+  /** So many records of a duplicate index are merged with its other runs, in the background. */
+  default void screened(int records) {}
+
   /** So many records join a duplicate index, which will write and merge them. */
   default void indexed(int records) {}
 }

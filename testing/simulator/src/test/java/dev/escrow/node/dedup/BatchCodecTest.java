@@ -105,7 +105,7 @@ class BatchCodecTest {
 
     assertThat(checksum.getValue())
         .as("Raise Formats.VERSION before you pin the new checksum")
-        .isEqualTo(1906582106L);
+        .isEqualTo(1072677652L);
   }
 
   @Test
