@@ -29,10 +29,12 @@ public record Ownership(List<Integer> members, List<List<Integer>> ownersBySlice
 
   /** Into how many slices a site of this size divides its IDs. */
   public static int sliceCount(int nodes) {
-    return SLICE_COUNTS.reversed().stream()
-        .filter(count -> count * LEAST_OWNERS <= nodes)
-        .findFirst()
-        .orElse(1);
+    for (int i = SLICE_COUNTS.size() - 1; i >= 0; i--) {
+      if (SLICE_COUNTS.get(i) * LEAST_OWNERS <= nodes) {
+        return SLICE_COUNTS.get(i);
+      }
+    }
+    return 1;
   }
 
   public static Ownership of(List<Integer> members) {

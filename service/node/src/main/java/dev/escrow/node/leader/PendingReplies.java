@@ -34,7 +34,9 @@ final class PendingReplies {
   private final ObjIntConsumer<Attempt> forward;
   private final LongSupplier doubtNanos;
   private final long firstOwnTicket;
-  private final Map<Long, Attempt> parked = new HashMap<>();
+
+  /** Each tick walks it, which in a plain hash map would take as long as when it was largest. */
+  private final Map<Long, Attempt> parked = new LinkedHashMap<>();
 
   /** Answers to what earlier leaders parked, until the attempts are sent here. */
   private final Map<Long, Answer> unclaimed = new HashMap<>();

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The charges of one kind that are on disk: their runs, the merging of those, and their expiry. */
 final class SSTables {
@@ -63,11 +62,20 @@ final class SSTables {
 
   /** The runs in which to look for any put from this one on. */
   List<SSTable> since(long put) {
-    return oldestFirst.isEmpty() || oldestFirst.getLast().extent().endPut() <= put
-        ? List.of()
-        : Stream.concat(oldestFirst.stream(), partlyMerged.values().stream())
-            .filter(run -> run.extent().endPut() > put)
-            .toList();
+    int first = oldestFirst.size();
+    while (first > 0 && oldestFirst.get(first - 1).extent().endPut() > put) {
+      first--;
+    }
+    if (first == oldestFirst.size()) {
+      return List.of();
+    }
+    List<SSTable> runs = new ArrayList<>(oldestFirst.subList(first, oldestFirst.size()));
+    for (SSTable merged : partlyMerged.values()) {
+      if (merged.extent().endPut() > put) {
+        runs.add(merged);
+      }
+    }
+    return runs;
   }
 
   MergePolicy policy() {
