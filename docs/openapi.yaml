@@ -1045,6 +1045,10 @@ components:
         why_unready: {type: string, description: "The cause, if the node is not ready."}
         leads: {type: boolean}
         leader: {type: integer, description: "The number of the leader, or -1."}
+        fronts:
+          type: array
+          items: {type: integer}
+          description: The numbers of the nodes that clients should call. It is empty in a site of under eight nodes.
         term: {type: integer}
         applied_index: {type: integer}
         newest_entry:

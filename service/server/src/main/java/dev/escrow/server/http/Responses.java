@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -206,6 +207,8 @@ public final class Responses {
     }
     out.writeBooleanField("leads", view.leads());
     out.writeNumberField("leader", view.status().leader());
+    out.writeObjectField(
+        "fronts", BitSet.valueOf(new long[] {view.status().fronts()}).stream().boxed().toList());
     out.writeNumberField("term", view.status().term());
     var progress = view.status().progress();
     out.writeNumberField("applied_index", progress.appliedIndex());
