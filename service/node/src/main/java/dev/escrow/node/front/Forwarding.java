@@ -78,6 +78,8 @@ public final class Forwarding {
 
   private static final long LONGEST_PROBE_NANOS = Millis.toNanos(500);
 
+  private static final long SWEEP_EVERY_NANOS = Millis.toNanos(1_000);
+
   /** See {@link Leader#ledgerMillis} and {@link Leader#electedMillis}. */
   private record LedgerTime(long millis, long electedMillis) {
     static final LedgerTime UNKNOWN = new LedgerTime(0, 0);
@@ -104,6 +106,7 @@ public final class Forwarding {
   private long session;
 
   private Resending toCurrentLeader;
+  private long sweptNanos;
   private long probeNanos;
   private long probeAfterNanos = FIRST_PROBE_NANOS;
 
@@ -150,6 +153,7 @@ public final class Forwarding {
     this.currentLeader = currentLeader;
     questions = new Questions(attempts);
     flushedNanos = host.loop().nanos();
+    sweptNanos = flushedNanos;
     unsent = new Throttle(attempts, flushedNanos);
     toCurrentLeader = newSession();
   }
@@ -194,9 +198,7 @@ public final class Forwarding {
   }
 
   public void tick() {
-    if (!sent.isEmpty()) {
-      sent.values().removeIf(attempt -> attempt.done);
-    }
+    forgetExpired();
     if (!orphans.isEmpty()) {
       orphans.values().removeIf(attempt -> attempt.done);
     }
@@ -206,6 +208,19 @@ public final class Forwarding {
     probeIfWaiting();
     senders = sendersThisTick.cardinality();
     sendersThisTick.clear();
+  }
+
+  /**
+   * Looking at every sent attempt on each tick would cost most when the front is furthest behind.
+   * Expired ones only take up memory, unless a probe would be sent on their account.
+   */
+  private void forgetExpired() {
+    long now = host.loop().nanos();
+    boolean probeDue = now - probeNanos >= probeAfterNanos;
+    if (!sent.isEmpty() && (probeDue || now - sweptNanos >= SWEEP_EVERY_NANOS)) {
+      sweptNanos = now;
+      sent.values().removeIf(attempt -> attempt.done);
+    }
   }
 
   private void probeIfWaiting() {

@@ -42,8 +42,13 @@ public final class Marks<T> {
 
   /** The test must hold for every mark up to some point, and for none after it. */
   @Nullable T last(Predicate<Mark<T>> early) {
-    int low = 0;
+    // Every call asks, and nearly always about the last few marks, so the search starts there.
     int high = marks.size();
+    int low = high;
+    for (int step = 1; low > 0 && !early.test(marks.get(low - 1)); step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (early.test(marks.get(middle))) {
