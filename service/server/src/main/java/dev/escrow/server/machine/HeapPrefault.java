@@ -42,7 +42,7 @@ public final class HeapPrefault {
   /** Does nothing unless the kernel is Linux 5.14 or later. */
   public static void start() {
     if (Files.exists(MAPS)) {
-      Thread.ofPlatform().name("prefault").daemon().start(HeapPrefault::run);
+      Thread.ofPlatform().name("prefault").daemon().start(BackgroundPriority.of(HeapPrefault::run));
     }
   }
 

@@ -2,29 +2,36 @@ package dev.escrow.server.machine;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.zip.Deflater;
 
 /**
- * How long this machine takes for a fixed piece of work: the median of the last minute's samples.
- * It samples on another thread, and only while somebody asks.
+ * How long this machine takes for a fixed piece of work: the median of recent samples, lengthened
+ * by what its host has lately stolen. It samples on another thread, and only while somebody asks.
  *
  * <p>The figure must not depend on the node's role, or roles would chase their own load. So it
- * counts processor time, not waiting, and the work is native code, which needs no warming up.
+ * counts no waiting for the machine's other threads, and the work is native code, which needs no
+ * warming up. See journal/one-core-machines.md for how real machines vary.
  */
 final class MachineSpeed {
-  static final int SAMPLES = 61;
-  static final long SAMPLE_EVERY_NANOS = 1_000_000_000;
+  /** A host's busy spells last about half a minute, so the window must be much shorter. */
+  static final int SAMPLES = 21;
 
-  /** The figure stays as it is until the median differs by this factor, so that roles stay too. */
-  private static final double LEAST_CHANGE = 1.15;
+  static final long SAMPLE_EVERY_NANOS = 400_000_000;
+
+  /** The figure stays as it is until the machine differs by this factor, so that roles stay too. */
+  private static final double LEAST_CHANGE = 1.1;
 
   private final Executor sampler;
   private final LongSupplier timeWork;
+  private final Supplier<StolenTime> stolenTime;
   private final long[] samples = new long[SAMPLES];
+  private final ArrayDeque<StolenTime> totals = new ArrayDeque<>();
   private long taken;
   private long askedNanos;
   private volatile int referenceNanos;
@@ -32,13 +39,15 @@ final class MachineSpeed {
   /**
    * @param timeWork does the work, and returns the processor time that it took
    */
-  MachineSpeed(Executor sampler, LongSupplier timeWork, long nowNanos) {
+  MachineSpeed(
+      Executor sampler, LongSupplier timeWork, Supplier<StolenTime> stolenTime, long nowNanos) {
     this.sampler = sampler;
     this.timeWork = timeWork;
+    this.stolenTime = stolenTime;
     askedNanos = nowNanos - SAMPLE_EVERY_NANOS;
   }
 
-  /** Returns 0 for the first minute, which keeps duties from a node whose code is still cold. */
+  /** Returns 0 until a whole window has been sampled. */
   int referenceNanos(long nowNanos) {
     if (nowNanos - askedNanos >= SAMPLE_EVERY_NANOS) {
       askedNanos = nowNanos;
@@ -49,11 +58,13 @@ final class MachineSpeed {
 
   private synchronized void sample() {
     samples[(int) (taken++ % SAMPLES)] = timeWork.getAsLong();
+    totals.add(stolenTime.get());
     if (taken >= SAMPLES) {
       long median = Arrays.stream(samples).sorted().toArray()[SAMPLES / 2];
+      double nanos = median * totals.getLast().slowdownSince(totals.removeFirst());
       int held = referenceNanos;
-      if (median > LEAST_CHANGE * held || median * LEAST_CHANGE < held) {
-        referenceNanos = Math.clamp(median, 0, (int) SAMPLE_EVERY_NANOS);
+      if (nanos > LEAST_CHANGE * held || nanos * LEAST_CHANGE < held) {
+        referenceNanos = Math.clamp(Math.round(nanos), 0, (int) SAMPLE_EVERY_NANOS);
       }
     }
   }

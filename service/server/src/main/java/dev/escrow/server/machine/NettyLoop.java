@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,15 +48,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final EventLoop thread = Sockets.threads("loop", 1).next();
+  private final ThreadFactory workerThreads = Thread.ofPlatform().name("work-", 0).daemon().factory();
   private final ExecutorService workers =
-      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("work-", 0).daemon().factory());
+      Executors.newFixedThreadPool(2, work -> workerThreads.newThread(BackgroundPriority.of(work)));
 
   /** This pool starts threads only as it needs them, and wakes the one that worked last. */
   private final ExecutorService readers = Executors.newWorkStealingPool(READERS);
 
   private final IdleProcessors idle = new IdleProcessors(PROCESSORS, readers);
   private final MachineSpeed speed =
-      new MachineSpeed(readers, new MachineSpeed.Compression(), System.nanoTime());
+      new MachineSpeed(readers, new MachineSpeed.Compression(), StolenTime::read, System.nanoTime());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnComing = new AtomicBoolean();
