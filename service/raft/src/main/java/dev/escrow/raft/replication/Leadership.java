@@ -110,6 +110,7 @@ public final class Leadership {
       Vouching vouching,
       Loop loop,
       OwnMachine own,
+      Members earlierFronts,
       boolean afterOutage) {
     this.peers = peers;
     this.replica = replica;
@@ -122,7 +123,7 @@ public final class Leadership {
     tickedNanos = loop.nanos();
     wokeNanos = tickedNanos - ABSENT_NANOS;
     followers = new Followers(peers.self(), replica);
-    roles = new Roles(replica, followers, own);
+    roles = new Roles(replica, followers, own, earlierFronts);
     fanOut = new FanOut(peers, replica, followers, roles);
     opening = replica.last();
     goalIndex = opening.index();

@@ -2,6 +2,7 @@ package dev.escrow.raft.replication;
 
 import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
 
+import dev.escrow.raft.election.Elections;
 import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Replica;
@@ -35,8 +36,11 @@ final class Roles {
   /** Each front costs the leader a few packets for every entry. */
   private static final int MAX_FRONTS = 7;
 
-  /** A change of leader holds callers up for a moment, so it must gain at least this factor. */
-  private static final double LEAST_GAIN_TO_LEAD = 1.25;
+  /** A new leader or front runs cold code for a while, so it must be faster by this factor. */
+  private static final double LEAST_GAIN = 1.25;
+
+  /** Speeds drift, and the best of many machines often seems a quarter faster than the leader. */
+  private static final double LEAST_GAIN_TO_MOVE_AGAIN = 1.6;
 
   /** A fast relay that has failed its group ranks last for 30 s, or it would be back at once. */
   private static final int DEMOTED_TICKS = 1_200;
@@ -50,11 +54,18 @@ final class Roles {
   private final Map<Integer, Integer> relayByGroup = new HashMap<>();
   private Members fronts = Members.NONE;
 
+  /** The fronts as they were last chosen with every machine's speed known. */
+  private Members seasoned;
+
   // When the relays were last compared with the other nodes, and who those were.
   private long reviewedTick = -1;
   private List<Integer> reviewedNodes = List.of();
 
-  Roles(Replica replica, Followers followers, OwnMachine own) {
+  /**
+   * @param earlierFronts those that the last leader named
+   */
+  Roles(Replica replica, Followers followers, OwnMachine own, Members earlierFronts) {
+    seasoned = earlierFronts;
     this.replica = replica;
     this.followers = followers;
     this.own = own;
@@ -78,6 +89,7 @@ final class Roles {
     List<Integer> kept =
         healthy.stream()
             .filter(node -> rank(node) < UNMEASURED)
+            .filter(node -> !seasoned.contains(node))
             .sorted(Comparator.comparingLong(this::rank))
             .limit(groups())
             .toList();
@@ -86,10 +98,19 @@ final class Roles {
             healthy.reversed().stream()
                 .sorted(
                     Comparator.comparing((Integer node) -> kept.contains(node))
-                        .thenComparingLong(this::rank))
+                        .thenComparingLong(this::rankAsFront))
                 .limit(
                     Math.clamp(replica.members().size() / NODES_PER_FRONT, MIN_FRONTS, MAX_FRONTS))
                 .toList());
+    if (followers.now() >= Elections.SILENCE_TICKS
+        && healthy.stream().allMatch(node -> followers.get(node).machine.isMeasured())) {
+      seasoned = fronts;
+    }
+  }
+
+  private long rankAsFront(int node) {
+    long rank = rank(node);
+    return rank < UNMEASURED && seasoned.contains(node) ? (long) (rank / LEAST_GAIN) : rank;
   }
 
   /**
@@ -149,8 +170,9 @@ final class Roles {
   /** Whether a follower is so much faster than this leader that it should take over. */
   boolean hasFasterLeader(long staleIndex) {
     int best = fastestSuccessor(staleIndex);
-    return best != NOBODY
-        && LEAST_GAIN_TO_LEAD * (double) rank(best) <= own.report().referenceNanos();
+    boolean moved = !followers.members(node -> followers.get(node).machine.ledLately()).isEmpty();
+    double leastGain = moved ? LEAST_GAIN_TO_MOVE_AGAIN : LEAST_GAIN;
+    return best != NOBODY && leastGain * (double) rank(best) <= own.report().referenceNanos();
   }
 
   /**

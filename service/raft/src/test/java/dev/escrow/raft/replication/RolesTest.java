@@ -21,17 +21,34 @@ class RolesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void theFastestMachinesLeadAndRelayAndTheNextAreFronts(long seed) {
+  void theFastestMachinesLeadAndAreTheRelaysAndFronts(long seed) {
     Site site = unevenSite(seed, 20);
     site.runMillis(6_000);
 
     List<Integer> followers = byMeasuredSpeed(site, site.followers());
     assertThat(1.25 * figure(site, followers.getFirst()))
         .isGreaterThan(figure(site, site.leader()));
-    assertThat(FanOutTest.observeRelays(site)).hasSameElementsAs(followers.subList(0, 3));
+    var relays = FanOutTest.observeRelays(site);
+    List<Integer> fastest = new ArrayList<>(followers.subList(0, 8));
+    assertThat(relays).hasSize(3).isSubsetOf(fastest).containsAll(followers.subList(0, 2));
+    fastest.removeAll(relays);
     for (int node : site.wanted()) {
-      assertThat(fronts(site, node)).hasSameElementsAs(followers.subList(3, 8));
+      assertThat(fronts(site, node)).hasSameElementsAs(fastest);
     }
+  }
+
+  @Test
+  void aNewLeaderKeepsTheFrontsOfTheLast() {
+    Site site = unevenSite(1, 20);
+    site.runMillis(6_000);
+    int first = site.leader();
+    Set<Integer> before = fronts(site, first);
+
+    site.machine(first).kill();
+    site.runMillis(2_000);
+
+    assertThat(site.leader()).isNotEqualTo(first).isNotIn(before);
+    assertThat(fronts(site, site.leader())).isEqualTo(before);
   }
 
   @Test
