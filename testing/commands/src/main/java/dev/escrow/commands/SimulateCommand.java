@@ -112,7 +112,7 @@ final class SimulateCommand implements Callable<Integer> {
       paramLabel = "KIND",
       description =
           "What packets and work cost each node: instant, one-core, two-core, plain-one-core,"
-              + " plain-two-core, steady-one-core or slow-one-core.")
+              + " plain-two-core, shared-one-core, steady-one-core or slow-one-core.")
   String machine = MachineKind.INSTANT.toString();
 
   @Option(names = "--clients", paramLabel = "N", description = "Clients in each of its sites.")

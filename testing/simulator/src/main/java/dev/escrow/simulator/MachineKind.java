@@ -9,6 +9,7 @@ public enum MachineKind {
   INSTANT(Hardware.INSTANT),
   ONE_CORE(Hardware.ONE_CORE),
   TWO_CORE(Hardware.TWO_CORE),
+  SHARED_ONE_CORE(Hardware.SHARED_ONE_CORE),
   PLAIN_ONE_CORE(Hardware.PLAIN_ONE_CORE),
   PLAIN_TWO_CORE(Hardware.PLAIN_TWO_CORE),
   /** It never stalls, so that the slowest waits of a short run are the service's own doing. */

@@ -32,6 +32,10 @@ public record Hardware(
   public static final Hardware ONE_CORE =
       new Hardware(false, 100_000, 4_000, 100_000, 400_000, 1, 2, 0.3);
 
+  /** The same on crowded hosts, which steal 8% of their time: see journal/one-core-machines.md. */
+  public static final Hardware SHARED_ONE_CORE =
+      new Hardware(false, 100_000, 4_000, 100_000, 400_000, 1, 2, 8);
+
   public static final Hardware TWO_CORE =
       new Hardware(true, 100_000, 4_000, 100_000, 400_000, 1, 2, 0.3);
 
