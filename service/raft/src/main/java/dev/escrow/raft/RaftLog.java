@@ -686,7 +686,15 @@ public final class RaftLog implements ReplicatedLog {
       boolean afterOutage = !recovery.caughtUp() && !replica.committed().equals(Position.ORIGIN);
       leadership =
           new Leadership(
-              peers, replica, syncer, consensus, vouching, host.loop(), ownMachine, fronts, afterOutage);
+              peers,
+              replica,
+              syncer,
+              consensus,
+              vouching,
+              host.loop(),
+              ownMachine,
+              fronts,
+              afterOutage);
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }
 

@@ -48,7 +48,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final EventLoop thread = Sockets.threads("loop", 1).next();
-  private final ThreadFactory workerThreads = Thread.ofPlatform().name("work-", 0).daemon().factory();
+  private final ThreadFactory workerThreads =
+      Thread.ofPlatform().name("work-", 0).daemon().factory();
   private final ExecutorService workers =
       Executors.newFixedThreadPool(2, work -> workerThreads.newThread(BackgroundPriority.of(work)));
 
@@ -57,7 +58,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private final IdleProcessors idle = new IdleProcessors(PROCESSORS, readers);
   private final MachineSpeed speed =
-      new MachineSpeed(readers, new MachineSpeed.Compression(), StolenTime::read, System.nanoTime());
+      new MachineSpeed(
+          readers, new MachineSpeed.Compression(), StolenTime::read, System.nanoTime());
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnComing = new AtomicBoolean();

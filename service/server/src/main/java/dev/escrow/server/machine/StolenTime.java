@@ -14,7 +14,9 @@ record StolenTime(long worked, long idled, long stolen) {
 
   private static final Path TOTALS = Path.of("/proc/stat");
 
-  /** Any machine that is full loses up to this much, so it would follow the lead wherever it went. */
+  /**
+   * Any machine that is full loses up to this much, so it would follow the lead wherever it went.
+   */
   private static final double OWN_DOING_PER_WORK = 0.25;
 
   /** Returns {@link #UNKNOWN} on other systems than Linux. */
