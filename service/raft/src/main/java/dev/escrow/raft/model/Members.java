@@ -12,7 +12,16 @@ public record Members(List<Integer> nodes) {
   public static final Members NONE = new Members(List.of());
 
   public Members {
-    nodes = nodes.stream().distinct().sorted().toList();
+    nodes = ascends(nodes) ? List.copyOf(nodes) : nodes.stream().distinct().sorted().toList();
+  }
+
+  private static boolean ascends(List<Integer> nodes) {
+    for (int i = 1; i < nodes.size(); i++) {
+      if (nodes.get(i - 1) >= nodes.get(i)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static Members of(Collection<Integer> nodes) {

@@ -71,6 +71,9 @@ public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final int CALL_EVERY_TICKS = 3;
 
+  /** A large site calls less often, since all of its nodes may be asking all the others at once. */
+  private static final int MOST_ASKED_PER_TICK = 6;
+
   /** A run waits this long for every node before it does without any. */
   private static final int PATIENCE_TICKS = 20;
 
@@ -420,7 +423,8 @@ public final class Recovery {
   }
 
   public void tick() {
-    if (++ticks % CALL_EVERY_TICKS == 0 || rivals.ownRivalIsDoubtful()) {
+    int everyTicks = Math.max(CALL_EVERY_TICKS, file.wanted().size() / MOST_ASKED_PER_TICK);
+    if (++ticks % everyTicks == 0 || rivals.ownRivalIsDoubtful()) {
       endRoundIfEnoughAnswered();
       callRoll();
     }

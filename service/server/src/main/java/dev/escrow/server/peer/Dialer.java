@@ -74,6 +74,11 @@ final class Dialer {
     file = changed;
   }
 
+  /** How many nodes may be dialling this peer without cease. Of another site, only leaders do. */
+  int diallersOf(NodeId peer) {
+    return peer.site() == self.site() ? file.sites().get(self.site()).nodes().size() : 1;
+  }
+
   long wanSentBytes() {
     return wanSentBytes;
   }

@@ -38,6 +38,9 @@ final class PeerConnection {
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long IDLE_REDIAL_NANOS = SECONDS.toNanos(1);
 
+  /** A slow machine that a whole large site redials at full pace has no time left to start. */
+  private static final long REDIAL_NANOS_PER_DIALLER = MILLISECONDS.toNanos(10);
+
   /** Enough for the two round trips that a secure connection takes to the farthest site. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(1);
 
@@ -159,8 +162,7 @@ final class PeerConnection {
     if (!eager && waiting.isEmpty()) {
       return;
     }
-    long pauseNanos = waiting.isEmpty() && !justLost ? IDLE_REDIAL_NANOS : REDIAL_NANOS;
-    if (connection == null && now - dialedNanos >= pauseNanos) {
+    if (connection == null && now - dialedNanos >= pauseNanos()) {
       dialedNanos = now;
       Channel attempt = dialer.dial(to, socket -> connected(socket, now));
       attempts.add(attempt);
@@ -170,6 +172,15 @@ final class PeerConnection {
       tickComing = true;
       loop.schedule(REDIAL_NANOS, this::tick);
     }
+  }
+
+  private long pauseNanos() {
+    if (justLost) {
+      return REDIAL_NANOS;
+    }
+    return waiting.isEmpty()
+        ? IDLE_REDIAL_NANOS
+        : Math.max(REDIAL_NANOS, dialer.diallersOf(to) * REDIAL_NANOS_PER_DIALLER);
   }
 
   private void tick() {
