@@ -12,7 +12,7 @@ from wire import ANSWERS, decider
 
 Call = dict[str, Any]
 Findings = Iterator[tuple[str, Call, str]]
-STATUSES = STATUS | dict(closed=409, exceeds=422)
+STATUSES = STATUS | dict(closed=409, frozen=409, exceeds=422)
 TIMEOUT_WITHIN_S = 2
 ALLOWED = dict(hold={"yes", "insufficient", "cut_off", "id_reused"}, capture={"yes", "not_found", "closed", "exceeds", "id_reused"},
                release={"yes", "not_found", "closed"}, extend={"yes", "not_found", "closed"}, get_hold={"yes", "not_found"})
@@ -51,8 +51,16 @@ class Hold:
     def is_open_throughout(self, start: float, end: float) -> bool:
         return self.known_from <= start and end < self.surely_open_until
 
+    def is_open_for(self, call: Call) -> bool:
+        """Whether the call found the hold open, though it may have closed it."""
+        return self.known_from <= call["sent"] <= self.surely_open_until
+
     def may_be_open(self, start: float, end: float) -> bool:
         return self.asked_from <= end and start < self.known_closed
+
+    def is_seen_open_around(self, call: Call) -> bool:
+        return self.is_open_throughout(call["sent"], call["got"]) or self.known_from <= call["sent"] and any(
+            state_in(c) == "open" and c["sent"] >= call["got"] for c in self.sightings)
 
     def is_being_decided(self, call: Call) -> bool:
         return call["sent"] < self.known_from and any(
@@ -179,6 +187,8 @@ class HoldAccount:
         elif call["op"] == "lookup" and is_yes(call) and not any(
                 c["id"] == call["id"] and c["units"] == call["reply"]["units"] and c["sent"] < call["got"] for c in self.spends):
             yield "charged_twice", call, "a charge that no attempt can have made"
+        elif call["code"] == "not_found" and any(h.id == call["id"] and h.is_seen_open_around(call) for h in self.holds):
+            yield "lookup_denies_an_open_hold", call, "a 404, though a capture may be on its way"
         elif call["code"] == "insufficient" and call["units"] <= cost and not self.may_seem_partitioned(call):
             yield "wrong_refusal", call, "a retry of a charged ID"
 
@@ -239,14 +249,25 @@ class HoldAccount:
         if not view.get("complete") or sum(held.values()) != view.get("remaining"):
             yield "unsettled", self.calls[-1], f"the balance is {view}, and the sites say they hold {held}"
 
+    def may_have_run_short_at(self) -> float:
+        """The first time at which callers had asked for more than was available, with duplicates not yet returned."""
+        for time in (c["sent"] for c in self.calls if c["op"] in ("hold", "redeem")):
+            asked = {(c["op"], decider(c), c["id"]): c["units"] for c in self.calls if c["op"] in ("hold", "redeem") and c["sent"] <= time}
+            freed = sum(h.units - h.captured for h in self.holds if h.known_closed <= time)
+            if sum(asked.values()) - freed > self.bought.at(time):
+                return time
+        return math.inf
+
     def in_time(self) -> Findings:
-        """A call to an open hold's own site needs no other. Only an answer that shows its close may wait for the steward."""
+        """A call to an open hold's own site needs no other. A close may wait for the steward, but only once the account has run short."""
+        short_from = self.may_have_run_short_at()
         for hold in self.holds:
             for op in ALLOWED:
                 timed = [c | dict(code="yes" if c["code"] in ANSWERS else c["code"]) for c in hold.calls if c["op"] == op
                          and c["phase"] == "load" and (op in ("hold", "capture", "release") or c["site"] == hold.site)]
                 for call in timed:
-                    call["had_rights"] = call["site"] == hold.site and hold.is_open_throughout(call["sent"], call["got"])
+                    call["had_rights"] = call["site"] == hold.site and (
+                        hold.is_open_throughout(call["sent"], call["got"]) or hold.is_open_for(call) and call["got"] < short_from)
                 for call, outcome in lateness.judge(timed, self.timeline):
                     if op != "hold" and outcome in lateness.UNDECIDED and hold.is_being_decided(call):
                         outcome = "excused: the hold that it names was still being decided"

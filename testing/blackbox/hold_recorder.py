@@ -53,6 +53,8 @@ class HoldRecorder(Recorder):
             await self.request("buy", self.shared, 200)
         hold = await self.hold(self.shared, self.random.randint(2, 60), self.random.choice([1, 2, LONG_S]))
         await self.linger()
+        if self.random.random() < 0.2:
+            await self.once("lookup", self.site(), hold["account"], hold["id"])
         if hold["code"] == "yes" and self.random.random() < 0.9:
             await self.close(hold)
         await self.read_holds(hold["account"])
@@ -165,7 +167,7 @@ class HoldRecorder(Recorder):
         # A lookup is `unavailable` for an uncharged ID whose hold is open, so those are asked about only once.
         capturable = {state["id"] for state in still_open}
         await asyncio.gather(*(self.insist("lookup", self.site(), account, request_id) for request_id in spends - capturable),
-                             *(self.once("lookup", self.site(), account, request_id, hold_is_open=True) for request_id in spends & capturable),
+                             *(self.once("lookup", self.site(), account, request_id, hold_is_open=True) for request_id in capturable),
                              *(self.insist("buy", self.site(), account, *purchase) for purchase in purchases.items()))
         PHASE.set("resolved")
         await asyncio.gather(*(self.insist("local", site, account, roam=0) for site in self.sites))

@@ -52,6 +52,14 @@ class Holds(unittest.TestCase):
     def test_an_honest_record_passes(self) -> None:
         self.assertEqual(found(honest()), set())
 
+    def test_another_sites_fault_excuses_a_late_close_only_once_the_account_has_run_short(self) -> None:
+        timeline = Timeline([dict(do="down", site="b", node=0, start=3.9, end=4.9)], {"sites": {site: ["0", "1", "2"] for site in "ab"}})
+        calls = honest()
+        calls["capture"]["got"] = 4.8
+        self.assertNotIn("late_connected_slow", examine(list(calls.values()), timeline)[0])
+        del calls["short"]
+        self.assertIn("late_connected_slow", examine(list(calls.values()), timeline)[0])
+
     def test_each_lie_is_found(self) -> None:
         view = honest()["view"]["reply"]
         lies: list[tuple[str, str, dict[str, Any]]] = [
@@ -69,6 +77,7 @@ class Holds(unittest.TestCase):
             ("hold_changed_unasked", "over", dict(reply=receipt(3, "released"))),
             ("false_replay", "last", dict(reply=receipt(5, replayed=True))),
             ("lost", "lookup", dict(code="not_found", status=404)),
+            ("lookup_denies_an_open_hold", "gone", dict(op="lookup", id="last", hold_is_open=True)),
             ("charged_twice", "lookup", dict(reply=dict(units=6, site="a"))),
             ("hold_timed_out_early", "over", dict(sent=11.5, got=11.6)),
             ("late_timeout", "over", dict(reply=receipt(3))),

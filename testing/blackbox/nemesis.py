@@ -229,6 +229,21 @@ class Nemesis:
     def kill_leader(self, site):
         self.fell(site, self.pick(site, 1, True), "kill", "kill_leader")
 
+    def kill_each_leader(self, site: str) -> None:
+        """Each new leader is killed within moments of its election, and restarted at once."""
+        faults: dict[int, dict] = {}
+        for _ in range(4):
+            limit = now() + READY_LIMIT_S
+            while not (leaders := [node for node in self.demo.members(site) if self.demo.leads(site, node)]) and now() < limit:
+                time.sleep(0.01)
+            self.hold(0, self.random.choice([0.02, 0.5]))
+            for fault in self.strike(site, leaders[:1], "kill", "kill_each_leader"):
+                if fault["node"] in faults:
+                    self.write(**faults[fault["node"]], end=now())
+                faults[fault["node"]] = fault
+                self.revive([fault], "restart")
+        self.await_ready(list(faults.values()))
+
     def pause_leader(self, site):
         self.fell(site, self.pick(site, 1, True), "pause", "pause_leader")
 

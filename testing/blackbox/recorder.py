@@ -97,7 +97,7 @@ class Recorder:
 
     async def insist(self, op, site, account, request_id=None, units=None, roam=0.3, **labels):
         """Retries at other nodes, and with chance `roam` at other sites, until there is an answer."""
-        heir_decides = not minted_site(request_id) and (op == "lookup" or op == "buy" and not self.omens.reopened.is_set())
+        heir_decides = not minted_site(request_id) and (op in ("lookup", "lookup_withdrawal", "refund") or op == "buy" and not self.omens.reopened.is_set())
         tries_left = TRIES_AT_AN_HEIR
         for retry in itertools.count():
             call = await self.once(op, site, account, request_id, units, **labels)

@@ -4,13 +4,16 @@ import itertools
 import json
 from collections import Counter, defaultdict
 
+import billing_recorder
 import causes
+import hold_recorder
 import lateness
 import readiness
 import strict
 from answers import Account, rules_out
+from billing_answers import BillingAccount
+from feed_answers import Feeds
 from hold_answers import HoldAccount
-from hold_recorder import ACCOUNT_KIND
 from loss import Bereft
 from timeline import Timeline
 
@@ -31,8 +34,17 @@ def examine(calls, timeline, strictly=False):
         accounts[call["account"]].append(call)
     for promise, probe, why in readiness.findings(accounts.pop(None, []), timeline):
         found[promise][id(probe)] = probe, why
-    for name in [name for name in accounts if f".{ACCOUNT_KIND}" in name]:
-        for outcome, call, why in HoldAccount(accounts.pop(name), timeline).findings():
+
+    def take(kind):
+        return {name: accounts.pop(name) for name in list(accounts) if f".{kind}" in name}
+
+    billed = take(billing_recorder.ACCOUNT_KIND)
+    judges = [*(HoldAccount(own_calls, timeline) for own_calls in take(hold_recorder.ACCOUNT_KIND).values()),
+              *(BillingAccount(own_calls, timeline) for own_calls in billed.values()),
+              *(Feeds(reads, {name: billed[name] for name in billed if name.startswith(reads[0]["keep"])}, timeline)
+                for reads in take("feed").values())]
+    for each in judges:
+        for outcome, call, why in each.findings():
             if outcome.startswith("excused"):
                 excused[outcome] += 1
             else:

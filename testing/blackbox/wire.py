@@ -6,15 +6,18 @@ import json
 import re
 import ssl
 import time
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote, urlencode, urlsplit
 
 TIMEOUT_S = 3
-REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid")
+REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid", "frozen")
 ANSWERS = ("yes", "not_found", "closed", "exceeds", *REFUSALS)
 HOLD_HAS = {"site", "units", "state", "captured"}
 SUCCESS_HAS = dict(buy={"units", "replayed"}, redeem={"units", "site", "replayed"}, lookup={"units", "site"},
                    read={"complete"}, local={"site", "held"}, extend=HOLD_HAS, get_hold=HOLD_HAS,
-                   **dict.fromkeys(["hold", "capture", "release"], HOLD_HAS | {"replayed"}))
+                   **dict.fromkeys(["hold", "capture", "release"], HOLD_HAS | {"replayed"}),
+                   withdraw={"units", "site", "replayed"}, lookup_withdrawal={"units", "site"}, lookup_purchase={"units"},
+                   refund={"units", "complete", "replayed"}, freeze={"sites", "complete"}, unfreeze={"sites", "complete"},
+                   events={"events", "next", "more", "through"}, statement={"opening", "closing", "events", "until", "complete"})
 PHASE: contextvars.ContextVar[str | None] = contextvars.ContextVar("phase", default=None)  # For a task that is ahead of the others.
 _MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
 _EPOCH_S = time.time() - time.monotonic()
@@ -54,13 +57,14 @@ class Wire:
     def __init__(self, cluster, record):
         self.token = cluster.get("token", "")
         self.nodes = {s: [urlsplit(url) for url in urls] for s, urls in cluster["sites"].items()}
+        self.archive = cluster.get("archive") and urlsplit(cluster["archive"])
         self.record = record
         self.tls = ssl.create_default_context()  # SSL_CERT_FILE names a cluster's own authority.
         self.idle = {}
         self.phase = "opening"
 
     async def call(self, op, site, node, account, request_id=None, units=None, **labels):
-        url = self.nodes[site][node]
+        url = self.archive if op == "statement" else self.nodes[site][node]
         call = dict(op=op, site=site, node=node, account=account, id=request_id, units=units,
                     phase=PHASE.get() or self.phase, sent=now(), **labels)
         patience_s = call.get("patience_s") or TIMEOUT_S + call.get("wait", 0)
@@ -74,6 +78,9 @@ class Wire:
         except (OSError, asyncio.IncompleteReadError):
             call.update(status=0, code="broken")
         call["got"] = now()
+        if "keep" in call and "reply" in call:
+            events = call["reply"]["events"]
+            call["reply"].update(count=len(events), events=[event for event in events if event["account"].startswith(call["keep"])])
         self.write(call)
         return call
 
@@ -96,16 +103,23 @@ class Wire:
         if call["op"] == "ready":
             return f"GET /readyz {headers}\r\n"
         path = "/v1/accounts/" + call["account"]
+        if "query" in call:
+            return f"GET {'/v1' if call['op'] == 'events' else path}/{call['op']}?{urlencode(call['query'])} {headers}\r\n"
+        if method := dict(freeze="PUT", unfreeze="DELETE").get(call["op"]):
+            return f"{method} {path}/freeze {headers}Content-Length: 0\r\n\r\n"
         body = json.dumps({key: call[key] for key in ("units", "timeout_s") if call.get(key) is not None})
         with_body = f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}"
-        if kind := dict(buy="purchases", redeem="redemptions", hold="holds").get(call["op"]):
+        if kind := dict(buy="purchases", redeem="redemptions", hold="holds", withdraw="withdrawals").get(call["op"]):
             key = f'"{call["id"]}"' if call.get("quoted") else call.get("sent_as", call["id"])
             return f"POST {path}/{kind} {headers}Idempotency-Key: {key}\r\n{with_body}"
         if "at" in call:
             path += f"/holds/{call['at']}/{quote(call['id'], safe='')}"
             return f"GET {path} {headers}\r\n" if call["op"] == "get_hold" else f"POST {path}/{call['op']} {headers}{with_body}"
-        tail = {"read": "", "local": "?view=local",
-                "lookup": "/redemptions/" + quote(call.get("sent_as", call["id"]) or "", safe="")}[call["op"]]
+        key = quote(call.get("sent_as", call["id"]) or "", safe="")
+        if call["op"] == "refund":
+            return f"PUT {path}/redemptions/{key}/refund {headers}{with_body}"
+        tail = dict(read="", local="?view=local", lookup=f"/redemptions/{key}", lookup_withdrawal=f"/withdrawals/{key}",
+                    lookup_purchase=f"/purchases/{key}")[call["op"]]
         return f"GET {path}{tail} {headers}\r\n"
 
     async def _exchange(self, url, request):

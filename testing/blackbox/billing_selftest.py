@@ -1,0 +1,98 @@
+"""An honest record of refunds, freezes and feeds passes, and each check fails on a copy with one lie in it."""
+
+import unittest
+from typing import Any
+
+from billing_recorder import END_OF_TIME
+from hold_answers import Call
+from hold_selftest import call, found
+
+UNTIL = "2027-01-08T00:00:03Z"
+
+
+def event(seq: int, kind: str, units: int, ref: str, **more: str) -> dict[str, Any]:
+    return dict(site="a", seq=seq, time=f"2027-01-08T00:00:0{seq}Z", type=kind, account="x.billing1", ref=ref, units=units, **more)
+
+
+EVENTS = [event(1, "purchase", 10, "1", id="p"), event(2, "redemption", 6, "2", id="job"), event(3, "refund", 4, "2"),
+          event(4, "withdrawal", 3, "3", id="job")]
+VIEW = dict(complete=True, purchased=14, redeemed=9, remaining=5, refunded=4, withdrawn=3)
+
+
+def refunded(units: int, replayed: bool) -> dict[str, Any]:
+    return dict(units=units, complete=True, replayed=replayed)
+
+
+def page(events: list[dict[str, Any]], through: str = UNTIL) -> dict[str, Any]:
+    return dict(events=events, count=len(events), next=len(events), more=False, through=through)
+
+
+def statement(events: list[dict[str, Any]], closing: int, until: str = UNTIL) -> dict[str, Any]:
+    return dict(opening=0, closing=closing, events=events, until=until, complete=until == UNTIL)
+
+
+def honest() -> dict[str, Call]:
+    """Of 10 units, 6 are redeemed and 4 of those refunded. The account is frozen for a while, and 3 are withdrawn."""
+    applied = dict(sites=["a", "b"], complete=True)
+    feed: dict[str, Any] = dict(account="x.feed", keep="x.", query=dict(after=0, limit=9))
+    calls = dict(
+        buy=call(1, "buy", "p", 10),
+        redeem=call(2, "redeem", "job", 6),
+        excess=call(3, "refund", "job", 7, "exceeds"),
+        refund=call(4, "refund", "job", 4, reply=refunded(4, False)),
+        again=call(5, "refund", "job", 2, reply=refunded(4, True)),
+        doubt=call(5.5, "redeem", "big", 9, "timeout"),
+        short=call(6, "redeem", "big", 9, "insufficient"),
+        freeze=call(7, "freeze", reply=applied),
+        frozen=call(8, "redeem", "late", 1, "frozen"),
+        withdraw=call(9, "withdraw", "job", 3),
+        unfreeze=call(10, "unfreeze", reply=applied),
+        early=call(11, "statement", query={}, reply=statement(EVENTS[:2], 4)),
+        lookup=call(30, "lookup", "big", code="not_found", phase="resolve"),
+        local=call(31, "local", phase="resolved", reply=dict(site="a", held=5, frozen=False)),
+        view=call(32, "read", phase="resolved", reply=VIEW),
+        last=call(33, "statement", phase="resolved", query=dict(until=END_OF_TIME), reply=statement(EVENTS, 5, END_OF_TIME)))
+    return {name: each | dict(account="x.billing1") for name, each in calls.items()} | dict(
+        page=call(2.5, "events", reply=page(EVENTS[:2]), **feed), feed=call(34, "events", reply=page(EVENTS), **feed))
+
+
+class Billing(unittest.TestCase):
+    def test_an_honest_record_passes(self) -> None:
+        self.assertEqual(found(honest()), set())
+
+    def test_each_lie_is_found(self) -> None:
+        lies: list[tuple[str, str, dict[str, Any]]] = [
+            ("refunded_too_much", "excess", dict(code="yes", status=200, reply=refunded(7, False))),
+            ("wrong_refund_refusal", "excess", dict(units=6)),
+            ("wrong_refund_refusal", "excess", dict(code="not_found", status=404)),
+            ("wrong_refusal", "again", dict(code="expired", status=410)),
+            ("refund_lost", "again", dict(reply=refunded(2, True))),
+            ("refunded_twice", "again", dict(reply=refunded(4, False))),
+            ("late_refund_or_freeze", "again", dict(got=7.1)),
+            ("wrong_refusal", "short", dict(units=8)),
+            ("overspent", "short", dict(code="yes", status=200)),
+            ("charged_twice", "lookup", dict(code="yes", status=200, reply=dict(units=9, site="a"))),
+            ("lost", "lookup", dict(op="lookup_withdrawal", id="job")),
+            ("freeze_ignored", "frozen", dict(code="yes", status=200)),
+            ("wrongly_frozen", "frozen", dict(sent=10.5, got=10.6)),
+            ("wrongly_frozen", "frozen", dict(id="job", units=6)),
+            ("wrongly_frozen", "withdraw", dict(code="frozen", status=409)),
+            ("wrong_read", "view", dict(reply=VIEW | dict(purchased=16, remaining=7, refunded=6))),
+            ("wrong_read", "view", dict(reply=VIEW | dict(withdrawn=0))),
+            ("unsettled", "local", dict(reply=dict(site="a", held=4))),
+            ("feeds_differ", "page", dict(reply=page([EVENTS[0], EVENTS[1] | dict(time=UNTIL)]))),
+            ("feed_omits_an_event", "page", dict(reply=page(EVENTS[:1], EVENTS[0]["time"]))),
+            ("feed_omits_an_event", "page", dict(reply=page(EVENTS[:2], END_OF_TIME))),
+            ("feed_omits_an_event", "feed", dict(reply=page(EVENTS[:3]))),
+            ("feed_unreadable", "page", dict(code="invalid", status=400)),
+            ("event_without_a_cause", "feed", dict(reply=page([*EVENTS, EVENTS[3] | dict(seq=5)]))),
+            ("feeds_do_not_add_up", "feed", dict(reply=page([*EVENTS, event(5, "refund", 2, "2")]))),
+            ("wrong_ref", "feed", dict(reply=page([*EVENTS[:3], EVENTS[3] | dict(ref="2")]))),
+            ("wrong_statement", "early", dict(reply=statement(EVENTS[:1], 10))),
+            ("wrong_statement", "early", dict(reply=statement(EVENTS[:2], 5))),
+            ("wrong_statement", "last", dict(reply=statement(EVENTS[:3], 8, END_OF_TIME)))]
+        for promise, name, lie in lies:
+            with self.subTest(promise=promise, call=name):
+                calls = honest()
+                calls[name].update(lie)
+                self.assertIn(promise, found(calls))
