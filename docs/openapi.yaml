@@ -38,7 +38,17 @@ paths:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Prefer"
-      requestBody: {$ref: "#/components/requestBodies/Units"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [units]
+              additionalProperties: false
+              properties:
+                units: {type: integer, minimum: 1, maximum: 9007199254740991}
+                expires_at: {type: string, format: date-time, description: An archiver withdraws what is left of the purchase at this time. A retry's time is ignored.}
       responses:
         "200": {$ref: "#/components/responses/Purchase"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -592,6 +602,30 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
 
+  /v1/accounts/{account}/threshold:
+    put:
+      operationId: setThreshold
+      summary: Ask for an alert from the archiver when fewer than so many units remain.
+      description: Takes the role `purchase`. 0 clears the threshold.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Threshold"}
+      responses:
+        "200":
+          description: The threshold is in this site's feed.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Threshold"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/events:
     get:
       operationId: events
@@ -1006,6 +1040,12 @@ components:
               units: {type: integer, minimum: 1, maximum: 9007199254740991}
 
   schemas:
+    Threshold:
+      type: object
+      required: [units]
+      additionalProperties: false
+      properties:
+        units: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
     Event:
       type: object
       required: [site, seq, time, type, account, units]
@@ -1014,12 +1054,13 @@ components:
         site: {type: string}
         seq: {type: integer, format: int64, description: It counts the site's events from 1.}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [purchase, redemption, duplicate, refund, withdrawal, credit, write_off, hold_timed_out]}
+        type: {type: string, enum: [purchase, redemption, duplicate, refund, withdrawal, credit, write_off, hold_timed_out, threshold]}
         account: {type: string}
         id: {type: string, description: "The caller's request ID. A purchase, a redemption and a withdrawal always have one."}
         ref: {type: string, description: "It is the same at all sites for one request, and for its refunds and duplicates."}
         units: {type: integer, format: int64}
         refunded: {type: integer, format: int64, description: "Of a duplicate: this site's refunds that count elsewhere."}
+        expires_at: {type: string, format: date-time, description: Of a purchase that expires.}
     Id: {type: string, pattern: "^[!-~]{1,255}$"}
     MintedId:
       type: string

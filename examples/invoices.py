@@ -19,10 +19,15 @@ COLUMNS = ["account", "purchased", "redeemed", "refunded", "withdrawn", "billed"
 USAGE = """
 SELECT account,
   sum(units * (type = 'purchase')),
-  sum(units * (type = 'redemption') - units * (type = 'duplicate')),
+  sum(-change * (undoes_or_is = 'redemption')),
   sum(units * (type = 'refund') - refunded),
-  sum(units * (type = 'withdrawal'))
-FROM events WHERE time_ms >= :since AND time_ms < :until
+  sum(-change * (undoes_or_is = 'withdrawal'))
+FROM (
+  SELECT *, CASE
+    WHEN type != 'duplicate' THEN type
+    WHEN ref IN (SELECT ref FROM events WHERE type = 'withdrawal') THEN 'withdrawal'
+    ELSE 'redemption' END AS undoes_or_is
+  FROM events WHERE time_ms >= :since AND time_ms < :until)
 GROUP BY account ORDER BY account
 """
 

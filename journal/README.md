@@ -31,6 +31,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Holds need no message of their own](holds.md) | Stands |
 | [The feed is one more spool](feed.md) | Stands |
 | [The archive is one SQLite file](archive.md) | Stands |
+| [Expiry errs towards the customer](expiry-and-alerts.md) | Stands |
 | [Freed units are announced before anything shows them](announcing-freed-units.md) | Stands |
 | [A refund is applied by every payer, and merges with voids by maximum](refunds.md) | Stands |
 | [A withdrawal is a redemption, and a freeze takes two rounds](withdrawals-and-freezes.md) | Stands |

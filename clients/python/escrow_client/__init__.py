@@ -13,10 +13,11 @@ from .results import (
     PartialBalance,
     Problem,
     Refund,
+    Threshold,
     Yes,
 )
 
 __all__ = [
     "AccountPage", "Balance", "Client", "Event", "EventPage", "Freeze", "Hold", "LocalBalance", "PartialBalance",
-    "Problem", "Refund", "Yes", "token_file",
+    "Problem", "Refund", "Threshold", "Yes", "token_file",
 ]

@@ -22,6 +22,7 @@ from .results import (
     PartialBalance,
     Problem,
     Refund,
+    Threshold,
     Yes,
 )
 
@@ -62,9 +63,14 @@ class Client:
         """Mints an ID that only the home site decides. Store it with the job before you send it."""
         return _ids.mint(self._home)
 
-    def purchase(self, account: str, id: str, units: int) -> Yes | Problem:
-        """Adds units to an account. The first purchase opens it."""
-        return self._call(Yes, _keyed("POST", _path(account, "purchases"), id, {"units": units}))
+    def purchase(self, account: str, id: str, units: int, expires_at: str | None = None) -> Yes | Problem:
+        """Adds units to an account. The first purchase opens it. `expires_at` is an RFC 3339 time."""
+        body: Members = {"units": units} if expires_at is None else {"units": units, "expires_at": expires_at}
+        return self._call(Yes, _keyed("POST", _path(account, "purchases"), id, body))
+
+    def set_threshold(self, account: str, units: int) -> Threshold | Problem:
+        """Asks for an alert from the archiver when fewer than so many units remain. 0 ends that."""
+        return self._call(Threshold, Request("PUT", _path(account, "threshold"), body={"units": units}))
 
     def redeem(self, account: str, id: str, units: int) -> Yes | Problem:
         """Spends all of the units or none."""

@@ -119,6 +119,14 @@ class Event:
     id: str | None = None
     ref: str | None = None
     refunded: int = 0
+    expires_at: str | None = None
+
+
+@dataclass(frozen=True)
+class Threshold:
+    """The balance below which the archiver raises an alert."""
+
+    units: int
 
 
 @dataclass(frozen=True)

@@ -48,8 +48,13 @@ export class Client {
   }
 
   /** Adds units to an account. The first purchase opens it. */
-  purchase(account: string, id: string, units: number): Promise<Result<Yes>> {
-    return this.#call(keyed("POST", path(account, "purchases"), id, { units }));
+  purchase(account: string, id: string, units: number, expiresAt?: Date): Promise<Result<Yes>> {
+    return this.#call(keyed("POST", path(account, "purchases"), id, { units, expires_at: expiresAt }));
+  }
+
+  /** Asks for an alert from the archiver when fewer than so many units remain. 0 ends that. */
+  setThreshold(account: string, units: number): Promise<Result<{ units: number }>> {
+    return this.#call({ method: "PUT", path: path(account, "threshold"), body: { units } });
   }
 
   /** Spends all of the units or none. */

@@ -99,6 +99,7 @@ export interface Event {
   units: number;
   id?: string;
   ref?: string;
+  expires_at?: string;
   refunded?: number;
 }
 

@@ -1,5 +1,6 @@
 package dev.escrow.api;
 
+import java.time.Instant;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param retry see {@link #asRetry}
  * @param site the site of the hold that the call is about, or empty
  * @param timeoutSeconds how long a hold is to stay open, or 0
+ * @param expiresAt see {@link #expiringAt}
  */
 public record Call(
     Kind kind,
@@ -19,7 +21,8 @@ public record Call(
     boolean awaitsDecision,
     boolean retry,
     String site,
-    long timeoutSeconds) {
+    long timeoutSeconds,
+    @Nullable Instant expiresAt) {
   /** The most that an account may ever buy, so that JSON readers keep every figure exact. */
   public static final long MAX_UNITS = (1L << 53) - 1;
 
@@ -30,6 +33,9 @@ public record Call(
   public static final long MAX_HOLD_SECONDS = 604_800;
 
   private static final int MAX_SITE_LENGTH = 32;
+
+  /** RFC 3339 has no later second. */
+  private static final Instant LATEST_EXPIRY = Instant.parse("9999-12-31T23:59:59.999Z");
 
   /**
    * Enough for email addresses and identity providers' subjects. None of it ends a URL's segment.
@@ -56,7 +62,9 @@ public record Call(
     LOOKUP_WITHDRAWAL(Trait.ID),
     FREEZE(Trait.WRITES),
     UNFREEZE(Trait.WRITES),
-    LOOKUP_PURCHASE(Trait.ID);
+    LOOKUP_PURCHASE(Trait.ID),
+    /** Its units may be 0. */
+    SET_THRESHOLD(Trait.WRITES);
 
     /** A bit for each. */
     private final int traits;
@@ -87,6 +95,18 @@ public record Call(
   public Call(
       Kind kind, String account, String id, long units, boolean awaitsDecision, boolean retry) {
     this(kind, account, id, units, awaitsDecision, retry, "", 0);
+  }
+
+  public Call(
+      Kind kind,
+      String account,
+      String id,
+      long units,
+      boolean awaitsDecision,
+      boolean retry,
+      String site,
+      long timeoutSeconds) {
+    this(kind, account, id, units, awaitsDecision, retry, site, timeoutSeconds, null);
   }
 
   public Call(Kind kind, String account, String id, long units) {
@@ -164,6 +184,19 @@ public record Call(
     return new Call(Kind.UNFREEZE, account, "", 0);
   }
 
+  /** Asks for an alert from the archiver when fewer than so many units remain. 0 ends that. */
+  public static Call setThreshold(String account, long units) {
+    return new Call(Kind.SET_THRESHOLD, account, "", units);
+  }
+
+  /**
+   * The same purchase, of which an archiver is to withdraw what is left at that time. Null means
+   * never. The time of a retry is ignored.
+   */
+  public Call expiringAt(@Nullable Instant time) {
+    return new Call(kind, account, id, units, awaitsDecision, retry, site, timeoutSeconds, time);
+  }
+
   /**
    * The same call, from a caller who wants a decision more than a prompt answer, like HTTP's {@code
    * Prefer: wait}. The node keeps trying until the call's timeout, where during a partition it
@@ -174,7 +207,7 @@ public record Call(
    * callers that can wait, such as a payment system. See journal/waiting-for-a-decision.md.
    */
   public Call awaitingDecision() {
-    return new Call(kind, account, id, units, true, retry, site, timeoutSeconds);
+    return new Call(kind, account, id, units, true, retry, site, timeoutSeconds, expiresAt);
   }
 
   /**
@@ -182,7 +215,8 @@ public record Call(
    * after first attempts: see {@link Priority}. The client library marks retries by itself.
    */
   public Call asRetry() {
-    return new Call(kind, account, id, units, awaitsDecision, true, site, timeoutSeconds);
+    return new Call(
+        kind, account, id, units, awaitsDecision, true, site, timeoutSeconds, expiresAt);
   }
 
   /** Whether it can change anything, so that an attempt without an answer may have counted. */
@@ -215,6 +249,15 @@ public record Call(
     }
     if (kind.has(Trait.TIMEOUT) && (timeoutSeconds < 1 || timeoutSeconds > MAX_HOLD_SECONDS)) {
       return "a hold's timeout must be a whole number of seconds from 1 to " + MAX_HOLD_SECONDS;
+    }
+    if (kind == Kind.SET_THRESHOLD && (units < 0 || units > MAX_UNITS)) {
+      return "a threshold must be a whole number from 0 to " + MAX_UNITS;
+    }
+    if (expiresAt != null
+        && (kind != Kind.PURCHASE
+            || !expiresAt.isAfter(Instant.EPOCH)
+            || expiresAt.isAfter(LATEST_EXPIRY))) {
+      return "only a purchase can expire, and only in the years 1970 to 9999";
     }
     if (site == null || (namesSite() && (site.length() > MAX_SITE_LENGTH || !isId(site)))) {
       return "name the hold's site, as the answer to the hold gave it";

@@ -26,7 +26,11 @@ public final class CallBatches {
 
   /** The timeout is rounded down, though never to the 0 that means the default. */
   public static TaggedCall toMessage(long tag, Call call, long timeoutNanos) {
-    return TaggedCall.newBuilder()
+    TaggedCall.Builder message = TaggedCall.newBuilder();
+    if (call.expiresAt() != null) {
+      message.setExpiresAt(Timestamps.toTimestamp(call.expiresAt()));
+    }
+    return message
         .setTag(tag)
         .setKind(toMessage(call.kind()))
         .setAccount(call.account())
@@ -50,7 +54,12 @@ public final class CallBatches {
       Call call =
           switch (message.getKind()) {
             case KIND_REDEEM -> Call.redeem(account, message.getId(), message.getUnits());
-            case KIND_PURCHASE -> Call.purchase(account, message.getId(), message.getUnits());
+            case KIND_PURCHASE ->
+                Call.purchase(account, message.getId(), message.getUnits())
+                    .expiringAt(
+                        message.hasExpiresAt()
+                            ? Timestamps.toInstant(message.getExpiresAt())
+                            : null);
             case KIND_LOOKUP -> Call.lookup(account, message.getId());
             case KIND_BALANCE -> Call.balance(account);
             case KIND_LOCAL_BALANCE -> Call.localBalance(account);
@@ -69,6 +78,7 @@ public final class CallBatches {
             case KIND_FREEZE -> Call.freeze(account);
             case KIND_UNFREEZE -> Call.unfreeze(account);
             case KIND_LOOKUP_PURCHASE -> Call.lookupPurchase(account, message.getId());
+            case KIND_SET_THRESHOLD -> Call.setThreshold(account, message.getUnits());
             case UNRECOGNIZED -> null;
           };
       if (call == null) {
@@ -105,6 +115,7 @@ public final class CallBatches {
       case WITHDRAW -> TaggedCall.Kind.KIND_WITHDRAW;
       case LOOKUP_WITHDRAWAL -> TaggedCall.Kind.KIND_LOOKUP_WITHDRAWAL;
       case FREEZE -> TaggedCall.Kind.KIND_FREEZE;
+      case SET_THRESHOLD -> TaggedCall.Kind.KIND_SET_THRESHOLD;
       case UNFREEZE -> TaggedCall.Kind.KIND_UNFREEZE;
       case LOOKUP_PURCHASE -> TaggedCall.Kind.KIND_LOOKUP_PURCHASE;
     };

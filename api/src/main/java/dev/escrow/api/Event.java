@@ -2,6 +2,7 @@ package dev.escrow.api;
 
 import java.time.Instant;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One change that a site has made to an account.
@@ -12,6 +13,7 @@ import java.util.Locale;
  * @param ref the same at all sites for one request, and for its refunds and duplicates. It is empty
  *     if the event is about no request
  * @param refunded of a {@link Type#DUPLICATE}, this site's refunds that count elsewhere
+ * @param expiresAt of a purchase that expires
  */
 public record Event(
     String site,
@@ -22,7 +24,21 @@ public record Event(
     String id,
     String ref,
     long units,
-    long refunded) {
+    long refunded,
+    @Nullable Instant expiresAt) {
+  public Event(
+      String site,
+      long seq,
+      Instant time,
+      Type type,
+      String account,
+      String id,
+      String ref,
+      long units,
+      long refunded) {
+    this(site, seq, time, type, account, id, ref, units, refunded, null);
+  }
+
   /** What an event records. */
   public enum Type {
     PURCHASE(1),
@@ -38,6 +54,8 @@ public record Event(
     /** Units that were lost with a fenced site. */
     WRITE_OFF(-1),
     HOLD_TIMED_OUT(0),
+    /** The units are the account's new threshold for alerts. */
+    THRESHOLD(0),
     /** Only in an archive: it stands for events that were lost, and its units may be negative. */
     ADJUSTMENT(1);
 

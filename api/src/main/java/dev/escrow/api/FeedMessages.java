@@ -1,9 +1,10 @@
 package dev.escrow.api;
 
+import static dev.escrow.api.Timestamps.toInstant;
+import static dev.escrow.api.Timestamps.toTimestamp;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.Timestamp;
 import dev.escrow.api.v1.FeedEvent;
 import dev.escrow.api.v1.ListAccountsResponse;
 import dev.escrow.api.v1.ListEventsRequest;
@@ -40,7 +41,7 @@ public final class FeedMessages {
             .setMore(page.more())
             .setThrough(toTimestamp(page.through()));
     for (Event event : page.events()) {
-      response.addEvents(
+      var message =
           FeedEvent.newBuilder()
               .setSite(event.site())
               .setSeq(event.seq())
@@ -50,7 +51,9 @@ public final class FeedMessages {
               .setId(event.id())
               .setRef(event.ref())
               .setUnits(event.units())
-              .setRefunded(event.refunded()));
+              .setRefunded(event.refunded());
+      Instant expiry = event.expiresAt();
+      response.addEvents(expiry == null ? message : message.setExpiresAt(toTimestamp(expiry)));
     }
     return response.build();
   }
@@ -107,17 +110,7 @@ public final class FeedMessages {
         event.getId(),
         event.getRef(),
         event.getUnits(),
-        event.getRefunded());
-  }
-
-  private static Timestamp toTimestamp(Instant time) {
-    return Timestamp.newBuilder()
-        .setSeconds(time.getEpochSecond())
-        .setNanos(time.getNano())
-        .build();
-  }
-
-  private static Instant toInstant(Timestamp time) {
-    return Instant.ofEpochSecond(time.getSeconds(), time.getNanos());
+        event.getRefunded(),
+        event.hasExpiresAt() ? toInstant(event.getExpiresAt()) : null);
   }
 }

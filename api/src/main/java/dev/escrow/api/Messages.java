@@ -30,7 +30,8 @@ public final class Messages {
   private Messages() {}
 
   public static Call toCall(PurchaseRequest request) {
-    return Call.purchase(request.getAccount(), request.getId(), request.getUnits());
+    return Call.purchase(request.getAccount(), request.getId(), request.getUnits())
+        .expiringAt(request.hasExpiresAt() ? Timestamps.toInstant(request.getExpiresAt()) : null);
   }
 
   public static Call toCall(RedeemRequest request) {

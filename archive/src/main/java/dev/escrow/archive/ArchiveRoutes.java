@@ -17,16 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** What each request to the archiver means. docs/billing.md says the same for callers. */
 record ArchiveRoutes(Archive archive, TokenCheck tokens) {
+  private static final int ALERTS_PER_PAGE = 1_000;
+
   FullHttpResponse answer(String method, String uri, @Nullable String authorization) {
     Target target = Target.of(uri);
-    String account = target.segment(2);
-    if (!target.segments().equals(List.of("v1", "accounts", account, "statement"))) {
+    String account = target.path().equals("/v1/alerts") ? null : target.segment(2);
+    if (account != null
+        && !target.segments().equals(List.of("v1", "accounts", account, "statement"))) {
       return Problems.noSuchPath();
     }
     if (!method.equals("GET")) {
       return Problems.wrongMethod("GET");
     }
-    String mistake = Call.balance(account).problem();
+    String mistake = account == null ? null : Call.balance(account).problem();
     Reply.Problem objection =
         mistake != null
             ? new Reply.Problem(Code.INVALID, mistake)
@@ -35,10 +38,30 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens) {
       return Problems.of(objection);
     }
     try (Tables tables = archive.snapshot()) {
-      return responseOf(statement(tables, account, target.parameters()));
+      return account == null
+          ? alerts(tables, target.parameters())
+          : responseOf(statement(tables, account, target.parameters()));
     } catch (InvalidRequestException e) {
       return Problems.of(e.problem());
     }
+  }
+
+  private static FullHttpResponse alerts(Tables tables, String query)
+      throws InvalidRequestException {
+    List<Alert> alerts =
+        tables
+            .alerts()
+            .after(new Parameters(query, "after").number("after").orElse(0), ALERTS_PER_PAGE);
+    return Responses.json(
+        out -> {
+          out.writeArrayFieldStart("alerts");
+          for (Alert alert : alerts) {
+            out.writeStartObject();
+            alert.writeMembers(out);
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+        });
   }
 
   private static Statement statement(Tables tables, String account, String query)

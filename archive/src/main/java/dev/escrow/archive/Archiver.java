@@ -5,8 +5,11 @@ import dev.escrow.server.config.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -24,9 +27,16 @@ public final class Archiver implements AutoCloseable {
 
   /**
    * @param tls for the HTTP port, or null for none
+   * @param expire whether to withdraw what is left of expired purchases
+   * @param webhook where to post alerts, if anywhere
    */
   public record Settings(
-      Path folder, Address listen, @Nullable SSLContext tls, TokenCheck tokens) {}
+      Path folder,
+      Address listen,
+      @Nullable SSLContext tls,
+      TokenCheck tokens,
+      boolean expire,
+      @Nullable URI webhook) {}
 
   private final List<Site> sites;
   private final Archive archive;
@@ -41,6 +51,10 @@ public final class Archiver implements AutoCloseable {
         tables ->
             tables.coverage().copyOnly(sites.stream().map(Site::name).collect(Collectors.toSet())));
     archive.commit();
+    List<Task> tasks = new ArrayList<>();
+    if (settings.webhook != null) {
+      tasks.add(new Webhook(settings.webhook, settings.folder.resolve("webhook-secret"), archive));
+    }
     listener =
         new ArchiveListener(
             settings.listen, settings.tls, new ArchiveRoutes(archive, settings.tokens));
@@ -49,10 +63,18 @@ public final class Archiver implements AutoCloseable {
         sites.stream()
             .map(site -> new FeedCopier(site.name, site.client::events, archive, writer))
             .toList();
-    repeat(new SiteWatch(sites, archive));
-    copiers.forEach(this::repeat);
-    repeat(new Reconciler(sites, copiers, archive));
-    repeat(writer);
+    var sources = new Sources(sites, copiers, new SiteWatch(sites, archive), archive);
+    tasks.addAll(copiers);
+    tasks.addAll(
+        List.of(
+            writer,
+            sources.watch(),
+            new Reconciler(sources, archive),
+            new Alerter(sources, archive)));
+    if (settings.expire) {
+      tasks.add(new Expirer(sources, archive));
+    }
+    tasks.forEach(this::repeat);
   }
 
   public URI uri() {
@@ -73,6 +95,8 @@ public final class Archiver implements AutoCloseable {
             }
           } catch (InterruptedException _) {
             // The archiver is being closed.
+          } catch (CompletionException e) {
+            failure.complete(Objects.requireNonNullElse(e.getCause(), e));
           } catch (RuntimeException | Error e) {
             failure.complete(e);
           }

@@ -4,15 +4,17 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads many accounts' balances, from a cluster or from an archive. */
 public final class Balances {
   /** Units that remain in an account: one line of an export. */
-  public record Line(String account, long units) {}
+  public record Line(String account, long units, @Nullable Instant expiresAt) {}
 
   private Balances() {}
 
@@ -37,9 +39,20 @@ public final class Balances {
           .database()
           .forEach(
               "SELECT account, remaining FROM balances WHERE remaining > 0 AND account != '' ORDER BY account",
-              row -> new Line(row.getString(1), row.getLong(2)),
-              out);
+              row -> new Line(row.getString(1), row.getLong(2), null),
+              whole -> split(whole, tables.lots().leftAt(whole.account, Long.MAX_VALUE), out));
       return tables.coverage().addsUp();
     }
+  }
+
+  private static void split(Line whole, List<Lot> lots, Consumer<Line> out) {
+    long lasting = whole.units - lots.stream().mapToLong(Lot::units).sum();
+    if (lasting > 0) {
+      out.accept(new Line(whole.account, lasting, null));
+    }
+    lots.forEach(
+        lot ->
+            out.accept(
+                new Line(whole.account, lot.units(), Instant.ofEpochMilli(lot.expiresMillis()))));
   }
 }

@@ -110,6 +110,13 @@ record Coverage(Database database) {
     database.update("INSERT OR IGNORE INTO unreconciled VALUES (?)", account);
   }
 
+  /** Whether the account's events add up, as far as they have been read. */
+  boolean isReconciled(String account) {
+    return !leavesSitesOut()
+        && !hasUnlistedGaps()
+        && database.number("SELECT count(*) FROM unreconciled WHERE account = ?", account) == 0;
+  }
+
   void markReconciled(String account) {
     database.update("DELETE FROM unreconciled WHERE account = ?", account);
   }

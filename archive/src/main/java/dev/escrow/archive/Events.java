@@ -60,7 +60,7 @@ record Events(Database database) {
       }
       heads.add(new Object[] {chain.minute, chain.account, change, position});
     }
-    database.updateAll("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", rows);
+    database.updateAll("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", rows);
     database.updateAll(
         """
         INSERT INTO minutes VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE
@@ -97,6 +97,16 @@ record Events(Database database) {
     return database.number("SELECT remaining FROM totals WHERE account = ?", account);
   }
 
+  /** Takes up the cluster's figure, and returns how much of it the totalled events lack. */
+  long notePurchased(String account, long units) {
+    long known = database.number("SELECT purchased FROM totals WHERE account = ?", account);
+    database.update(
+        "INSERT INTO totals VALUES (?1, 0, ?2) ON CONFLICT DO UPDATE SET purchased = ?2",
+        account,
+        units);
+    return Math.max(0, units - known);
+  }
+
   private static Object[] rowOf(long position, Event event, long previous) {
     return new Object[] {
       position,
@@ -109,6 +119,7 @@ record Events(Database database) {
       event.ref(),
       event.units(),
       event.refunded(),
+      event.expiresAt() == null ? 0 : event.expiresAt().toEpochMilli(),
       event.change(),
       previous
     };
@@ -124,6 +135,7 @@ record Events(Database database) {
         row.getString("id"),
         row.getString("ref"),
         row.getLong("units"),
-        row.getLong("refunded"));
+        row.getLong("refunded"),
+        row.getLong("expires_ms") == 0 ? null : Instant.ofEpochMilli(row.getLong("expires_ms")));
   }
 }

@@ -3,6 +3,7 @@ package dev.escrow.archive;
 import dev.escrow.api.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * One account's archived events, in order of time.
@@ -10,6 +11,8 @@ import java.util.List;
  * @param lastPosition later arrivals are not listed, so that all of a statement's pages agree
  */
 record History(Database database, String account, long lastPosition) {
+  private static final int EVENTS_PER_BATCH = 100_000;
+
   /** Steps from each minute that has any events to the next, from ?1 up to ?2. */
   private static final String MINUTES =
       """
@@ -55,6 +58,15 @@ record History(Database database, String account, long lastPosition) {
             minute,
             account,
             millis);
+  }
+
+  /** Hands over the events from the first time until before the second. */
+  void forEach(long sinceMillis, long untilMillis, Consumer<Event> action) {
+    List<Entry> batch = entries(Place.before(sinceMillis), untilMillis, EVENTS_PER_BATCH);
+    while (!batch.isEmpty()) {
+      batch.forEach(entry -> action.accept(entry.event));
+      batch = entries(batch.getLast().place, untilMillis, EVENTS_PER_BATCH);
+    }
   }
 
   /** The first so many events after that place and before that time. */

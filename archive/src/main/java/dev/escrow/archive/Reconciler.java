@@ -21,27 +21,19 @@ final class Reconciler implements Task {
   private static final int ACCOUNTS_PER_STEP = 2_000;
   private static final Duration PAUSE = Duration.ofMillis(500);
 
-  private final List<Archiver.Site> sites;
-  private final List<FeedCopier> copiers;
+  private final Sources sources;
   private final Archive archive;
   private String lastAccount = "";
   private int turn;
 
-  Reconciler(List<Archiver.Site> sites, List<FeedCopier> copiers, Archive archive) {
-    this.sites = sites;
-    this.copiers = copiers;
+  Reconciler(Sources sources, Archive archive) {
+    this.sources = sources;
     this.archive = archive;
   }
 
   @Override
   public Duration step() throws InterruptedException {
-    List<EscrowClient> members =
-        archive.call(
-            tables ->
-                sites.stream()
-                    .filter(site -> !tables.coverage().cursorOf(site.name()).isFenced())
-                    .map(Archiver.Site::client)
-                    .toList());
+    List<EscrowClient> members = sources.members();
     long gaps = archive.call(tables -> tables.coverage().gaps());
     if (members.isEmpty()) {
       return PAUSE;
@@ -77,9 +69,8 @@ final class Reconciler implements Task {
   private void reconcile(List<String> accounts, EscrowClient site) throws InterruptedException {
     long position = archive.call(tables -> tables.events().lastPosition());
     Map<String, Reply> balances = Balances.read(site, accounts);
-    long readNanos = System.nanoTime();
-    while (!copiers.stream().allMatch(copier -> copier.hasCaughtUpWith(readNanos))) {
-      Thread.sleep(50);
+    if (!sources.catchUp(Duration.ofMinutes(1))) {
+      return;
     }
     archive.change(
         tables -> {
@@ -88,7 +79,7 @@ final class Reconciler implements Task {
           balances.forEach(
               (account, reply) -> {
                 if (reply instanceof Reply.Balance balance) {
-                  adjust(tables, account, balance.remaining() - tables.events().totalOf(account));
+                  adjust(tables, account, balance);
                 }
               });
         });
@@ -97,7 +88,10 @@ final class Reconciler implements Task {
   /**
    * An adjustment is dated at the archive's {@code through}, so it changes no complete statement.
    */
-  private static void adjust(Tables tables, String account, long units) {
+  static void adjust(Tables tables, String account, Reply.Balance balance) {
+    long units = balance.remaining() - tables.events().totalOf(account);
+    long lostCredits = tables.events().notePurchased(account, balance.purchased());
+    tables.lots().allowForLostDebits(account, lostCredits - units);
     if (units != 0) {
       Instant time = Instant.ofEpochMilli(tables.coverage().throughMillis());
       tables

@@ -12,10 +12,21 @@ final class SiteWatch implements Task {
   private final List<Archiver.Site> sites;
   private final Archive archive;
   private int turn;
+  private volatile boolean hasHeard;
+  private volatile boolean seesCut;
 
   SiteWatch(List<Archiver.Site> sites, Archive archive) {
     this.sites = sites;
     this.archive = archive;
+  }
+
+  boolean hasHeard() {
+    return hasHeard;
+  }
+
+  /** In a cut, two sites' charges of one ID may both count. */
+  boolean seesCut() {
+    return seesCut;
   }
 
   /** It keeps to a node for as long as that is ready. */
@@ -34,8 +45,14 @@ final class SiteWatch implements Task {
               .getFencedList()
               .forEach(fenced -> tables.coverage().noteFence(fenced, System.currentTimeMillis()));
         });
-    turn +=
-        status.getReachMap().containsValue("cut") ? 1 : 0; // The others may have fenced this one.
+    hasHeard = true;
+    seesCut =
+        status.getReachMap().entrySet().stream()
+            .anyMatch(
+                reach ->
+                    reach.getValue().equals("cut")
+                        && !status.getFencedList().contains(reach.getKey()));
+    turn += seesCut ? 1 : 0; // The others may have fenced this one.
     return Duration.ofSeconds(1);
   }
 

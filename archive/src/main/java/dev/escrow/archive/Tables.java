@@ -12,8 +12,13 @@ record Tables(Database database) implements AutoCloseable {
 
   /** Adds the events, and the work that they call for. */
   void append(List<Event> events) {
+    long position = events().lastPosition();
     events().append(events);
+    alerts().follow(position, events);
     for (Event event : events) {
+      if (event.expiresAt() != null) {
+        lots().add(event);
+      }
       if (event.type() == Event.Type.WRITE_OFF) {
         // It can come after an adjustment that has already taken its units off.
         coverage().markUnreconciled(event.account());
@@ -27,6 +32,14 @@ record Tables(Database database) implements AutoCloseable {
 
   History historyOf(String account) {
     return new History(database, account, events().lastPosition());
+  }
+
+  Lots lots() {
+    return new Lots(database);
+  }
+
+  Alerts alerts() {
+    return new Alerts(database);
   }
 
   Coverage coverage() {

@@ -11,6 +11,7 @@ CREATE TABLE events (
   ref TEXT NOT NULL,
   units INTEGER NOT NULL,
   refunded INTEGER NOT NULL,
+  expires_ms INTEGER NOT NULL, -- 0 unless it is a purchase that expires.
   change INTEGER NOT NULL, -- What the event adds to the account's remaining units.
   previous INTEGER NOT NULL -- The position of the account's event before it in that minute, or 0.
 ) STRICT;
@@ -31,10 +32,11 @@ CREATE TABLE totals (
 
 CREATE TABLE progress (
   totalled_position INTEGER NOT NULL,
+  delivered_alerts INTEGER NOT NULL,
   listed_gaps INTEGER NOT NULL -- For so many gaps, every account has been listed as unreconciled.
 ) STRICT;
 
-INSERT INTO progress VALUES (0, 0);
+INSERT INTO progress VALUES (0, 0, 0);
 
 CREATE TABLE sites (
   site TEXT PRIMARY KEY,
@@ -54,12 +56,45 @@ CREATE TABLE unreconciled (
   account TEXT PRIMARY KEY -- It may need an adjustment.
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE lots (
+  account TEXT NOT NULL, -- A lot is a purchase that has yet to be expired.
+  ref TEXT NOT NULL,
+  expires_ms INTEGER NOT NULL,
+  units INTEGER NOT NULL, -- What was left of it at as_of_ms.
+  as_of_ms INTEGER NOT NULL,
+  bought_ms INTEGER NOT NULL,
+  PRIMARY KEY (account, ref)
+) STRICT, WITHOUT ROWID;
+
+CREATE INDEX lots_by_expiry ON lots (expires_ms);
+
+CREATE TABLE thresholds (
+  account TEXT PRIMARY KEY,
+  threshold INTEGER NOT NULL,
+  set_ms INTEGER NOT NULL,
+  remaining INTEGER NOT NULL,
+  alerted INTEGER NOT NULL, -- 1 from an alert until the account has recovered.
+  newly_low INTEGER AS (max(remaining, 0) < threshold AND NOT alerted)
+) STRICT, WITHOUT ROWID;
+
+CREATE INDEX thresholds_newly_low ON thresholds (newly_low) WHERE newly_low = 1;
+
+CREATE TABLE alerts (
+  seq INTEGER PRIMARY KEY,
+  time_ms INTEGER NOT NULL,
+  account TEXT NOT NULL,
+  threshold INTEGER NOT NULL,
+  remaining INTEGER NOT NULL,
+  complete INTEGER NOT NULL
+) STRICT;
+
 CREATE VIEW untotalled AS
-SELECT account, change AS remaining, units * (type IN ('purchase', 'refund', 'credit')) AS purchased
+SELECT account, change AS remaining,
+  units * (type IN ('purchase', 'refund', 'credit')) - refunded AS purchased
 FROM events WHERE position > (SELECT totalled_position FROM progress);
 
 CREATE VIEW balances AS
 SELECT account, sum(remaining) AS remaining, sum(purchased) AS purchased
 FROM (SELECT * FROM totals UNION ALL SELECT * FROM untotalled) GROUP BY account;
 
-PRAGMA user_version = 1;
+PRAGMA user_version = 2;

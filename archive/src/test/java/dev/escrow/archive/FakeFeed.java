@@ -7,6 +7,7 @@ import dev.escrow.api.FeedReply;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One site's feed in memory. */
 final class FakeFeed {
@@ -20,6 +21,16 @@ final class FakeFeed {
   }
 
   void add(long millis, Event.Type type, String account, String id, long units) {
+    add(millis, type, account, id, units, null);
+  }
+
+  void add(
+      long millis,
+      Event.Type type,
+      String account,
+      String id,
+      long units,
+      @Nullable Instant expiry) {
     events.add(
         new Event(
             site,
@@ -28,10 +39,15 @@ final class FakeFeed {
             type,
             account,
             id,
-            "ref-" + id,
+            refOf(id),
             units,
-            0));
+            0,
+            expiry));
     throughMillis = millis + 1;
+  }
+
+  static String refOf(String id) {
+    return "%024x".formatted(id.hashCode());
   }
 
   FeedReply read(EventQuery query) {

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,12 +68,30 @@ final class ArchiveCommand implements Callable<Void> {
       description = "Check readers' tokens with these keys (default: ask a node about each).")
   @Nullable Path tokenKeys;
 
+  // Makes purchases expire; that is no measured gain. It is off because the archiver's token then
+  // needs
+  // the role withdraw. Turn it on at one archiver if any purchase has expires_at. See
+  // journal/expiry-and-alerts.md.
+  @Option(
+      names = "--expire",
+      description =
+          "Withdraw what is left of expired purchases. The token also needs the role withdraw.")
+  boolean expire;
+
+  @Option(
+      names = "--webhook",
+      paramLabel = "URL",
+      description =
+          "POST each low-balance alert there, signed with the secret in DIR/webhook-secret.")
+  @Nullable URI webhook;
+
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
   @Override
   public Void call() throws IOException {
     Address address = Address.parse(listen);
-    var settings = new Archiver.Settings(folder, address, tlsFor(address), tokenCheck());
+    var settings =
+        new Archiver.Settings(folder, address, tlsFor(address), tokenCheck(), expire, webhook);
     List<Archiver.Site> sites = new ArrayList<>();
     for (String site : cluster.chosenSites()) {
       sites.add(new Archiver.Site(site, cluster.connect(site), cluster.nodes(site).size()));

@@ -7,6 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.escrow.archive.Balances;
+import dev.escrow.server.http.EventJson;
+import dev.escrow.server.http.InvalidRequestException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** The lines of JSON that {@code escrow export} writes and {@code escrow import} reads. */
 final class BalanceLines {
@@ -19,7 +23,19 @@ final class BalanceLines {
   private BalanceLines() {}
 
   static String format(Balances.Line line) {
-    return Output.object().put("account", line.account()).put("units", line.units()).toString();
+    var json = Output.object().put("account", line.account()).put("units", line.units());
+    return (line.expiresAt() == null
+            ? json
+            : json.put("expires_at", EventJson.text(line.expiresAt())))
+        .toString();
+  }
+
+  static @Nullable Instant expiryOf(@Nullable String text) {
+    try {
+      return text == null ? null : EventJson.time("an expiry", text);
+    } catch (InvalidRequestException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   /**
@@ -32,14 +48,15 @@ final class BalanceLines {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("this is not JSON", e);
     }
+    String expiry = line.has("expires_at") ? line.path("expires_at").asText() : null;
     JsonNode units = line.path("units");
-    if (line.size() != 2
+    if (line.size() != (expiry == null ? 2 : 3)
         || !line.path("account").isTextual()
         || !units.isIntegralNumber()
         || !units.canConvertToLong()) {
       throw new IllegalArgumentException(
-          "a line has an account as text and units as a whole number, and nothing else");
+          "a line has an account as text, units as a whole number, perhaps expires_at, and nothing else");
     }
-    return new Balances.Line(line.path("account").asText(), units.asLong());
+    return new Balances.Line(line.path("account").asText(), units.asLong(), expiryOf(expiry));
   }
 }

@@ -82,7 +82,7 @@ final class ExportCommand implements Callable<Integer> {
           complete &= each.getValue() instanceof Reply.Balance;
           long units = remainingIn(each.getValue());
           if (units > 0) {
-            lines.add(new Balances.Line(each.getKey(), units));
+            lines.add(new Balances.Line(each.getKey(), units, null));
           }
         }
       }

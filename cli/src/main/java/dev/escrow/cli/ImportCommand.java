@@ -100,7 +100,9 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private Call purchaseOf(Balances.Line line, int number) {
-    Call purchase = Call.purchase(line.account(), "import:" + batch + ":" + number, line.units());
+    Call purchase =
+        Call.purchase(line.account(), "import:" + batch + ":" + number, line.units())
+            .expiringAt(line.expiresAt());
     if (purchase.problem() != null) {
       throw new IllegalArgumentException(purchase.problem());
     }

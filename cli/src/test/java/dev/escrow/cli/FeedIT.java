@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,6 +114,26 @@ class FeedIT {
     assertThat(page.events())
         .extracting(Event::type, Event::id, Event::change)
         .containsExactly(tuple(Event.Type.HOLD_TIMED_OUT, "slow-job", 0L));
+  }
+
+  @Test
+  void aThresholdCanBeClearedAtAnyNodeAndIsAnEventThatChangesNothing() throws Exception {
+    String account = demo.newAccount();
+    assertThat(demo.client("fra").setThreshold(account, 5))
+        .isEqualTo(new Reply.Yes(5, "fra", false));
+    for (int node = 0; node < 3; node++) {
+      String request =
+          fra.request(
+              "PUT",
+              "/v1/accounts/" + account + "/threshold",
+              "Prefer: wait=20\r\n",
+              "{\"units\": 0}");
+      assertThat(demo.http("fra", node).sendOnce(request).outcome()).isEqualTo("200");
+    }
+
+    assertThat(eventsOf(account))
+        .extracting(Event::type, Event::units, Event::change)
+        .containsOnly(tuple(Event.Type.THRESHOLD, 5L, 0L), tuple(Event.Type.THRESHOLD, 0L, 0L));
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,6 +132,16 @@ public final class EscrowClient implements AutoCloseable {
 
   public Reply purchase(String account, String id, long units) {
     return call(Call.purchase(account, id, units));
+  }
+
+  /** See {@link Call#expiringAt}. */
+  public Reply purchase(String account, String id, long units, Instant expiresAt) {
+    return call(Call.purchase(account, id, units).expiringAt(expiresAt));
+  }
+
+  /** See {@link Call#setThreshold}. */
+  public Reply setThreshold(String account, long units) {
+    return call(Call.setThreshold(account, units));
   }
 
   public Reply redeem(String account, String id, long units) {

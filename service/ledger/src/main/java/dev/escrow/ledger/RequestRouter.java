@@ -4,6 +4,7 @@ import dev.escrow.ledger.billing.Freezes;
 import dev.escrow.ledger.billing.Refunds;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.hold.Holds;
 import dev.escrow.ledger.holder.HeldLeases;
 import dev.escrow.ledger.holder.Holdings;
@@ -75,6 +76,10 @@ record RequestRouter(
       case Request.Refund refund when ours ->
           refunds.refundMinted(
               ticket, refund, lookUpHere(new Request.Lookup(refund.account(), refund.id())));
+      case Request.Threshold threshold -> {
+        site.feed.add(EventType.THRESHOLD, threshold.label(), threshold.units());
+        site.answer(ticket, new Answer.Yes(threshold.units(), site.self, false));
+      }
       case Request.Freeze freeze -> freezes.decide(ticket, freeze);
       case Request.PurchaseLookup lookup when ours -> site.answer(ticket, purchases.lookUp(lookup));
       case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);

@@ -44,7 +44,7 @@ class EncodingsTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, 68b5479c",
-    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, 91ea3853",
+    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, c71fbb57",
     "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.VERSION, 4e8b430f",
     "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, e44eddad",
     "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.VERSION, c9289ad5",
@@ -53,7 +53,7 @@ class EncodingsTest {
     "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, e7ac9075",
     "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
-    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, 6f64e44c",
+    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, aa4b70df",
     "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, fab895c",
     "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 855d1988",
     "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",

@@ -9,5 +9,6 @@ public enum EventType {
   WITHDRAWAL,
   CREDIT,
   WRITE_OFF,
-  HOLD_TIMED_OUT
+  HOLD_TIMED_OUT,
+  THRESHOLD
 }

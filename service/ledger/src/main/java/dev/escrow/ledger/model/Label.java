@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
- * A request's account and ID as its caller wrote them. The ledger decides nothing by a label, and
- * only copies it into the feed. So the node that takes a call packs it, and only a reader unpacks
- * it.
+ * A request's account, ID and any expiry, as its caller wrote them. The ledger decides nothing by a
+ * label, and only copies it into the feed. So the node that takes a call packs it, and only a
+ * reader unpacks it.
  */
 public final class Label {
   /** The label of a request that can lead to no event. */
@@ -17,25 +17,33 @@ public final class Label {
 
   private final byte[] packed;
 
-  /** Both are empty for {@link #NONE}. */
-  public record Texts(String account, String id) {}
+  /**
+   * Both texts are empty for {@link #NONE}.
+   *
+   * @param expiresMillis when a purchase expires, or 0 for never
+   */
+  public record Texts(String account, String id, long expiresMillis) {}
 
   private Label(byte[] packed) {
     this.packed = packed;
   }
 
   public static Label of(String account, String id) {
+    return of(account, id, 0);
+  }
+
+  public static Label of(String account, String id, long expiresMillis) {
     var out = new Encoder();
     PackedText.encode(account, out);
     PackedText.encode(id, out);
-    return new Label(out.take());
+    return new Label((expiresMillis == 0 ? out : out.count(expiresMillis)).take());
   }
 
   public Texts unpack() {
     var in = new Decoder(packed);
     return in.hasMore()
-        ? new Texts(PackedText.decode(in), PackedText.decode(in))
-        : new Texts("", "");
+        ? new Texts(PackedText.decode(in), PackedText.decode(in), in.hasMore() ? in.count() : 0)
+        : new Texts("", "", 0);
   }
 
   public void encode(Encoder out) {

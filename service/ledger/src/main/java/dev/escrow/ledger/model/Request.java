@@ -140,6 +140,9 @@ public sealed interface Request {
 
   record LocalBalance(Key account) implements Request {}
 
+  /** The ledger only notes a threshold in its feed, for the archiver to act on. */
+  record Threshold(Key account, Label label, long units) implements Request {}
+
   /**
    * An operator's order to give up on a site for ever. It concerns no one account.
    *
@@ -199,7 +202,7 @@ public sealed interface Request {
       return topology.roster().isFenced(id.mintedFor()) ? here : id.mintedFor();
     }
     return switch (this) {
-      case Redeem _, Refund _, Freeze _, LocalBalance _, Fence _, Reopen _ -> here;
+      case Redeem _, Refund _, Threshold _, Freeze _, LocalBalance _, Fence _, Reopen _ -> here;
       case HoldCall call -> topology.roster().isFenced(call.site) ? here : call.site;
       case Purchase _, PurchaseLookup _, Lookup _, Balance _, Credit _, Reconcile _ ->
           topology.stewardOf(account());
@@ -229,6 +232,7 @@ public sealed interface Request {
           Reopen _,
           HoldCall _,
           Refund _,
+          Threshold _,
           Freeze _,
           PurchaseLookup _ ->
           this;
@@ -261,6 +265,7 @@ public sealed interface Request {
       case Purchase p -> p.id.encode(out.tag(1).count(p.units).count(p.madeAt).text(p.name));
       case Lookup l -> l.id.encode(out.tag(2));
       case Refund r -> r.id.encode(out.tag(13).count(r.totalUnits));
+      case Threshold t -> t.label.encode(out.tag(20).count(t.units));
       case Freeze f -> out.tag(14).flag(f.frozen);
       case PurchaseLookup l -> l.id.encode(out.tag(15));
       case Balance _ -> out.tag(3);
@@ -325,6 +330,10 @@ public sealed interface Request {
       case 13 -> {
         long total = Units.decodePositive(in);
         yield new Refund(account, RequestId.decode(in), total);
+      }
+      case 20 -> {
+        long units = in.count();
+        yield new Threshold(account, Label.decode(in), units);
       }
       case 14 -> new Freeze(account, in.flag());
       case 15 -> new PurchaseLookup(account, RequestId.decode(in));

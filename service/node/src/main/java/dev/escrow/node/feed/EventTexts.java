@@ -21,14 +21,16 @@ record EventTexts(String site, Translator translator) {
     return switch (event.subject()) {
       case StoredEvent.Labelled(Label label) -> {
         Label.Texts texts = label.unpack();
-        yield of(event, texts.account(), texts.id(), keyOf(event.type(), texts));
+        yield of(
+            event, texts.account(), texts.id(), keyOf(event.type(), texts), texts.expiresMillis());
       }
       case StoredEvent.Keyed keyed ->
-          of(event, names.getOrDefault(keyed.namePosition(), ""), "", keyed.request());
+          of(event, names.getOrDefault(keyed.namePosition(), ""), "", keyed.request(), 0);
     };
   }
 
-  private Event of(StoredEvent event, String account, String id, @Nullable Key request) {
+  private Event of(
+      StoredEvent event, String account, String id, @Nullable Key request, long expiresMillis) {
     return new Event(
         site,
         event.seq(),
@@ -38,7 +40,8 @@ record EventTexts(String site, Translator translator) {
         id,
         request == null ? "" : refOf(request),
         event.units(),
-        event.refunded());
+        event.refunded(),
+        expiresMillis == 0 ? null : Instant.ofEpochMilli(expiresMillis));
   }
 
   /** The feed saves 12 bytes of each event by leaving out what follows from its label. */
@@ -48,7 +51,7 @@ record EventTexts(String site, Translator translator) {
           case PURCHASE -> Call.Kind.PURCHASE;
           case REDEMPTION, DUPLICATE, REFUND, HOLD_TIMED_OUT -> Call.Kind.REDEEM;
           case WITHDRAWAL -> Call.Kind.WITHDRAW;
-          case CREDIT, WRITE_OFF -> null;
+          case CREDIT, WRITE_OFF, THRESHOLD -> null;
         };
     return kind == null
         ? null

@@ -113,6 +113,7 @@ public final class Translator {
           case REFUND -> new Request.Refund(account, id(account, call, minted), call.units());
           case WITHDRAW ->
               Request.Redeem.ofWithdrawal(account, id(account, call, minted), call.units());
+          case SET_THRESHOLD -> new Request.Threshold(account, labelOf(call), call.units());
           case FREEZE, UNFREEZE -> new Request.Freeze(account, call.kind() == Call.Kind.FREEZE);
           case LOOKUP_PURCHASE -> new Request.PurchaseLookup(account, id(account, call, minted));
         },
@@ -161,9 +162,16 @@ public final class Translator {
     };
   }
 
+  /** An expiry is rounded up, so that nothing expires early. */
+  private static Label labelOf(Call call) {
+    long expiresMillis =
+        call.expiresAt() == null ? 0 : call.expiresAt().plusNanos(999_999).toEpochMilli();
+    return Label.of(call.account(), call.id(), expiresMillis);
+  }
+
   private RequestId id(Key account, Call call, @Nullable MintedId minted) {
     Key key = requestKey(call.kind(), account, call.id());
-    Label label = call.writes() ? Label.of(call.account(), call.id()) : Label.NONE;
+    Label label = call.writes() ? labelOf(call) : Label.NONE;
     return minted == null
         ? new RequestId(key, RequestId.OWN, 0, label)
         : new RequestId(key, sites.indexOf(minted.site()), minted.millis(), label);

@@ -30,6 +30,7 @@ import dev.escrow.api.v1.ReleaseRequest;
 import dev.escrow.api.v1.ReplyBatch;
 import dev.escrow.api.v1.StatusRequest;
 import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.api.v1.ThresholdRequest;
 import dev.escrow.api.v1.WithdrawRequest;
 import dev.escrow.server.config.Release;
 import dev.escrow.server.ingress.Ingress;
@@ -125,6 +126,15 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   public void freeze(FreezeRequest request, StreamObserver<FreezeReceipt> out) {
     Call call = Call.freeze(request.getAccount());
     answer(call, 0, out, reply -> Messages.toMessage((Reply.Freeze) reply));
+  }
+
+  @Override
+  public void setThreshold(ThresholdRequest request, StreamObserver<Receipt> out) {
+    answer(
+        Call.setThreshold(request.getAccount(), request.getUnits()),
+        0,
+        out,
+        EscrowService::receipt);
   }
 
   @Override

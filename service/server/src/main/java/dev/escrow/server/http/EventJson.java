@@ -59,7 +59,8 @@ public final class EventJson {
         event.path("id").asText(),
         event.path("ref").asText(),
         event.path("units").asLong(),
-        event.path("refunded").asLong());
+        event.path("refunded").asLong(),
+        event.has("expires_at") ? Instant.parse(event.path("expires_at").asText()) : null);
   }
 
   /** Writes the member {@code events} of an object. */
@@ -86,6 +87,9 @@ public final class EventJson {
       out.writeStringField("ref", event.ref());
     }
     out.writeNumberField("units", event.units());
+    if (event.expiresAt() != null) {
+      out.writeStringField("expires_at", text(event.expiresAt()));
+    }
     if (event.type() == Event.Type.DUPLICATE) {
       out.writeNumberField("refunded", event.refunded());
     }

@@ -18,8 +18,11 @@ final class RequestBodies {
   private static final JsonFactory JSON = new JsonFactory();
   private static final int MAX_QUOTED_LENGTH = 40;
 
-  private static final Member UNITS = Member.counting("units", Call.MAX_UNITS);
-  private static final Member TIMEOUT = Member.counting("timeout_s", Call.MAX_HOLD_SECONDS);
+  private static final Member UNITS = Member.counting("units", 1, Call.MAX_UNITS);
+  private static final Member THRESHOLD = Member.counting("units", 0, Call.MAX_UNITS);
+  private static final Member EXPIRY =
+      new Member("expires_at", "\"TIME\"", in -> EventJson.time("expires_at", in.getText()));
+  private static final Member TIMEOUT = Member.counting("timeout_s", 1, Call.MAX_HOLD_SECONDS);
   private static final Member NEWEST_ENTRY =
       new Member("newest_entry", "\"TIME\"", RequestBodies::readTime);
 
@@ -34,9 +37,9 @@ final class RequestBodies {
    * @param sample stands for its value in the advice to a caller
    */
   private record Member(String name, String sample, ValueReader reader) {
-    static Member counting(String name, long most) {
+    static Member counting(String name, long least, long most) {
       var limit = BigDecimal.valueOf(most);
-      return new Member(name, "N", in -> readCount(in, name, limit));
+      return new Member(name, "N", in -> readCount(in, name, BigDecimal.valueOf(least), limit));
     }
   }
 
@@ -59,6 +62,20 @@ final class RequestBodies {
         (long) values[0], values[1] instanceof Long seconds ? seconds : Call.DEFAULT_HOLD_SECONDS);
   }
 
+  /**
+   * The members of <code>{"units": N, "expires_at": "TIME"}</code>, of which the second is
+   * optional.
+   */
+  static Call purchase(String account, String id, byte[] body) throws InvalidRequestException {
+    Object[] values = read(body, 1, UNITS, EXPIRY);
+    return Call.purchase(account, id, (long) values[0]).expiringAt((Instant) values[1]);
+  }
+
+  /** The N of <code>{"units": N}</code>, which may be 0. */
+  static long threshold(byte[] body) throws InvalidRequestException {
+    return (long) read(body, 1, THRESHOLD)[0];
+  }
+
   /** Accepts no body, or an object without members. */
   static void requireEmpty(byte[] body) throws InvalidRequestException {
     if (body.length > 0) {
@@ -72,7 +89,7 @@ final class RequestBodies {
   }
 
   /** As in JSON Schema, 3.0 and 3e0 are the integer 3. */
-  private static long readCount(JsonParser in, String name, BigDecimal most)
+  private static long readCount(JsonParser in, String name, BigDecimal least, BigDecimal most)
       throws IOException, InvalidRequestException {
     if (!in.currentToken().isNumeric()) {
       throw new InvalidRequestException(
@@ -82,8 +99,8 @@ final class RequestBodies {
     }
     // The range is checked first, because rescaling a number such as 1e999999999 takes minutes.
     BigDecimal count = in.getDecimalValue();
-    if (count.compareTo(BigDecimal.ONE) < 0 || count.compareTo(most) > 0) {
-      throw new InvalidRequestException(name + " must be from 1 to " + most);
+    if (count.compareTo(least) < 0 || count.compareTo(most) > 0) {
+      throw new InvalidRequestException(name + " must be from " + least + " to " + most);
     }
     try {
       return count.longValueExact();

@@ -51,6 +51,8 @@ public final class Responses {
   static FullHttpResponse of(Reply reply, Call.Kind kind) {
     return switch (reply) {
       case Reply.Problem problem -> Problems.of(problem);
+      case Reply.Yes yes when kind == Call.Kind.SET_THRESHOLD ->
+          json(out -> out.writeNumberField("units", yes.units()));
       case Reply.Yes yes ->
           json(
               out -> {
@@ -323,7 +325,7 @@ public final class Responses {
     return date.text;
   }
 
-  static byte[] object(Members members) {
+  public static byte[] object(Members members) {
     var bytes = new ByteArrayOutputStream(64);
     try (JsonGenerator out = JSON.createGenerator(bytes)) {
       out.writeStartObject();

@@ -207,6 +207,7 @@ final class Router {
       case "holds" -> holds(request);
       case "blocked-purchases" -> blockedPurchase(request);
       case String action when endsHere && action.equals("freeze") -> freeze(request);
+      case String action when endsHere && action.equals("threshold") -> threshold(request);
       case String action when endsHere && action.equals("credit") ->
           order(
               request, () -> AdminRoutes.credit(request.name(), RequestBodies.units(request.body)));
@@ -252,6 +253,20 @@ final class Router {
         });
   }
 
+  private Route threshold(Request request) {
+    if (!request.is(HttpMethod.PUT)) {
+      return wrongMethod("PUT");
+    }
+    return call(
+        Call.Kind.SET_THRESHOLD,
+        request,
+        () -> {
+          refuseParameters(request);
+          return new ToNode(
+              Call.setThreshold(request.name(), RequestBodies.threshold(request.body)));
+        });
+  }
+
   private Route freeze(Request request) {
     if (!request.is(HttpMethod.PUT) && !request.is(HttpMethod.DELETE)) {
       return wrongMethod("PUT, DELETE");
@@ -286,7 +301,10 @@ final class Router {
         () -> {
           refuseParameters(request);
           String id = RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY));
-          return new ToNode(new Call(kind, request.name(), id, RequestBodies.units(request.body)));
+          return new ToNode(
+              kind == Call.Kind.PURCHASE
+                  ? RequestBodies.purchase(request.name(), id, request.body)
+                  : new Call(kind, request.name(), id, RequestBodies.units(request.body)));
         });
   }
 

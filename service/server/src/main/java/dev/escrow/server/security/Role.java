@@ -14,7 +14,7 @@ public enum Role {
   /** Includes lookups, which a redeemer needs to settle an attempt that got no answer. */
   REDEEM(
       Kind.REDEEM, Kind.LOOKUP, Kind.HOLD, Kind.CAPTURE, Kind.RELEASE, Kind.EXTEND, Kind.GET_HOLD),
-  PURCHASE(Kind.PURCHASE, Kind.LOOKUP_PURCHASE),
+  PURCHASE(Kind.PURCHASE, Kind.SET_THRESHOLD, Kind.LOOKUP_PURCHASE),
 
   /** Includes lookups, which tell how much can be refunded. */
   REFUND(Kind.REFUND, Kind.LOOKUP),

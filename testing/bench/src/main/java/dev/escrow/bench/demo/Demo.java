@@ -44,7 +44,9 @@ public final class Demo implements AutoCloseable {
             folder.resolve("archive"),
             Address.loopback(0),
             null,
-            TokenCheck.withKeys(folder.resolve(LocalCluster.TOKEN_KEYS)));
+            TokenCheck.withKeys(folder.resolve(LocalCluster.TOKEN_KEYS)),
+            true,
+            null);
     List<Archiver.Site> sites =
         cluster.file().sites().stream()
             .map(

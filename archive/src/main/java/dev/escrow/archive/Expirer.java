@@ -1,0 +1,113 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/**
+ * Withdraws what is left of each expired purchase. It acts only on an archive that has caught up
+ * with every site, and only on an account whose events add up. See journal/expiry-and-alerts.md.
+ */
+final class Expirer implements Task {
+  private static final int ACCOUNTS_PER_STEP = 1_000;
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final Sources sources;
+  private final Archive archive;
+  private String lastAccount = "";
+  private int turn;
+
+  Expirer(Sources sources, Archive archive) {
+    this.sources = sources;
+    this.archive = archive;
+  }
+
+  @Override
+  public Duration step() throws InterruptedException {
+    List<String> accounts =
+        archive.call(
+            tables ->
+                tables
+                    .lots()
+                    .accountsDue(
+                        tables.coverage().throughMillis(), lastAccount, ACCOUNTS_PER_STEP));
+    lastAccount = accounts.size() < ACCOUNTS_PER_STEP ? "" : accounts.getLast();
+    List<EscrowClient> members = sources.members();
+    // A later event may show that another archiver has expired a lot, under an ID that is forgotten
+    // by now.
+    if (accounts.isEmpty() || members.isEmpty() || !sources.catchUp(Duration.ofMinutes(1))) {
+      return PAUSE;
+    }
+    EscrowClient site = members.get(turn++ % members.size());
+    List<CompletableFuture<Void>> withdrawals = new ArrayList<>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      dueLots(archive, accounts)
+          .forEach(
+              (account, lots) ->
+                  withdrawals.add(
+                      CompletableFuture.runAsync(
+                          () -> lots.forEach(lot -> expire(site::call, archive, account, lot)),
+                          threads)));
+    }
+    withdrawals.forEach(CompletableFuture::join);
+    return PAUSE;
+  }
+
+  /** Replays the accounts' events on a snapshot, so that the feeds are copied meanwhile. */
+  static Map<String, List<Lot>> dueLots(Archive archive, List<String> accounts) {
+    archive.change(tables -> tables.events().addToTotals());
+    archive.commit();
+    Map<String, List<Lot>> left = new HashMap<>();
+    try (Tables snapshot = archive.snapshot()) {
+      long throughMillis = snapshot.coverage().throughMillis();
+      long gaps = snapshot.coverage().gaps();
+      accounts.stream()
+          .filter(snapshot.coverage()::isReconciled)
+          .forEach(account -> left.put(account, snapshot.lots().leftAt(account, throughMillis)));
+      archive.change(
+          tables -> {
+            if (tables.coverage().gaps() != gaps) {
+              left.clear(); // The lots may have been adjusted since the snapshot.
+            }
+            left.forEach((account, lots) -> tables.lots().store(account, throughMillis, lots));
+            // A site that has been read further may have the lot's withdrawal, or late spending of
+            // it.
+            left.replaceAll(
+                (account, _) ->
+                    tables.lots().leftAt(account, Long.MAX_VALUE).stream()
+                        .filter(lot -> lot.expiresMillis() <= throughMillis)
+                        .toList());
+          });
+    }
+    return left;
+  }
+
+  /** A lot whose withdrawal is not decided stays, and is tried again. */
+  static void expire(Function<Call, Reply> cluster, Archive archive, String account, Lot lot) {
+    if (!(cluster.apply(Call.balance(account)) instanceof Reply.Balance balance)) {
+      return;
+    }
+    long units = Math.min(lot.units(), balance.available());
+    if (units > 0
+        && cluster.apply(Call.withdraw(account, lot.expiryId(), units))
+            instanceof Reply.Problem problem) {
+      if (problem.code() == Code.FORBIDDEN) {
+        throw new IllegalArgumentException(
+            "--expire takes a token that also has the role withdraw");
+      }
+      if (problem.code() != Code.ID_REUSED) {
+        return;
+      }
+    }
+    archive.change(tables -> tables.lots().remove(account, lot));
+  }
+}

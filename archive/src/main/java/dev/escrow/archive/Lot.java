@@ -1,0 +1,20 @@
+package dev.escrow.archive;
+
+/**
+ * A purchase that expires.
+ *
+ * @param units what is left of it
+ * @param asOfMillis the account's debits from before this time have been taken off
+ */
+record Lot(String ref, long expiresMillis, long units, long asOfMillis, long boughtMillis) {
+  static final String EXPIRY_PREFIX = "expiry:";
+
+  /** The ID under which it is withdrawn, so that it expires once. */
+  String expiryId() {
+    return EXPIRY_PREFIX + ref;
+  }
+
+  Lot less(long used) {
+    return new Lot(ref, expiresMillis, units - used, asOfMillis, boughtMillis);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Event;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * Works out what is left of an account's lots, from its events in order of time.
+ *
+ * <p>Each debit uses up the unexpired lot that expires soonest. Besides, the lots never hold more
+ * than the balance. So units that were spent after they expired are not taken again from a later
+ * purchase, nor are those that a slow clock shows as spent before they were bought.
+ */
+final class LotReplay {
+  private static final Pattern EXPIRY_ID = Pattern.compile(Lot.EXPIRY_PREFIX + "[0-9a-f]{24}");
+
+  private final Map<String, Lot> unbought = new HashMap<>();
+  private final TreeSet<Lot> open =
+      new TreeSet<>(Comparator.comparingLong(Lot::expiresMillis).thenComparing(Lot::ref));
+  private long openUnits;
+  private long balance;
+
+  /** Starts at that time, at which the account had that balance. */
+  LotReplay(List<Lot> lots, long sinceMillis, long balance) {
+    this.balance = balance;
+    for (Lot lot : lots) {
+      if (lot.boughtMillis() < sinceMillis) {
+        keep(lot);
+      } else {
+        unbought.put(lot.ref(), lot);
+      }
+    }
+  }
+
+  void apply(Event event) {
+    balance += event.change();
+    Lot bought = event.type() == Event.Type.PURCHASE ? unbought.remove(event.ref()) : null;
+    if (bought != null) {
+      keep(bought);
+    } else if (event.type() == Event.Type.WITHDRAWAL && EXPIRY_ID.matcher(event.id()).matches()) {
+      use(openUnits, lot -> lot.expiryId().equals(event.id()));
+    } else if (event.type() == Event.Type.WRITE_OFF) {
+      use(event.units(), _ -> true); // The lost site may have spent these units before any expiry.
+    } else if (event.type().sign() < 0) {
+      use(event.units(), lot -> lot.expiresMillis() > event.time().toEpochMilli());
+    }
+    use(openUnits - balance, _ -> true);
+  }
+
+  /** The lots that have units left, with the soonest to expire first. */
+  List<Lot> left() {
+    return List.copyOf(open);
+  }
+
+  private void use(long units, Predicate<Lot> usable) {
+    Iterator<Lot> lots = open.iterator();
+    for (long wanted = units; wanted > 0 && lots.hasNext(); ) {
+      Lot lot = lots.next();
+      if (usable.test(lot)) {
+        lots.remove();
+        openUnits -= lot.units();
+        keep(lot.less(wanted));
+        wanted -= lot.units();
+      }
+    }
+  }
+
+  private void keep(Lot lot) {
+    if (lot.units() > 0) {
+      open.add(lot);
+      openUnits += lot.units();
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.escrow.archive;
+
+import static dev.escrow.api.Event.Type.PURCHASE;
+import static dev.escrow.api.Event.Type.REDEMPTION;
+import static dev.escrow.api.Event.Type.REFUND;
+import static dev.escrow.api.Event.Type.THRESHOLD;
+import static dev.escrow.api.Event.Type.WITHDRAWAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an archive says is due to expire, and which accounts it finds low. */
+class ExpiryAndAlertsTest {
+  private static final String ACME = "acme";
+
+  private final Path folder;
+  @AutoClose private final Archive archive;
+  private final FakeFeed east = new FakeFeed("east");
+  private final FakeFeed west = new FakeFeed("west");
+
+  ExpiryAndAlertsTest(@TempDir Path folder) throws IOException {
+    this.folder = folder;
+    archive = new Archive(folder);
+    archive.change(tables -> tables.coverage().copyOnly(Set.of("east", "west")));
+  }
+
+  private void buy(long millis, String id, long units, long expiresMillis) {
+    east.add(millis, PURCHASE, ACME, id, units, Instant.ofEpochMilli(expiresMillis));
+  }
+
+  private void copyThrough(long millis) {
+    for (FakeFeed feed : List.of(east, west)) {
+      feed.throughMillis = Math.max(millis, feed.throughMillis);
+      feed.copyTo(archive);
+    }
+  }
+
+  private List<Lot> lotsDueAt(long millis) {
+    copyThrough(millis);
+    return Expirer.dueLots(archive, List.of(ACME)).getOrDefault(ACME, List.of());
+  }
+
+  private List<Long> dueAt(long millis) {
+    return lotsDueAt(millis).stream().map(Lot::units).toList();
+  }
+
+  @Test
+  void eachDebitUsesTheUnexpiredPurchaseThatExpiresSoonestAndRefundsNeverExpire() {
+    east.add(1, PURCHASE, ACME, "lasting", 1_000);
+    buy(2, "later", 100, 200);
+    west.add(3, REDEMPTION, ACME, "job-1", 10);
+    buy(4, "sooner", 50, 100);
+    west.add(5, REDEMPTION, ACME, "job-2", 20);
+    west.add(6, REFUND, ACME, "job-2", 20);
+    assertThat(dueAt(99)).isEmpty();
+    west.add(100, REDEMPTION, ACME, "job-3", 5);
+
+    assertThat(dueAt(101)).containsExactly(30L);
+    west.add(110, WITHDRAWAL, ACME, "expiry:" + FakeFeed.refOf("sooner"), 30);
+    copyThrough(150);
+
+    List<Balances.Line> lines = new ArrayList<>();
+    Balances.export(folder, lines::add);
+    assertThat(lines)
+        .containsExactly(
+            new Balances.Line(ACME, 1_020, null),
+            new Balances.Line(ACME, 85, Instant.ofEpochMilli(200)));
+    assertThat(dueAt(200)).containsExactly(85L);
+  }
+
+  @Test
+  void nothingIsDueWhileOneSiteHasNotBeenReadUpToTheExpiry() {
+    buy(1, "lot", 50, 100);
+    east.throughMillis = 500;
+
+    assertThat(dueAt(99)).isEmpty();
+  }
+
+  @Test
+  void unitsThatWereSpentLateOrByASlowClockAreNotTakenFromAnotherPurchase() {
+    west.add(5, REDEMPTION, ACME, "early", 20);
+    buy(10, "lot", 50, 100);
+    west.add(150, REDEMPTION, ACME, "late", 25);
+    east.add(160, PURCHASE, ACME, "lasting", 1_000);
+
+    assertThat(dueAt(200)).containsExactly(5L);
+  }
+
+  @Test
+  void aLotThatAnotherArchiverHasExpiredInPartIsNotDueAgain() {
+    buy(1, "lot", 50, 100);
+    west.add(900, WITHDRAWAL, ACME, "expiry:" + FakeFeed.refOf("lot"), 10);
+
+    assertThat(dueAt(200)).isEmpty();
+  }
+
+  @Test
+  void afterAGapExpiryWaitsForTheAdjustmentAndAllowsForDebitsThatALostPurchaseHides() {
+    buy(1, "lot", 50, 100);
+    copyThrough(2);
+    west.add(10, PURCHASE, ACME, "lost-order", 30);
+    west.add(11, REDEMPTION, ACME, "lost-job", 30);
+    west.add(12, REDEMPTION, ACME, "job", 1);
+    west.trimmed = 2;
+    assertThat(dueAt(200)).isEmpty();
+
+    archive.change(
+        tables -> {
+          tables.coverage().noteListed(1);
+          Reconciler.adjust(tables, ACME, new Reply.Balance(80, 31, Map.of()));
+        });
+
+    assertThat(dueAt(200)).containsExactly(19L);
+  }
+
+  @Test
+  void anExpiryTakesNoMoreThanIsAvailableAndIsRepeatedUntilItIsDecided() {
+    buy(1, "lot", 50, 100);
+    List<Long> asked = new ArrayList<>();
+
+    for (Code code : List.of(Code.UNAVAILABLE, Code.INSUFFICIENT, Code.ID_REUSED)) {
+      Expirer.expire(
+          call -> {
+            if (call.kind() == Call.Kind.BALANCE) {
+              return new Reply.Balance(50, 0, Map.of(), 8, 0, 0);
+            }
+            asked.add(call.units());
+            return new Reply.Problem(code, "");
+          },
+          archive,
+          ACME,
+          lotsDueAt(200).getFirst());
+    }
+
+    assertThat(asked).containsExactly(42L, 42L, 42L);
+    assertThat(dueAt(200)).isEmpty();
+  }
+
+  private List<Long> alertsAt(long millis) {
+    copyThrough(millis);
+    archive.change(
+        tables ->
+            tables
+                .alerts()
+                .newlyLow()
+                .forEach(account -> tables.alerts().raise(account, millis, true)));
+    return archive.call(tables -> tables.alerts().after(0, 10)).stream()
+        .map(Alert::remaining)
+        .toList();
+  }
+
+  @Test
+  void anAccountHasOneAlertUntilItRecoversHoweverBriefly() {
+    east.add(1, PURCHASE, ACME, "order", 100);
+    west.add(2, THRESHOLD, ACME, "", 100);
+    assertThat(alertsAt(3)).isEmpty();
+    west.add(4, REDEMPTION, ACME, "job-1", 1);
+    assertThat(alertsAt(5)).containsExactly(99L);
+    west.add(6, REDEMPTION, ACME, "job-2", 9);
+    east.add(7, THRESHOLD, ACME, "", 100);
+    assertThat(alertsAt(8)).containsExactly(99L);
+
+    east.add(9, PURCHASE, ACME, "top-up", 10);
+    east.add(10, REDEMPTION, ACME, "job-3", 30);
+
+    assertThat(alertsAt(11)).containsExactly(99L, 70L);
+  }
+
+  @Test
+  void theLaterOfTwoSitesThresholdsCountsWhicheverIsArchivedFirst() {
+    west.add(1, THRESHOLD, ACME, "", 100);
+    east.add(2, THRESHOLD, ACME, "", 0);
+
+    assertThat(alertsAt(3)).isEmpty();
+  }
+}
