@@ -20,6 +20,8 @@ A refund is recorded before the steward has heard, since a void that came meanwh
 
 Each reply says how much of the total its sender has given back. With no fence those shares add up to the total at least, because each unit of a charge is unvoided at the earliest payer that covers it. So one test finds every charge that no member can refund, whether it is migrated, forgotten or lost.
 
+A refund that is sent to a site without the charge took up to eight hops, and the workload's attempts gave up after a second, so some never ended. A payer now replies to the steward without waiting for `Heard`, since that reply follows the announcement. That leaves six hops, and the workload allows the contract's two seconds.
+
 ## Balances
 
 A balance adds the voids that follow its poll. If such a void meets a refund, the balance cannot tell whether its replies included that refund, so it polls again. That needs a duplicate that is refunded before it is found.
@@ -28,6 +30,7 @@ A balance adds the voids that follow its poll. If such a void meets a refund, th
 
 **A fence.** A refund that is due at a fenced site should go into its write-off, and does not. The members cannot tell which of the refunds that they saw the lost site had applied, because they keep no record of refunds that are not their own.
 Such records would cost every site a write for each refund. Adding each retry to the write-off without them would count some refunds twice. So a refund that finds its payer fenced is `expired`.
+The first version said yes, with `complete: false`, while the payer was cut off. The independent check then fenced that payer, and the acknowledged refund was lost. A refund now gets its yes only once its units are back.
 For the same reason a recount takes a lost site's duplicate off in full, though that site may have refunded a part.
 
 **An empty account that lives on refunds** answers late, as one that lives on top-ups does. With 300 redemptions a second and four in five refunded, the simulated p99.9 was 1,005 ms for own IDs and 1,181 for minted ones. With 200 small purchases a second instead, it was 1,166.

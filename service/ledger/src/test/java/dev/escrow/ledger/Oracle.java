@@ -163,6 +163,10 @@ final class Oracle {
     private final long[] skimmed = new long[TrueBooks.SITES];
     private final List<Call> answered = new ArrayList<>();
     private final List<Key> announced = new ArrayList<>();
+
+    /** They are entered after their entry's charges, which they may be for. */
+    private final List<Runnable> refunds = new ArrayList<>();
+
     private final Set<Key> saidYesTo = new HashSet<>();
     private @Nullable Entry entry;
     private long position;
@@ -214,6 +218,10 @@ final class Oracle {
 
     @Override
     public void refunded(Key id, long chargePosition, long units) {
+      refunds.add(() -> enterRefund(id, chargePosition, units));
+    }
+
+    private void enterRefund(Key id, long chargePosition, long units) {
       expected += units;
       books.freed[site] += units;
       billing.onFreed(id, units);
@@ -251,6 +259,8 @@ final class Oracle {
         pasts.get(site).or(pasts.get(frame.from()));
       }
       enterCharges();
+      refunds.forEach(Runnable::run);
+      refunds.clear();
       answered.forEach(this::noteRetry);
       answered.forEach(this::enterSpending);
       answered.forEach(this::enterReplay);
@@ -495,7 +505,8 @@ final class Oracle {
     long balance =
         balanceWithout(fenced)
             - (books.creditedInAll() - call.acknowledgedBefore)
-            - holds.setAsideSince(call.closingsBefore, ~fenced);
+            - holds.setAsideSince(call.closingsBefore, ~fenced)
+            - holds.freedSince(call.closingsBefore, fenced & ~call.fencedBefore);
     if (holds.reservedAt(~fenced) > 0 && balanceWithout(fenced) >= units) {
       count("refusals because of holds");
     }

@@ -94,6 +94,11 @@ final class TrueHolds {
         .sum();
   }
 
+  /** What the holds at these sites have freed since that moment. */
+  long freedSince(long moment, int sites) {
+    return setAsideSince(moment, sites) - reservedAt(sites);
+  }
+
   /** Whether the site has a hold under this request's ID that it must remember. */
   boolean remembers(int site, Key hold, long nowMillis) {
     Fact fact = latest.get(new Name(site, hold));

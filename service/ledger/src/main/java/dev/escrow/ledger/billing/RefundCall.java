@@ -17,9 +17,6 @@ final class RefundCall {
   final Key account;
   private final long totalUnits;
 
-  /** The site of the charge that was found. */
-  private final int payer;
-
   private final long sinceMillis;
 
   /** The sites that were told and have not replied, a bit each. */
@@ -32,11 +29,11 @@ final class RefundCall {
   private long givenBack;
   private boolean isFull;
 
-  RefundCall(long ticket, Key account, long totalUnits, int payer, long sinceMillis, int sites) {
+  RefundCall(long ticket, Key account, long totalUnits, long sinceMillis, int sites) {
     this.ticket = ticket;
     this.account = account;
     this.totalUnits = totalUnits;
-    this.payer = payer;
+
     this.sinceMillis = sinceMillis;
     unrepliedSites = sites;
     awaitedSites = sites;
@@ -68,11 +65,12 @@ final class RefundCall {
       return No.ACCOUNT_FULL;
     }
     boolean allHaveReplied = (unrepliedSites & roster.members()) == 0;
-    if (givenBack == 0 && (allHaveReplied || roster.isFenced(payer))) {
+    if (!isPaid) {
+      // A payer that is out of reach may be fenced before it hears of the refund.
       return allHaveReplied ? No.NOT_REFUNDABLE : No.UNDECIDED;
     }
     return new Answer.Refunded(
-        Math.max(totalUnits, earlierTotal), allHaveReplied && isPaid, earlierTotal >= totalUnits);
+        Math.max(totalUnits, earlierTotal), allHaveReplied, earlierTotal >= totalUnits);
   }
 
   RefundsState.Call save() {
@@ -80,7 +78,6 @@ final class RefundCall {
         .setTicket(ticket)
         .setAccount(account.toProto())
         .setTotalUnits(totalUnits)
-        .setPayer(payer)
         .setSinceMillis(sinceMillis)
         .setUnrepliedSites(unrepliedSites)
         .setAwaitedSites(awaitedSites)
@@ -96,7 +93,6 @@ final class RefundCall {
             saved.getTicket(),
             Key.of(saved.getAccount()),
             saved.getTotalUnits(),
-            saved.getPayer(),
             saved.getSinceMillis(),
             saved.getUnrepliedSites());
     call.awaitedSites = saved.getAwaitedSites();

@@ -65,7 +65,9 @@ public final class RefundPayer implements Component {
         new Reply(
             asker,
             new ChargeRefunded(ticket, effect.earlierTotal(), effect.share(), effect.isFull()));
-    List<Reply> waiting = unheard.find(key);
+    // A reply to the steward follows the announcement in its lane.
+    boolean isForSteward = asker == site.topology.stewardOf(account);
+    List<Reply> waiting = isForSteward ? null : unheard.find(key);
     if (waiting == null) {
       send(List.of(reply));
     } else {

@@ -54,7 +54,7 @@ public final class Refunds implements Component {
   public void refundMinted(long ticket, Refund request, Answer found) {
     if (!(found instanceof Answer.Yes charge)) {
       site.answer(ticket, found);
-    } else if (begin(ticket, request, charge.units(), site.self, 1 << site.self)) {
+    } else if (begin(ticket, request, charge.units(), 1 << site.self)) {
       payer.refundMinted(ticket, request);
     }
   }
@@ -81,7 +81,7 @@ public final class Refunds implements Component {
     if (site.generations.isImported(charge.generation())) {
       // The earlier release let several sites record a charge for one shared grant.
       site.answer(ticket, No.NOT_REFUNDABLE);
-    } else if (begin(ticket, request, charge.units(), charge.site(), members)) {
+    } else if (begin(ticket, request, charge.units(), members)) {
       site.sendInBulk(site.uncutSites(), orderFor(request, charge, ticket));
       site.sendInBulk(
           members & ~site.uncutSites(), orderFor(request, charge, RefundCharge.NO_REPLY));
@@ -94,7 +94,7 @@ public final class Refunds implements Component {
   }
 
   /** Awaits those sites' replies, or else refuses the call and returns false. */
-  private boolean begin(long ticket, Refund request, long chargedUnits, int chargedAt, int sites) {
+  private boolean begin(long ticket, Refund request, long chargedUnits, int sites) {
     No objection =
         request.totalUnits() > chargedUnits ? No.EXCEEDS_CHARGE : lackOfRoom(request.account());
     if (objection != null) {
@@ -102,8 +102,7 @@ public final class Refunds implements Component {
       return false;
     }
     var call =
-        new RefundCall(
-            ticket, request.account(), request.totalUnits(), chargedAt, site.nowMillis, sites);
+        new RefundCall(ticket, request.account(), request.totalUnits(), site.nowMillis, sites);
     call.awaitOnly(site.uncutSites());
     add(call);
     return true;

@@ -128,12 +128,12 @@ class RefundsTest {
   }
 
   @Test
-  void aRefundAtASiteWhoseChargeWasVoidedIsPaidByTheOtherAfterTheHeal() {
+  void aRefundAtASiteWhoseChargeWasVoidedIsUndecidedUntilTheOtherHasPaidIt() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
     sites.isolate(WEST);
 
-    assertThat(refund(WEST, JOB, 4)).isEqualTo(new Refunded(4, false, false));
+    assertThat(refund(WEST, JOB, 4)).isEqualTo(No.UNDECIDED);
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
 
     sites.heal();
@@ -216,6 +216,15 @@ class RefundsTest {
     assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
         .containsExactly(new Loss("acme", 40, 0));
     assertBooks(balance(), 50, 4);
+  }
+
+  @Test
+  void aRefundIsNotAcknowledgedIfAPartOfItIsDueAtAFencedSite() {
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    sites.settle(EAST, new Redeem(ACME, JOB, 30));
+    fenceEast();
+
+    assertThat(refund(STEWARD, JOB, 30)).isEqualTo(No.NOT_REFUNDABLE);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.escrow.workload.check;
 
 import dev.escrow.api.Reply;
+import dev.escrow.workload.model.Client;
 import dev.escrow.workload.model.Workload;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -25,7 +26,7 @@ final class EnoughRights {
   }
 
   private final int sites;
-  private final long timeoutNanos;
+  private final Client client;
   private final Past past;
   private final Verdicts verdicts;
   private Long2ObjectMap<Watch> watches = new Long2ObjectOpenHashMap<>();
@@ -37,7 +38,7 @@ final class EnoughRights {
 
   EnoughRights(Workload workload, Past past, Verdicts verdicts) {
     sites = workload.sites();
-    timeoutNanos = workload.client().timeoutNanos();
+    client = workload.client();
     this.past = past;
     this.verdicts = verdicts;
   }
@@ -47,7 +48,8 @@ final class EnoughRights {
     if (isAlone(call, nowNanos)) {
       Watch watch = watches.computeIfAbsent(key(call), key -> new Watch());
       watch.refusal = null;
-      watch.buyingUntilNanos = Math.max(watch.buyingUntilNanos, call.sentNanos + timeoutNanos);
+      watch.buyingUntilNanos =
+          Math.max(watch.buyingUntilNanos, call.sentNanos + client.timeoutNanos(call.call()));
     }
   }
 

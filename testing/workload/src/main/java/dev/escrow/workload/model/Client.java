@@ -30,8 +30,11 @@ public record Client(double timeoutMs, double backoffMs, List<Target> retryTo, d
     return Math.round(timeoutMs * 1e6);
   }
 
-  /** A read gets at least a second, since it may have to ask every site. */
+  /** A read gets at least a second, since it may have to ask every site. A refund gets two. */
   public long timeoutNanos(Call call) {
+    if (call.kind() == Call.Kind.REFUND) {
+      return Math.max(timeoutNanos(), 2 * LEAST_READ_TIMEOUT_NANOS);
+    }
     return call.units() > 0 ? timeoutNanos() : Math.max(timeoutNanos(), LEAST_READ_TIMEOUT_NANOS);
   }
 
