@@ -34,7 +34,9 @@ import picocli.CommandLine.Parameters;
       "Over several machines, with T far enough ahead for the opening purchases:",
       "  nodes:  bench W --cluster C --start-at T --host iad-0",
       "  load:   bench W --cluster C --start-at T --shard 0/2 --faults-by-hosts --report 0.json",
-      "  after:  bench W --merge 0.json 1.json --report all.json"
+      "  after:  bench W --merge 0.json 1.json --report all.json",
+      "",
+      "Without faults, leave --start-at out, and the shards start once all of them are ready."
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required parameter.
 final class BenchCommand implements Callable<Integer> {
@@ -129,8 +131,10 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Workload asWritten = WorkloadFile.read(workloadFile);
     Workload workload = (nodes == null ? asWritten : asWritten.withNodes(nodes)).scaled(scale);
-    if ((shard != null || faultsByHosts || !hosted.isEmpty())
-        && (clusterFile == null || startAt == null)) {
+    if (shard != null && clusterFile == null) {
+      throw new IllegalArgumentException("--shard needs --cluster");
+    }
+    if ((faultsByHosts || !hosted.isEmpty()) && (clusterFile == null || startAt == null)) {
       throw new IllegalArgumentException("several machines need --cluster and --start-at");
     }
     if (tls && clusterFile != null) {

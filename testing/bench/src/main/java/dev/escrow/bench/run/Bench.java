@@ -37,6 +37,9 @@ public final class Bench {
   private static final Duration QUIET = Duration.ofNanos(Driver.QUIET_NANOS);
   private static final Duration LAST_RESTART = Duration.ofSeconds(40);
 
+  /** Shards round their times down to seconds, and hear of the last one a little later. */
+  private static final Duration SPREADING_WORD = Duration.ofSeconds(2);
+
   /** Costs are read this long before the audit, whose transfers are not the load's. */
   private static final Duration BEFORE_AUDIT = Duration.ofMillis(500);
 
@@ -84,7 +87,7 @@ public final class Bench {
   /**
    * Sends one shard of the load to a running cluster that has not seen this workload before.
    *
-   * @param start when the load begins, or null for as soon as it can
+   * @param start when the load begins, or null for as soon as every shard can
    * @param faultsInjectedThere whether the nodes' machines play the faults from the same start
    */
   public Outcome runAgainst(
@@ -149,6 +152,10 @@ public final class Bench {
       Duration opening = Duration.between(began, Instant.now());
       Instant earliest = Instant.now().plus(QUIET);
       Instant start = agreedStart == null ? earliest : agreedStart;
+      if (agreedStart == null && shard.count() > 1) {
+        start = generator.awaitOtherShards(shard).plus(QUIET).plus(SPREADING_WORD);
+        out.println("the load starts at " + start.getEpochSecond());
+      }
       if (start.isBefore(earliest)) {
         throw new SetupException(
             "the opening purchases ended too late for the agreed start; allow %d s more"

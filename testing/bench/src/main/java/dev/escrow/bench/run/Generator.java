@@ -74,6 +74,11 @@ final class Generator implements AutoCloseable {
     showProgressUntil(Driver::isOpened);
   }
 
+  /** Returns when the last shard had made its opening purchases. */
+  Instant awaitOtherShards(Shard own) throws InterruptedException {
+    return Rendezvous.lastReady(clients.getFirst()::call, workload.seed(), own, Instant.now());
+  }
+
   void startLoadAt(long startNanos, Instant start) {
     threads.forEach(thread -> thread.startLoadAt(startNanos, start.toEpochMilli()));
     DryRun.play(workload, threads.getFirst().shard(), start.toEpochMilli());
