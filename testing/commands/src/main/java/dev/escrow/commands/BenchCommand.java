@@ -80,6 +80,19 @@ final class BenchCommand implements Callable<Integer> {
   boolean checkFeeds;
 
   @Option(
+      names = "--restart-at",
+      paramLabel = "S",
+      description =
+          "From this second of the load, restart each local node in turn, as an upgrade does.")
+  @Nullable Long restartAt;
+
+  @Option(
+      names = "--progress",
+      paramLabel = "MS",
+      description = "Print the rate and the slowest wait this often, at least 100 (default: 1000).")
+  long progressMillis = 1000;
+
+  @Option(
       names = {"--cluster", "--config"},
       paramLabel = "FILE",
       description = "Aim at this running cluster, which must not have seen the workload before.")
@@ -140,19 +153,23 @@ final class BenchCommand implements Callable<Integer> {
     if (tls && clusterFile != null) {
       throw new IllegalArgumentException("--tls is for a local cluster; for another, give --ca");
     }
+    if (restartAt != null && clusterFile != null) {
+      throw new IllegalArgumentException("--restart-at is for a local cluster");
+    }
     if (reportFile != null) {
       Files.createDirectories(reportFile.toAbsolutePath().getParent());
     }
     if (!parts.isEmpty()) {
       return conclude(workload, merge());
     }
-    var bench = new Bench(workload, System.out);
+    var bench = new Bench(workload, System.out, Duration.ofMillis(progressMillis));
     if (checkFeeds) {
       bench.checkFeeds();
     }
     if (clusterFile == null) {
       Path folder = newFolder();
-      return tidy(folder, conclude(workload, bench.runLocally(folder, tls)));
+      Duration restart = restartAt == null ? null : Duration.ofSeconds(restartAt);
+      return tidy(folder, conclude(workload, bench.runLocally(folder, tls, restart)));
     }
     ClusterFile cluster = ClusterFile.read(clusterFile);
     Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);

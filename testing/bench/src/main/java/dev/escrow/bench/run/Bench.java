@@ -27,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -45,11 +47,14 @@ public final class Bench {
 
   private final Workload workload;
   private final PrintStream out;
+  private final Duration lineEvery;
+  private final CompletableFuture<Long> loadStartNanos = new CompletableFuture<>();
   private final Timeline timeline;
   private boolean checksFeeds;
 
-  /** Progress goes to {@code out}. */
-  public Bench(Workload workload, PrintStream out) {
+  /** A line of progress goes to {@code out} every so often. */
+  public Bench(Workload workload, PrintStream out, Duration lineEvery) {
+    this.lineEvery = lineEvery;
     this.workload = workload;
     this.out = out;
     timeline = new Timeline(workload);
@@ -60,13 +65,27 @@ public final class Bench {
     checksFeeds = true;
   }
 
-  /** Starts a cluster in the folder, which must hold none yet, and loads it and does it harm. */
-  public Outcome runLocally(Path folder, boolean tls) throws IOException, InterruptedException {
+  /**
+   * Starts a cluster in the folder, which must hold none yet, and loads it and does it harm.
+   *
+   * @param restartAt when in the load a {@link RollingRestart} begins, or null for none
+   */
+  public Outcome runLocally(Path folder, boolean tls, @Nullable Duration restartAt)
+      throws IOException, InterruptedException {
     Layout layout = layout();
     out.printf("starting %d nodes in %s%n", layout.nodes().size(), folder);
     try (var cluster = LocalCluster.start(folder, layout, extras(tls));
         var lookout = new Lookout(endpoints(cluster.file(), cluster.credentials()))) {
       var faults = new LocalFaults(cluster, lookout);
+      var restarts =
+          new FutureTask<>(
+              () -> {
+                if (restartAt != null) {
+                  RollingRestart.run(cluster.nodes(), loadStartNanos.get(), restartAt, out);
+                }
+                return true;
+              });
+      Thread.startVirtualThread(restarts);
       Measured measured =
           load(
               cluster.file(),
@@ -77,6 +96,10 @@ public final class Bench {
               lookout,
               () -> meter(cluster, folder));
       List<String> mishaps = new ArrayList<>(faults.mishaps());
+      if (restarts.state() != Future.State.SUCCESS) {
+        restarts.cancel(/* mayInterruptIfRunning= */ true);
+        mishaps.add("the rolling restart did not finish");
+      }
       if (checksFeeds) {
         mishaps.addAll(FeedAudit.check(cluster.file(), cluster.credentials(), out));
       }
@@ -146,7 +169,8 @@ public final class Bench {
       Lookout lookout,
       Supplier<Map<String, Double>> fromOutside)
       throws InterruptedException {
-    try (var generator = new Generator(workload, cluster, credentials, shard, timeline, out)) {
+    try (var generator =
+        new Generator(workload, cluster, credentials, shard, timeline, out, lineEvery)) {
       Instant began = Instant.now();
       generator.awaitOpened();
       Duration opening = Duration.between(began, Instant.now());
@@ -164,6 +188,7 @@ public final class Bench {
       long startNanos = toNanos(start);
       long endNanos = startNanos + Workload.nanos(workload.durationS());
       generator.startLoadAt(startNanos, start);
+      loadStartNanos.complete(startNanos);
       var played =
           CompletableFuture.runAsync(
               () -> play(faults, lookout, startNanos),

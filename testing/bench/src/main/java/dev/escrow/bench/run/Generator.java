@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 /** One machine's share of the load: driver threads, and a client of the library for each site. */
 final class Generator implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final int POLLS_PER_LINE = 10;
 
   /** Timeouts bound the open calls, and an open loop must never hold one back. */
   private static final int MAX_OPEN_CALLS = 100_000_000;
@@ -35,6 +34,7 @@ final class Generator implements AutoCloseable {
   private final List<DriverThread> threads;
   private final Timeline timeline;
   private final PrintStream out;
+  private final long pollsPerLine;
 
   /** Starts on the opening purchases at once. */
   Generator(
@@ -43,7 +43,9 @@ final class Generator implements AutoCloseable {
       Credentials credentials,
       Shard share,
       Timeline timeline,
-      PrintStream out) {
+      PrintStream out,
+      Duration lineEvery) {
+    pollsPerLine = Math.max(1, lineEvery.dividedBy(POLL));
     this.workload = workload;
     this.out = out;
     this.timeline = timeline;
@@ -113,7 +115,7 @@ final class Generator implements AutoCloseable {
     String shownLine = "";
     for (int polls = 1; !ask(reached::test).allMatch(yes -> yes); polls++) {
       Thread.sleep(POLL);
-      if (polls % POLLS_PER_LINE == 0) {
+      if (polls % pollsPerLine == 0) {
         Progress now = progress();
         String line = now.line(shown);
         if (!line.equals(shownLine)) {
