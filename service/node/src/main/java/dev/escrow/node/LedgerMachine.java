@@ -148,6 +148,11 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
+  public boolean isBriefedFor(long term) {
+    return node.interregnum().hasBriefingFor(term);
+  }
+
+  @Override
   public boolean hasOtherDuty() {
     return node.indexes().isHomeNode();
   }

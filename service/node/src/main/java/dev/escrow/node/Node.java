@@ -352,6 +352,10 @@ public final class Node {
     return lookups;
   }
 
+  Interregnum interregnum() {
+    return interregnum;
+  }
+
   IndexHost indexes() {
     return indexes;
   }

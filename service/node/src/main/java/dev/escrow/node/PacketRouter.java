@@ -290,7 +290,7 @@ final class PacketRouter {
   private void passToLeader(NodeId from, Channel channel, byte[] message) {
     int to = log.leader();
     if (to == ReplicatedLog.NOBODY || (to == host.self().number() && !node.leads())) {
-      interregnum.hold(() -> passToLeader(from, channel, message));
+      interregnum.hold(channel, () -> passToLeader(from, channel, message));
     } else if (!node.leads() && (from.site() != site || to == log.successor())) {
       boolean tellsOrigin = channel == Channel.SITES && from.site() != site;
       byte[] passed =

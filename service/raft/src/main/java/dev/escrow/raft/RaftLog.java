@@ -42,7 +42,6 @@ import dev.escrow.raft.wire.Message.Append;
 import dev.escrow.raft.wire.Message.AppendResponse;
 import dev.escrow.raft.wire.Peers;
 import dev.escrow.raft.wire.Wire;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +145,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Following following;
   private final Departures departures;
   private final Obstacles obstacles;
-  private final List<Runnable> awaitingHandOver = new ArrayList<>();
+  private final Succession succession;
 
   private @Nullable Leadership leadership;
   private Runnable onLeave = () -> {};
@@ -156,7 +155,6 @@ public final class RaftLog implements ReplicatedLog {
   private boolean loading = true;
 
   private long ticks;
-  private long handOverDeadlineTick;
   private long heardNanos;
   private Members fronts = Members.NONE;
 
@@ -205,6 +203,7 @@ public final class RaftLog implements ReplicatedLog {
         new Following(
             peers, replica, syncer, consensus, recovery, catchUp, relay, machine, ownMachine);
     departures = new Departures(replica, this.founders);
+    succession = new Succession(host.loop());
     obstacles = new Obstacles(replica, recovery, rivals, following);
   }
 
@@ -234,7 +233,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean paused() {
-    return leadership != null && (leadership.paused() || !awaitingHandOver.isEmpty());
+    return leadership != null && (leadership.paused() || succession.isUnderWay());
   }
 
   @Override
@@ -322,8 +321,7 @@ public final class RaftLog implements ReplicatedLog {
       host.loop().execute(done);
       return;
     }
-    awaitingHandOver.add(done);
-    handOverDeadlineTick = ticks + (leadership.handOver() ? Leadership.HAND_OVER_TICKS : 0);
+    succession.begin(leadership.handOver(), done);
   }
 
   @Override
@@ -521,7 +519,12 @@ public final class RaftLog implements ReplicatedLog {
       }
       case Message.Leave _ -> onLeave.run();
       case Message.Deposed _ -> elections.noteMistake();
-      case Message.TimeoutNow takeOver -> elections.takeOver(from, takeOver);
+      case Message.TimeoutNow takeOver -> {
+        if (takeOver.term() == replica.term()) {
+          succession.calledIn(takeOver.term());
+        }
+        elections.takeOver(from, takeOver);
+      }
       case Message.RollCall call -> {
         if (leadership != null) {
           leadership.greet(from);
@@ -630,6 +633,7 @@ public final class RaftLog implements ReplicatedLog {
 
   private void tick() {
     host.loop().schedule(TICK_NANOS, this::tick);
+    succession.tick();
     if (ticks++ % CHECK_ROOM_EVERY_TICKS == 0) {
       syncer.checkRoom(checkpoints.marginBytes(), checkpoints.trimmableBytes());
     }
@@ -648,7 +652,7 @@ public final class RaftLog implements ReplicatedLog {
     checkpoints.tick(syncer.freeMargins(), !syncer.shortOfDisk());
     if (leadership == null) {
       elections.tick();
-    } else if (!awaitingHandOver.isEmpty() && ticks > handOverDeadlineTick) {
+    } else if (succession.isOverdue()) {
       consensus.standDown(replica.term());
     } else {
       heardLeader(peers.self());
@@ -712,11 +716,8 @@ public final class RaftLog implements ReplicatedLog {
       }
     }
     syncer.flush();
-    if (!awaitingHandOver.isEmpty()
-        && leadership == null
-        && (leader() != NOBODY || ticks > handOverDeadlineTick)) {
-      awaitingHandOver.forEach(host.loop()::execute);
-      awaitingHandOver.clear();
+    if (leadership == null && (leader() != NOBODY || succession.isOverdue())) {
+      succession.end();
     }
   }
 
@@ -742,11 +743,16 @@ public final class RaftLog implements ReplicatedLog {
     Reign leaderEpoch =
         leadership == null
             ? new Reign(following.leader(), replica.term(), false)
-            : new Reign(peers.self(), replica.term(), leadership.established());
+            : new Reign(
+                peers.self(), replica.term(), leadership.established() && !awaitsBriefing());
     if (!leaderEpoch.equals(announced)) {
       announced = leaderEpoch;
       machine.leadershipChanged();
     }
+  }
+
+  private boolean awaitsBriefing() {
+    return succession.hasJustInherited(replica.term()) && !machine.isBriefedFor(replica.term());
   }
 
   private void apply(Entry entry) {

@@ -9,6 +9,7 @@ import dev.escrow.node.Decoders;
 import dev.escrow.workload.faults.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A planned change of leader is no fault, so callers must not notice it. */
@@ -53,6 +54,31 @@ class HandOverTest {
     List<Story.Asked> asked =
         story.everyMilli(800, _ -> story.ask(asker, Call.purchase(ACCOUNT, story.ownId(), 1)));
     asked.forEach(call -> call.gets("yes", 400));
+  }
+
+  @Test
+  void aLeaderThatStallsWhileItsSuccessorIsElectedCostsAPurchaseFromAfarNoTrip() {
+    var story = new Story(3, "fra", "syd");
+    NodeRef asker = story.follower("syd", 1);
+    NodeRef old = story.leader("fra");
+    story.world.schedule(400_000_000, () -> story.handOver("fra"));
+    story.world.schedule(400_000_000, () -> stallOnceAnotherStands(story, old));
+
+    List<Story.Asked> asked =
+        story.everyMilli(800, _ -> story.ask(asker, Call.purchase(ACCOUNT, story.ownId(), 1)));
+
+    asked.forEach(call -> call.gets("yes", 450));
+  }
+
+  private static void stallOnceAnotherStands(Story story, NodeRef old) {
+    boolean stands =
+        IntStream.range(0, 3)
+            .anyMatch(n -> story.node(new NodeRef(old.site(), n)).leaderNumber() != old.node());
+    if (stands) {
+      story.overwork(old, 80);
+    } else {
+      story.world.schedule(100_000, () -> stallOnceAnotherStands(story, old));
+    }
   }
 
   @Test

@@ -91,9 +91,6 @@ class TracedLateAnswersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the successor drops a briefing that is over 60 ms old, and the call starts again",
-      withExceptions = AssertionError.class)
   void aHandOverWhoseSuccessorStallsFor70MillisMakesNoFarCallLate() {
     assertThat(millisAcrossAHandOverThatStalls(70)).isLessThanOrEqualTo(500);
   }
@@ -121,9 +118,6 @@ class TracedLateAnswersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after a burst, news takes the slow connection though datagrams are fast",
-      withExceptions = AssertionError.class)
   void aBusyStewardSellsInTimeThoughItsNewLeadersConnectionsAreSlow() {
     assertThat(millisToSellAfterAFailover(1_000)).isLessThanOrEqualTo(500);
   }

@@ -78,6 +78,8 @@ public final class Reachability {
   public void takeBriefing(HandoverState handoverState, long nowNanos) {
     brokeNanos = handoverState.time();
     Arrays.stream(peers).forEach(peer -> peer.takeBriefing(handoverState));
+    // Nobody has read the other sites' packets since the briefing came.
+    excuse(nowNanos - handoverState.latestNanos(), nowNanos);
     update(nowNanos);
   }
 

@@ -37,6 +37,8 @@ import dev.escrow.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a node does for one term as its site's leader: it gathers requests and frames into entries.
@@ -47,6 +49,8 @@ import java.util.List;
  * leader with a {@linkplain EntryBatcher backlog}.
  */
 public final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
   /** How long receipts and IDs wait for an entry that is needed anyway. */
   private static final long LEISURE_NANOS = Millis.toNanos(50);
 
@@ -85,7 +89,7 @@ public final class Leader {
   /** After a long stall, only a commit shows that its majority is still there. */
   private boolean mayBeDeserted;
 
-  /** Whether its majority had answered promptly at the last tick. */
+  /** Whether its majority had answered lately at the last tick. */
   private boolean inTouch;
 
   /** See {@link Packet#departed}. It is read at each tick, since every packet needs it. */
@@ -278,23 +282,29 @@ public final class Leader {
     batcher.abandon();
     stale.abandon();
     int successor = log.successor();
-    if (successor != ReplicatedLog.NOBODY && isInGoodOrder()) {
+    if (successor != ReplicatedLog.NOBODY) {
+      boolean briefs = isInGoodOrder();
       new Packet.Envelope(Packet.Envelope.Kind.BRIEFING, self, self).encode(out);
-      out.count(term + 1).count(HandoverState.FORMAT).count(sites);
-      links.brief(out);
+      // The successor waits for this packet, so it gets one even if that covers no site.
+      out.count(term + 1).count(HandoverState.FORMAT).count(briefs ? sites : 0);
+      if (briefs) {
+        links.brief(out);
+      }
       host.network().send(new NodeId(self, successor), Channel.SITES, out.take());
     }
   }
 
   /** Whether it knows what became of all its entries, and has missed no news of the links. */
   private boolean isInGoodOrder() {
-    return inTouch && inFlight.isEmpty() && fitness.hasRunLately(loop.nanos()) && links.canBrief();
+    noticeStall();
+    return inTouch && !mayBeDeserted && inFlight.isEmpty() && links.canBrief();
   }
 
   public void takeBriefing(HandoverState handoverState) {
     // The other node may run another release, or its cluster file name more or fewer sites.
     if (handoverState.in().count() == HandoverState.FORMAT && handoverState.in().count() == sites) {
       links.takeBriefing(handoverState);
+      LOG.info("Took over the last leader's links and open calls");
     }
   }
 
@@ -356,7 +366,7 @@ public final class Leader {
     boolean backed = log.backed() && !mayBeDeserted;
     long overdueNanos = log.majorityOverdueNanos();
     departed = log.departed();
-    inTouch = backed && overdueNanos == 0;
+    inTouch = backed;
     router.tick(now);
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
     trouble.tick(now);

@@ -44,10 +44,6 @@ final class LeaderFitness {
     return stalledNanos;
   }
 
-  boolean hasRunLately(long nowNanos) {
-    return nowNanos - runningNanos < STALL_NANOS;
-  }
-
   /** The log would not notice a disk that reads slowly, since no entry is waiting for a sync. */
   void onSlowLookups(long nowNanos) {
     if (nowNanos - electedNanos >= LEAST_TERM_NANOS

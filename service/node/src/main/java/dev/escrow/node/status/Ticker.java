@@ -7,7 +7,7 @@ import dev.escrow.node.config.Timing;
 /** A node's tick, which dozes while there is nothing to do, and tells when the node was paused. */
 public final class Ticker {
   /** A tick that is this late shows that the node was not running. */
-  private static final long PAUSE_NANOS = Millis.toNanos(200);
+  public static final long PAUSE_NANOS = Millis.toNanos(200);
 
   /** One that is this late has used up most of a caller's slack. */
   private static final long STALL_NANOS = Millis.toNanos(30);

@@ -21,6 +21,7 @@ import dev.escrow.node.detector.Reachability;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.Forwarded;
+import dev.escrow.node.wan.LoadPacker.Route;
 import dev.escrow.node.wire.Beacon;
 import dev.escrow.node.wire.HandoverState;
 import dev.escrow.node.wire.LeaderEpoch;
@@ -28,10 +29,8 @@ import dev.escrow.node.wire.Packet;
 import dev.escrow.node.wire.Packet.Envelope;
 import dev.escrow.node.wire.Packet.Load;
 import dev.escrow.node.wire.Parcel;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -47,29 +46,10 @@ import org.jspecify.annotations.Nullable;
  * way, a {@link Pipe} for the duplicate indexes, and the attempts that one must decide for the
  * other.
  *
- * <p>What fits goes in one datagram, since a connection holds everything back behind one lost
- * packet and takes round trips to come back after a cut. The connection takes what does not fit,
- * what is relayed, and everything while datagrams are not known to arrive. While the connection is
- * blocked, datagrams take everything, as fast as they arrive.
+ * <p>This class writes and reads the packets. {@link LoadPacker} chooses their loads from {@link
+ * OutboundLanes} and {@link RemoteCalls}, and {@link InboundFrames} takes the frames that arrive.
  */
 public final class SiteLink {
-  /** It leaves room for a packet's other fields and a usual beacon. */
-  private static final int DATAGRAM_LOAD_BYTES = Network.MAX_DATAGRAM_BYTES - 150;
-
-  /** More never go in datagrams at once, or a backlog would cost a leader thousands a second. */
-  private static final int BURST_BYTES = 4 * DATAGRAM_LOAD_BYTES;
-
-  private static final int CONNECTION_LOAD_BYTES = 320 << 10;
-
-  /** A pipe is filled only as far as its window is open, and by at most this much in one tick. */
-  private static final int PIPE_BACKLOG_BYTES = 512 << 10;
-
-  private static final int MAX_FRAMES_AHEAD = 64;
-  private static final int MAX_FRAMES_BRIEFED = 16;
-
-  /** IDs that do not fit in a datagram are gathered for this long, unless someone waits. */
-  private static final long GATHER_IDS_NANOS = Millis.toNanos(100);
-
   private static final long FOLLOWERS_BEACON_NANOS = 2 * LinkStateTable.BEACON_NANOS;
 
   /** An idle connection is kept open, and shows by its next packet that its last was lost. */
@@ -94,14 +74,8 @@ public final class SiteLink {
    */
   private static final long SLOW_ECHO_NANOS = Millis.toNanos(500);
 
-  /** A connection that datagrams have overtaken by this much has stalled. */
-  private static final long STALL_NANOS = Millis.toNanos(100);
-
   /** A link that has been silent, lost packets or stalled will probably do so again. */
   private static final long WARY_NANOS = Millis.toNanos(2_000);
-
-  /** So little is repeated in every datagram after trouble, so that a loss costs no round trip. */
-  private static final int REPEATED_BYTES = 2 * DATAGRAM_LOAD_BYTES;
 
   private static final long UDP_ALARM_NANOS = Millis.toNanos(5_000);
   private static final long MTU_ALARM_NANOS = Millis.toNanos(10_000);
@@ -156,18 +130,10 @@ public final class SiteLink {
   private final Pacer pacer;
   private final Home home;
   private final Reachability reachability;
-  private final LaneSender<Frame> urgent;
-  private final LaneSender<Frame> bulk;
-  private final Pipe pipe;
-  private final LaneSender<Pipe.Segment> piped;
-
-  /** All three senders, in order of priority. The last two carry IDs. */
-  private final List<LaneSender<?>> lanes;
-
+  private final OutboundLanes lanes;
+  private final InboundFrames frames;
   private final RemoteCalls calls;
-
-  /** Urgent frames for the next leader, since the yes for a forwarded purchase waits for them. */
-  private final ArrayDeque<Frame> unapplied = new ArrayDeque<>();
+  private final LoadPacker packer;
 
   /** The other site's latest {@link Packet#departed}, if this leader has heard any. */
   OptionalLong departed = OptionalLong.empty();
@@ -178,7 +144,6 @@ public final class SiteLink {
   /** Attempts that wait to hear from the other site's leader. */
   private final List<Attempt> early = new ArrayList<>();
 
-  private final List<Frame> ahead = new ArrayList<>();
   private Reach reach = Reach.UP;
   private int relay = Reachability.NO_RELAY;
 
@@ -198,11 +163,12 @@ public final class SiteLink {
   private long beaconNanos;
   private long followersBeaconNanos;
   private long connectionNanos;
-  private long idsDueNanos;
-  private int members;
 
   /** When the link was last silent or stalled, or the site last missed packets. */
   private long troubleNanos;
+
+  /** When datagrams last overtook the connection. */
+  private long stallNanos;
 
   SiteLink(Home home, Cluster cluster, int site) {
     this.home = home;
@@ -215,20 +181,17 @@ public final class SiteLink {
     losesDatagrams = new Symptom(UDP_ALARM_NANOS, now);
     losesLongDatagrams = new Symptom(MTU_ALARM_NANOS, now);
     pacer = new Pacer(home.host.loop(), this::send);
-    urgent =
-        LaneSender.of(home.streams.outbox(site, Lane.URGENT), new Window(Window.Traffic.URGENT));
-    bulk = LaneSender.of(home.streams.outbox(site, Lane.BULK), new Window(Window.Traffic.BULK));
-    pipe = new Pipe(home.host.loop().random().nextInt(), now);
-    piped = new LaneSender<>(pipe, new Window(Window.Traffic.CHARGES));
-    lanes = List.of(urgent, piped, bulk);
+    lanes =
+        new OutboundLanes(home.streams, site, new Pipe(home.host.loop().random().nextInt(), now));
+    frames = new InboundFrames(site, home.inbox);
     calls = new RemoteCalls(home.attempts, pacer, home.streams, site, this::rttNanos, now);
     beaconNanos = now - Pacer.HEARTBEAT_NANOS;
     followersBeaconNanos = now;
     connectionNanos = now - KEEP_ALIVE_NANOS;
-    idsDueNanos = now;
+    packer = new LoadPacker(lanes, calls, leader, this::send, now);
     relayedUntilNanos = now;
     connection = new ConnectionWatch(now);
-    troubleNanos = now - WARY_NANOS;
+    troubleNanos = stallNanos = now - WARY_NANOS;
   }
 
   Reach reach() {
@@ -242,7 +205,7 @@ public final class SiteLink {
   void brief(Encoder out, long nowNanos) {
     leader.brief(out, nowNanos);
     calls.brief(out, nowNanos);
-    out.all(unapplied, frame -> frame.encode(out));
+    frames.brief(out);
   }
 
   void takeBriefing(HandoverState handoverState, long nowNanos) {
@@ -250,7 +213,7 @@ public final class SiteLink {
     reach = reachability.view().of(site);
     relay = reachability.relayTo(site);
     calls.takeBriefing(handoverState, nowNanos).forEach(home.toLedger);
-    handoverState.in().all(() -> Frame.decode(handoverState.in())).forEach(this::offer);
+    frames.takeBriefing(handoverState);
   }
 
   /** The answers that are ready still leave, since the next leader may not be able to give them. */
@@ -292,11 +255,11 @@ public final class SiteLink {
   void tick(long nowNanos, boolean news) {
     Reach newReach = reachability.view().of(site);
     int newRelay = reachability.relayTo(site);
-    if (newRelay != relay && bulk.inFlightBytes() + piped.inFlightBytes() <= LaneSender.FEW_BYTES) {
-      lanes.forEach(LaneSender::rewind);
+    if (newRelay != relay && lanes.fewIdsAreInFlight()) {
+      lanes.rewind();
     } else if (newRelay != relay || (newReach == Reach.UP && reach != Reach.UP)) {
       // IDs wait for proof of a loss, since their window must be timed before it can grow.
-      urgent.rewind();
+      lanes.urgent.rewind();
     }
     if (wasCut && newReach == Reach.UP && newRelay == Reachability.NO_RELAY) {
       reachability.wasBrokenAt(nowNanos - reachability.rttNanos(newRelay, site));
@@ -312,7 +275,7 @@ public final class SiteLink {
       connection.excuse(nowNanos);
     }
     if (reach == Reach.CUT) {
-      lanes.forEach(LaneSender::startOver);
+      lanes.all.forEach(LaneSender::startOver);
       early.addAll(calls.giveUp(nowNanos));
     }
     if (!early.isEmpty()) {
@@ -320,7 +283,10 @@ public final class SiteLink {
     }
     calls.resendOverdue(nowNanos, rttNanos(), isTroubled(nowNanos));
     calls.forgetOld(nowNanos);
-    if (news || owesReceipt || heartbeatIsDue(nowNanos) || hasFullPacket(nowNanos)) {
+    if (news
+        || owesReceipt
+        || heartbeatIsDue(nowNanos)
+        || (reach != Reach.CUT && packer.hasFullPacket(nowNanos))) {
       send(nowNanos);
     }
     boolean inDoubt = reach != Reach.UP || echoIsSlow(nowNanos);
@@ -334,49 +300,29 @@ public final class SiteLink {
 
   /** The ledger has applied an entry, which may hold records from the other site. */
   void applied(long nowNanos) {
-    while (!unapplied.isEmpty()
-        && unapplied.getFirst().end() <= home.streams.cursor(site, Lane.URGENT)) {
-      unapplied.removeFirst();
-    }
+    frames.applied(home.streams.cursor(site, Lane.URGENT));
     calls.passOnWitnessed(nowNanos);
     notices.applied(home.streams.cursor(site, Lane.URGENT));
   }
 
   /** The ledger has written something that a caller waits for, and that may rest on its IDs. */
   void hurry(long spareNanos) {
-    idsDueNanos = home.host.loop().nanos();
+    packer.stopGatheringIds(home.host.loop().nanos());
     pacer.sendWithin(spareNanos);
   }
 
   boolean pipeHasRoom() {
-    return reach != Reach.CUT
-        && pipe.bytesFrom(piped.firstUnsent())
-            < Math.clamp(piped.spareBytes(), BURST_BYTES, PIPE_BACKLOG_BYTES);
+    return reach != Reach.CUT && packer.pipeHasRoom();
   }
 
-  /** The message leaves with the next packet that takes IDs. A backlog is not gathered further. */
   void writeToPipe(byte[] message) {
-    pipe.write(message);
-    if (pipe.bytesFrom(piped.firstUnsent()) > LaneSender.FEW_BYTES) {
-      idsDueNanos = home.host.loop().nanos();
-    }
+    packer.writeToPipe(message, home.host.loop().nanos());
   }
 
   /** A heal must show soon, and lost packets must leave no silence, so then they go more often. */
   private boolean heartbeatIsDue(long nowNanos) {
     return nowNanos - beaconNanos
         >= (isTroubled(nowNanos) ? Pacer.FAST_HEARTBEAT_NANOS : Pacer.HEARTBEAT_NANOS);
-  }
-
-  /** Nothing is gained by gathering more than a datagram holds, except for IDs that are not due. */
-  private boolean hasFullPacket(long nowNanos) {
-    int idBytes = nowNanos - idsDueNanos >= 0 ? waitingIdBytes(DATAGRAM_LOAD_BYTES) : 0;
-    return reach != Reach.CUT
-        && urgent.waitingBytes(DATAGRAM_LOAD_BYTES) + idBytes > DATAGRAM_LOAD_BYTES;
-  }
-
-  private int waitingIdBytes(int limit) {
-    return piped.waitingBytes(limit) + bulk.waitingBytes(limit);
   }
 
   private boolean echoIsSlow(long nowNanos) {
@@ -404,19 +350,16 @@ public final class SiteLink {
     if (home.stopped.getAsBoolean()) {
       return;
     }
-    if (members != home.streams.members()) {
-      members = home.streams.members();
-      // Totals will be restated, and charges fetched by their new readers.
-      bulk.expectBacklog();
-      piped.expectBacklog();
-    }
+    lanes.noteMembers(home.streams.members());
     pacer.sent();
     owesReceipt = false;
     long unconfirmedNanos =
         datagramsAreMissed ? Long.MAX_VALUE : home.linkStates.unconfirmedNanos(site, nowNanos);
     boolean relayed = relay != Reachability.NO_RELAY;
     boolean datagramsArrive = !relayed && unconfirmedNanos < UNCONFIRMED_NANOS;
-    boolean sent = reach != Reach.CUT && sendLoads(relayed, datagramsArrive, nowNanos);
+    boolean sent =
+        reach != Reach.CUT
+            && packer.sendLoads(route(datagramsArrive, nowNanos), isTroubled(nowNanos), nowNanos);
     if (!sent || heartbeatIsDue(nowNanos)) {
       send(Envelope.Kind.EXPRESS, Load.NONE, nowNanos);
     }
@@ -432,83 +375,19 @@ public final class SiteLink {
     }
   }
 
-  /** Returns whether there was anything to send. */
-  private boolean sendLoads(boolean relayed, boolean heartbeatsArrive, long nowNanos) {
+  private Route route(boolean heartbeatsArrive, long nowNanos) {
+    if (relay != Reachability.NO_RELAY) {
+      return Route.RELAYED;
+    }
     if (heartbeatsArrive && connection.isBlocked()) {
-      return sendLoadsWithoutConnection(nowNanos);
+      return Route.DATAGRAMS_ONLY;
     }
-    boolean datagramsArrive = heartbeatsArrive && !longDatagrams.areLost();
-    boolean idsAreDue = nowNanos - idsDueNanos >= 0 || !datagramsArrive;
-    if (datagramsArrive && isTroubled(nowNanos) && urgent.inFlightBytes() <= REPEATED_BYTES) {
-      if (urgent.inFlightBytes() + piped.inFlightBytes() <= REPEATED_BYTES) {
-        piped.rewind();
-      }
-      urgent.rewind();
+    if (!heartbeatsArrive || longDatagrams.areLost()) {
+      return Route.CONNECTION_ONLY;
     }
-    int limit = isTroubled(nowNanos) ? BURST_BYTES : DATAGRAM_LOAD_BYTES;
-    int urgentBytes = urgent.waitingBytes(limit) + calls.waitingBytes();
-    boolean sent = false;
-    if (datagramsArrive && urgentBytes <= limit) {
-      int idLimit = idsAreDue ? limit : DATAGRAM_LOAD_BYTES;
-      boolean withIds = urgentBytes + waitingIdBytes(idLimit) <= idLimit;
-      for (; hasMore(withIds); sent = true) {
-        send(
-            Envelope.Kind.EXPRESS, nextLoad(Channel.EXPRESS, sending(withIds), nowNanos), nowNanos);
-      }
-    }
-    if (relayed || hasMore(idsAreDue)) {
-      Envelope.Kind kind = relayed ? Envelope.Kind.RELAYED : Envelope.Kind.DIRECT;
-      do {
-        send(kind, nextLoad(Channel.SITES, sending(/* withIds= */ true), nowNanos), nowNanos);
-      } while (hasMore(/* withIds= */ true));
-      idsDueNanos = nowNanos + (bulk.isDrained() && piped.isDrained() ? GATHER_IDS_NANOS : 0);
-      return true;
-    }
-    return sent;
-  }
-
-  private boolean sendLoadsWithoutConnection(long nowNanos) {
-    for (boolean sent = false; ; sent = true) {
-      List<LaneSender<?>> open =
-          sending(/* withIds= */ true).stream()
-              .filter(lane -> lane.hasMore() && lane.hasRoomInDatagrams())
-              .toList();
-      if (open.isEmpty() && calls.waitingBytes() == 0) {
-        return sent;
-      }
-      send(Envelope.Kind.EXPRESS, nextLoad(Channel.EXPRESS, open, nowNanos), nowNanos);
-    }
-  }
-
-  private List<LaneSender<?>> sending(boolean withIds) {
-    return withIds ? lanes : List.of(urgent);
-  }
-
-  private boolean hasMore(boolean withIds) {
-    return urgent.hasMore()
-        || calls.waitingBytes() > 0
-        || (withIds && (piped.hasMore() || bulk.hasMore()));
-  }
-
-  private Load nextLoad(Channel channel, List<LaneSender<?>> senders, long nowNanos) {
-    int roomBytes = channel.isDatagram() ? DATAGRAM_LOAD_BYTES : CONNECTION_LOAD_BYTES;
-    List<Frame> frames = new ArrayList<>();
-    List<Pipe.Segment> segments = new ArrayList<>();
-    for (LaneSender<?> lane : senders) {
-      if (lane.hasMore()
-          && ((frames.isEmpty() && segments.isEmpty())
-              || !channel.isDatagram()
-              || lane.waitingBytes(roomBytes) <= roomBytes)) {
-        LaneSender.Slice<?> slice = lane.nextFrame(channel, roomBytes * 9 / 10, nowNanos);
-        roomBytes -= slice.wireBytes();
-        if (slice.frame() instanceof Frame frame) {
-          frames.add(frame);
-        } else {
-          segments.add((Pipe.Segment) slice.frame());
-        }
-      }
-    }
-    return calls.nextLoad(frames, segments, roomBytes, leader);
+    return leader.wasNewAt(nowNanos) || nowNanos - stallNanos < WARY_NANOS
+        ? Route.SLOW_CONNECTION
+        : Route.BOTH;
   }
 
   private Packet packet(Load load, long datagramCount, long nowNanos) {
@@ -529,7 +408,7 @@ public final class SiteLink {
         home.leaderEpoch.owns(reachability.hearing()),
         reachability.calmMillis(nowNanos),
         List.of(home.inbox.position(site, Lane.BULK), home.inbox.position(site, Lane.URGENT)),
-        pipe.ack(home.host.loop()::idleProcessors, nowNanos),
+        lanes.pipe.ack(home.host.loop()::idleProcessors, nowNanos),
         datagramCount == 0 || isTroubled(nowNanos) ? home.indexes.chargesHeld(site) : List.of(),
         notice(nowNanos),
         Math.max(0, leader.leaderEpoch()),
@@ -595,7 +474,7 @@ public final class SiteLink {
   }
 
   private void transmitInPieces(byte[] packet, long nowNanos) {
-    int pieceBytes = longDatagrams.areLost() ? SHORT_PIECE_BYTES : DATAGRAM_LOAD_BYTES;
+    int pieceBytes = longDatagrams.areLost() ? SHORT_PIECE_BYTES : LoadPacker.DATAGRAM_LOAD_BYTES;
     for (byte[] piece : Pieces.of(packet, pieceBytes, home.host.self().site(), site)) {
       transmit(Channel.EXPRESS, piece, nowNanos);
     }
@@ -627,9 +506,9 @@ public final class SiteLink {
     } else if (leader.heardByDatagram(packet, firstHand, home.leaderEpoch.number())) {
       reachability.wasBrokenAt(nowNanos - rttNanos() / 2);
     }
-    packet.load().frames().forEach(this::offer);
+    packet.load().frames().forEach(frames::offer);
     for (Pipe.Segment segment : packet.load().segments()) {
-      pipe.receive(segment, nowNanos).forEach(message -> home.indexes.receive(site, message));
+      lanes.pipe.receive(segment, nowNanos).forEach(message -> home.indexes.receive(site, message));
     }
     if (packet.receiversReign() != home.leaderEpoch.number()) {
       return; // A refusal that was meant for an earlier leader does not hold for this one's copy.
@@ -643,24 +522,6 @@ public final class SiteLink {
           calls.admit(call.onClockBehindBy(home.leaderEpoch.aheadNanos()), site, nowNanos);
       if (attempt != null) {
         home.toLedger.accept(attempt);
-      }
-    }
-  }
-
-  /** A frame waits a little for those before it, which may be coming on the other channel. */
-  private void offer(Frame frame) {
-    if (frame.from() != site) {
-      throw new MalformedException("a frame from one site in a packet from another");
-    }
-    if (frame.lane() == Lane.URGENT && unapplied.size() < MAX_FRAMES_BRIEFED) {
-      unapplied.add(frame);
-    }
-    ahead.add(frame);
-    List<Frame> inOrder = ahead.stream().sorted(Comparator.comparingLong(Frame::first)).toList();
-    ahead.clear();
-    for (Frame next : inOrder) {
-      if (!home.inbox.offer(next) && ahead.size() < MAX_FRAMES_AHEAD) {
-        ahead.add(next);
       }
     }
   }
@@ -685,7 +546,7 @@ public final class SiteLink {
     }
     for (Lane lane : Lane.ALL) {
       Packet.Position position = packet.lanes().get(lane.ordinal());
-      LaneSender<Frame> sender = lane == Lane.URGENT ? urgent : bulk;
+      LaneSender<Frame> sender = lanes.of(lane);
       sender.heard(position, echoedNanos, rttNanos(), nowNanos);
       echoedNanos.ifPresent(nanos -> resendIfLost(sender, packet, nanos, nowNanos));
       home.inbox.offer(
@@ -699,18 +560,19 @@ public final class SiteLink {
     }
     home.indexes.onChargesHeld(site, packet.chargesHeld());
     Pipe.Ack ack = packet.pipeAck();
-    if (ack != null && pipe.acknowledge(ack)) {
+    if (ack != null && lanes.pipe.acknowledge(ack)) {
       farIdleProcessors = ack.idlePercent() / 100.0;
-      piped.heard(new Packet.Position(ack.received(), 0, 0, 0), echoedNanos, rttNanos(), nowNanos);
+      lanes.piped.heard(
+          new Packet.Position(ack.received(), 0, 0, 0), echoedNanos, rttNanos(), nowNanos);
     }
-    echoedNanos.ifPresent(nanos -> resendIfLost(piped, packet, nanos, nowNanos));
+    echoedNanos.ifPresent(nanos -> resendIfLost(lanes.piped, packet, nanos, nowNanos));
   }
 
   private void watchConnection(Packet packet, long echoedNanos, long nowNanos) {
     boolean wasBlocked = connection.isBlocked();
     connection.heard(echoedNanos, packet, nowNanos);
     if (connection.isBlocked() && !wasBlocked) {
-      lanes.forEach(LaneSender::rewind);
+      lanes.rewind();
     }
   }
 
@@ -721,17 +583,15 @@ public final class SiteLink {
     if (!leader.wasNewAt(byConnectionNanos)) {
       lostNanos.ifPresent(reachability::wasBrokenAt);
     }
-    if (relay == Reachability.NO_RELAY
-        && lane.inFlightBytes() <= LaneSender.FEW_BYTES
-        && lane.rewindIfOvertaken(Channel.SITES, echoedNanos - STALL_NANOS).isPresent()) {
-      troubleNanos = nowNanos;
+    if (relay == Reachability.NO_RELAY && OutboundLanes.rewindIfStalled(lane, echoedNanos)) {
+      troubleNanos = stallNanos = nowNanos;
     }
   }
 
   /** Whatever was on its way to the old leader is in its log already, or is lost. */
   private void meetNewLeader(boolean knewOld, long nowNanos) {
     if (knewOld) {
-      lanes.forEach(LaneSender::rewind);
+      lanes.rewind();
     }
     calls.leaderChanged();
     for (Attempt attempt : calls.giveUp(nowNanos)) {

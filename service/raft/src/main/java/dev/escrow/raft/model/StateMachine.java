@@ -44,6 +44,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Whether the machine has all that the last leader's will tell it for this term as leader. */
+  default boolean isBriefedFor(long term) {
+    return true;
+  }
+
   /** About how much a checkpoint in full would have to write, however little had changed. */
   long imageBytes();
 
