@@ -30,6 +30,9 @@ public interface Loop {
    */
   int referenceNanos();
 
+  /** The processor time that all of the process's threads have had, to within about 10 ms. */
+  long processorNanos();
+
   /** Runs the task after those already queued. */
   void execute(Runnable task);
 

@@ -153,6 +153,11 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
+  public boolean isCold() {
+    return store.isCold();
+  }
+
+  @Override
   public boolean hasOtherDuty() {
     return node.indexes().isHomeNode();
   }

@@ -634,6 +634,7 @@ public final class RaftLog implements ReplicatedLog {
   private void tick() {
     host.loop().schedule(TICK_NANOS, this::tick);
     succession.tick();
+    ownMachine.tick(syncer.slownessNanos());
     if (ticks++ % CHECK_ROOM_EVERY_TICKS == 0) {
       syncer.checkRoom(checkpoints.marginBytes(), checkpoints.trimmableBytes());
     }
@@ -791,6 +792,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void enterTerm(int term) {
       consensus.standDown(term);
+    }
+
+    @Override
+    public void joinedWorkingSite() {
+      ownMachine.joinedWorkingSite();
     }
 
     @Override

@@ -81,7 +81,7 @@ class DecodersTest {
             299,
             DiskSpace.LOW,
             new byte[] {7},
-            new MachineReport(90_000, true)),
+            new MachineReport(90_000, true, MachineReport.Condition.STARVED)),
         new Message.RequestVote(Message.Poll.SUCCESSION, 9, -2, HERE),
         new Message.Vote(Message.Poll.ELECTION, 9, -3, true, 5, RUNS),
         new Message.Known(9, RUNS),

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -29,6 +30,8 @@ final class Incarnation implements Loop, Network {
   private final Pulse pulse = new Pulse(Channel.PULSE, PULSE_NANOS);
   private final Pulse busyBeacon = new Pulse(Channel.BEACON, BUSY_BEACON_NANOS);
   private Consumer<NodeId> exitListener = _ -> {};
+  private long frozenNanos;
+  private OptionalLong frozenSinceNanos = OptionalLong.empty();
   private boolean paused;
   private boolean ended;
 
@@ -64,6 +67,12 @@ final class Incarnation implements Loop, Network {
   @Override
   public int referenceNanos() {
     return processor.referenceNanos();
+  }
+
+  /** The process counts as using one processor, except while it is frozen. */
+  @Override
+  public long processorNanos() {
+    return nanos() - frozenNanos;
   }
 
   @Override
@@ -161,7 +170,7 @@ final class Incarnation implements Loop, Network {
   }
 
   void overwork(long nanos) {
-    pause();
+    paused = true;
     pulse.beatFor(nanos);
     busyBeacon.beatFor(nanos);
     world.schedule(nanos, this::resume);
@@ -247,6 +256,7 @@ final class Incarnation implements Loop, Network {
   }
 
   void pause() {
+    if (frozenSinceNanos.isEmpty()) frozenSinceNanos = OptionalLong.of(nanos());
     paused = true;
   }
 
@@ -256,6 +266,8 @@ final class Incarnation implements Loop, Network {
 
   /** The backlog goes ahead of anything new, so that messages keep their order. */
   void resume() {
+    frozenNanos += nanos() - frozenSinceNanos.orElse(nanos());
+    frozenSinceNanos = OptionalLong.empty();
     paused = false;
     for (Task task : frozen) world.add(0, task);
     frozen.clear();

@@ -10,18 +10,30 @@ import dev.escrow.base.Encoder;
  * @param ledLately whether it has led in the last few minutes. It may have stopped for a reason
  *     that its speed does not show, such as a slow disk
  */
-public record MachineReport(int referenceNanos, boolean ledLately) {
-  public static final MachineReport UNKNOWN = new MachineReport(0, false);
+public record MachineReport(int referenceNanos, boolean ledLately, Condition condition) {
+  /** How well a node could bear a duty just now, from best to worst. */
+  public enum Condition {
+    FIT,
+    /** It is still compiling its code or loading its filters. */
+    COLD,
+    SLOW_DISK,
+    /** Its loop keeps waiting for a processor that something else has taken. */
+    STARVED;
+
+    private static final Condition[] ALL = values();
+  }
+
+  public static final MachineReport UNKNOWN = new MachineReport(0, false, Condition.FIT);
 
   public boolean isMeasured() {
     return referenceNanos > 0;
   }
 
   public void write(Encoder out) {
-    out.count(referenceNanos).flag(ledLately);
+    out.count(referenceNanos).flag(ledLately).tag(condition.ordinal());
   }
 
   public static MachineReport read(Decoder in) {
-    return new MachineReport(in.below(Integer.MAX_VALUE), in.flag());
+    return new MachineReport(in.below(Integer.MAX_VALUE), in.flag(), in.oneOf(Condition.ALL));
   }
 }

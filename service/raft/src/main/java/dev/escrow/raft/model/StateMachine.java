@@ -49,6 +49,11 @@ public interface StateMachine {
     return true;
   }
 
+  /** Whether the machine is still loading what it needs to work at full speed. */
+  default boolean isCold() {
+    return false;
+  }
+
   /** About how much a checkpoint in full would have to write, however little had changed. */
   long imageBytes();
 

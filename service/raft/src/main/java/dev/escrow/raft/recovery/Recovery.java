@@ -98,6 +98,9 @@ public final class Recovery {
 
     /** The node may have voted in any term up to this one, and must not do so again. */
     void spendVotesThrough(int term);
+
+    /** The first node to answer this process has a leader, so the site has served without it. */
+    void joinedWorkingSite();
   }
 
   private record Heard(Present answer, int tick) {}
@@ -117,6 +120,7 @@ public final class Recovery {
   private boolean mayFound;
   private boolean proven;
   private boolean caughtUp;
+  private boolean hasBeenAnswered;
   private Loss loss = Loss.NONE;
   private @Nullable String objection;
   private @Nullable Position floor;
@@ -454,6 +458,10 @@ public final class Recovery {
   }
 
   public void hear(int from, Present answer) {
+    if (!hasBeenAnswered && answer.hasLeader()) {
+      listener.joinedWorkingSite();
+    }
+    hasBeenAnswered = true;
     lineages.put(from, answer.lineage());
     if (proven()
         || replica.runs().supersedes(from, answer.run())

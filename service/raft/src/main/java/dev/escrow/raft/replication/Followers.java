@@ -115,6 +115,10 @@ final class Followers {
     return node == self || (get(node).counts && streaming(node));
   }
 
+  MachineReport.Condition condition(int node) {
+    return get(node).machine.condition();
+  }
+
   /** Notes that a node, which may be the leader, is damaged. Tells whether it can be spared. */
   boolean grantLeave(int node) {
     get(node).wantedLeaveTick = now;
@@ -223,12 +227,13 @@ final class Followers {
     return passed >= replica.members().majority();
   }
 
-  /** A healthy member, or nobody: if possible a preferred one, not yet tried, and furthest on. */
+  /** A healthy member, or nobody: if possible a preferred one, untried, fit, and furthest on. */
   int successor(Members preferred) {
     return members(this::healthy).stream()
         .max(
             Comparator.comparing(preferred::contains)
                 .thenComparingInt(node -> -get(node).failedHandOvers)
+                .thenComparing(this::condition, Comparator.reverseOrder())
                 .thenComparingLong(this::countedIndex))
         .orElse(ReplicatedLog.NOBODY);
   }

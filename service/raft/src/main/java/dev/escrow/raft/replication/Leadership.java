@@ -316,6 +316,8 @@ public final class Leadership {
       urgeSuccessor();
     } else if (syncer.congested() || slowDiskTicks >= SLOW_DISK_TICKS) {
       tryHandOver("this node's disk is slow or full");
+    } else if (followers.now() >= nextHandOverTick && roles.isStarvedAlone()) {
+      tryHandOver("this node is kept from its processor");
     } else if (established()
         && !paused()
         && replica.membership().equals(replica.committedMembership())) {

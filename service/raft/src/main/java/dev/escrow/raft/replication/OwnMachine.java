@@ -1,7 +1,9 @@
 package dev.escrow.raft.replication;
 
 import dev.escrow.host.Loop;
+import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.model.MachineReport;
+import dev.escrow.raft.model.MachineReport.Condition;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.StateMachine;
 import java.util.concurrent.TimeUnit;
@@ -14,30 +16,79 @@ public final class OwnMachine {
   /** Another duty may take half of a core, so its machine counts as half as fast. */
   private static final int OTHER_DUTY_FACTOR = 2;
 
+  /** A node that has joined a working site has compiled most of its hot code after this long. */
+  private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The loop works on during a slow sync, so only this share of its time counts as lost. */
+  private static final double SLOW_SYNC_SHARE = 0.4;
+
+  private final Strain processor = new Strain();
+  private final Strain disk = new Strain();
   private final Loop loop;
   private final Replica replica;
   private final StateMachine stateMachine;
   private long ledNanos;
+  private long joinedNanos;
+  private long tickedNanos;
+  private long processorNanos;
+  private Condition condition = Condition.FIT;
 
   public OwnMachine(Loop loop, Replica replica, StateMachine stateMachine) {
     this.loop = loop;
     this.replica = replica;
     this.stateMachine = stateMachine;
     ledNanos = loop.nanos() - LED_LATELY_NANOS;
+    joinedNanos = loop.nanos() - WARM_UP_NANOS;
+    tickedNanos = loop.nanos();
+    processorNanos = loop.processorNanos();
+  }
+
+  /**
+   * A late tick counts against the machine only as far as the process was not running. Lateness
+   * that comes from the node's own work would follow its role to any other machine.
+   */
+  public void tick(long syncNanos) {
+    long spanNanos = Math.max(1, loop.nanos() - tickedNanos);
+    long usedNanos = loop.processorNanos() - processorNanos;
+    tickedNanos += spanNanos;
+    processorNanos += usedNanos;
+    double lateShare = Math.max(0, 1 - (double) RaftLog.TICK_NANOS / spanNanos);
+    processor.note(spanNanos, lateShare * Math.max(0, 1 - (double) usedNanos / spanNanos));
+    disk.note(spanNanos, syncNanos >= SLOW_SYNC_NANOS ? SLOW_SYNC_SHARE : 0);
+    condition = judge();
+  }
+
+  private Condition judge() {
+    if (processor.isSet()) {
+      return Condition.STARVED;
+    }
+    if (disk.isSet()) {
+      return Condition.SLOW_DISK;
+    }
+    boolean cold = tickedNanos - joinedNanos < WARM_UP_NANOS || stateMachine.isCold();
+    return cold ? Condition.COLD : Condition.FIT;
+  }
+
+  /** Nodes that start together are equally cold, so only this makes one rank below the others. */
+  public void joinedWorkingSite() {
+    joinedNanos = loop.nanos();
   }
 
   public void stoppedLeading() {
     ledNanos = loop.nanos();
   }
 
-  /** A small site has no roles to move, and a machine with processors to spare needs no relief. */
+  /** No speed is given in a small site, nor for a machine that has processors to spare. */
   MachineReport report() {
     if (replica.members().size() < Roles.LARGE_SITE_NODES || loop.hasSpareProcessors()) {
-      return MachineReport.UNKNOWN;
+      return new MachineReport(0, /* ledLately= */ false, condition);
     }
     int nanos = loop.referenceNanos();
     return new MachineReport(
         nanos > 0 && stateMachine.hasOtherDuty() ? OTHER_DUTY_FACTOR * nanos : nanos,
-        loop.nanos() - ledNanos < LED_LATELY_NANOS);
+        loop.nanos() - ledNanos < LED_LATELY_NANOS,
+        condition);
   }
 }

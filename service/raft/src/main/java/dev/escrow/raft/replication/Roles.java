@@ -4,6 +4,7 @@ import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
 
 import dev.escrow.raft.election.Elections;
 import dev.escrow.raft.model.MachineReport;
+import dev.escrow.raft.model.MachineReport.Condition;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.replication.Followers.Follower;
@@ -18,6 +19,9 @@ import java.util.function.Predicate;
  * machine has no time left for more. The fastest leads, the next relay, and those after them are
  * the <i>fronts</i>, which clients call. Where no machine has been measured, the last nodes are the
  * fronts, and the relays come from the first half.
+ *
+ * <p>A node that is cold, starved or has a slow disk comes after all the others, however fast its
+ * machine. That holds for the lead of a small site too.
  *
  * <p>Roles are only the leader's advice, and are not logged. A wrong choice costs time, never an
  * answer, and the next leader comes to the same choice from the same reports. See
@@ -88,7 +92,7 @@ final class Roles {
     List<Integer> healthy = followers.members(followers::healthy);
     List<Integer> kept =
         healthy.stream()
-            .filter(node -> rank(node) < UNMEASURED)
+            .filter(this::isMeasuredAndFit)
             .filter(node -> !seasoned.contains(node))
             .sorted(Comparator.comparingLong(this::rank))
             .limit(groups())
@@ -97,7 +101,8 @@ final class Roles {
         Members.of(
             healthy.reversed().stream()
                 .sorted(
-                    Comparator.comparing((Integer node) -> kept.contains(node))
+                    Comparator.comparing(followers::condition)
+                        .thenComparing(kept::contains)
                         .thenComparingLong(this::rankAsFront))
                 .limit(
                     Math.clamp(replica.members().size() / NODES_PER_FRONT, MIN_FRONTS, MAX_FRONTS))
@@ -150,6 +155,7 @@ final class Roles {
         .filter(node -> node == current || !relays(node))
         .min(
             Comparator.comparing((Integer node) -> !fit.test(node))
+                .thenComparing(followers::condition)
                 .thenComparing(fronts::contains)
                 .thenComparingLong(this::rank)
                 .thenComparing(node -> node >= endOfHalf)
@@ -188,12 +194,25 @@ final class Roles {
 
   private boolean mayLead(int node, long staleIndex) {
     Follower follower = followers.get(node);
-    return rank(node) < UNMEASURED
+    return isMeasuredAndFit(node)
         && followers.healthy(node)
         && !follower.machine.ledLately()
         && follower.failedHandOvers == 0
         && follower.syncedIndex >= staleIndex
         && replica.membership().goal().contains(node);
+  }
+
+  private boolean isMeasuredAndFit(int node) {
+    return rank(node) < UNMEASURED && followers.condition(node) == Condition.FIT;
+  }
+
+  /** Whether this leader lacks its processor, and its successor would at worst be cold. */
+  boolean isStarvedAlone() {
+    if (own.report().condition() != Condition.STARVED) {
+      return false;
+    }
+    int follower = followers.successor(replica.membership().goal());
+    return follower != NOBODY && followers.condition(follower).compareTo(Condition.COLD) <= 0;
   }
 
   /** Lower is better. */

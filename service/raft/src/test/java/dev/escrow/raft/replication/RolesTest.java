@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("long")
@@ -83,7 +85,8 @@ class RolesTest {
   void fastMachinesWithSlowDisksAreEachGivenTheLeadAtMostOnce() {
     Site site = unevenSite(1, 9);
     List<Integer> fastest = byMeasuredSpeed(site, List.copyOf(site.wanted())).subList(0, 3);
-    fastest.forEach(node -> site.disk(node).slowDown(60_000_000));
+    // A node would report a slower disk itself, and not be given the lead at all.
+    fastest.forEach(node -> site.disk(node).slowDown(45_000_000));
 
     List<Integer> leaders = leadersDuring(site, 60);
 
@@ -105,6 +108,112 @@ class RolesTest {
 
     assertThat(leadersDuring(site, 10)).containsExactly(slowest);
     assertThat(fronts(site, slowest)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, DISK", "3, PROCESSOR", "20, DISK", "20, PROCESSOR"})
+  void aSlowLeaderHandsOverWithinTwoSeconds(int size, Slowness slowness) {
+    Site site = unevenSite(1, size);
+    site.runMillis(6_000);
+    int slow = site.leader();
+
+    suffer(site, List.of(slow), slowness, 2_000);
+
+    assertThat(site.leader()).isNotIn(slow, -1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSlowRelayAndASlowFrontLoseTheirRolesWithinTwoSecondsAndGetThemBackLater(Slowness slowness) {
+    Site site = unevenSite(1, 20);
+    site.runMillis(6_000);
+    List<Integer> followers = byMeasuredSpeed(site, site.followers());
+    List<Integer> slow = List.of(followers.get(0), followers.get(3));
+
+    suffer(site, slow, slowness, 2_000);
+
+    assertThat(fronts(site, site.leader())).hasSize(5).doesNotContainAnyElementsOf(slow);
+    assertThat(FanOutTest.observeRelays(site)).hasSize(3).doesNotContainAnyElementsOf(slow);
+    site.runMillis(32_000);
+    assertThat(FanOutTest.observeRelays(site)).contains(slow.getFirst());
+    assertThat(fronts(site, site.leader())).contains(slow.getLast());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSiteWhoseMachinesAreAllSlowKeepsItsLeader(Slowness slowness) {
+    Site site = Site.running(1, 3);
+    suffer(site, List.copyOf(site.wanted()), slowness, 3_000);
+    long term = site.log(site.leader()).term();
+
+    suffer(site, List.copyOf(site.wanted()), slowness, 40_000);
+
+    assertThat(site.log(site.leader()).term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderThatIsLateThroughItsOwnWorkKeepsTheLead() {
+    Site site = Site.running(1, 3);
+    int leader = site.leader();
+
+    for (int round = 0; round < 50; round++) {
+      site.machine(leader).overwork(60_000_000);
+      site.runMillis(100);
+    }
+
+    assertThat(site.leader()).isEqualTo(leader);
+  }
+
+  @Test
+  void aRestartedNodeIsNoFrontForHalfAMinute() {
+    Site site = Site.running(1, 9);
+    site.runMillis(100);
+    int front = fronts(site, site.leader()).stream().max(Integer::compare).orElseThrow();
+    site.machine(front).kill();
+    site.start(List.of(front));
+    site.runMillis(25_000);
+
+    assertThat(site.ready(front)).isTrue();
+    assertThat(fronts(site, site.leader())).doesNotContain(front);
+    site.runMillis(7_000);
+    assertThat(fronts(site, site.leader())).contains(front);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLeaderDoesNotHandOverToANodeThatHasJustRestarted(int nth) {
+    Site site = Site.running(1, 3);
+    List<Integer> followers = site.followers();
+    site.machine(followers.get(nth)).kill();
+    site.start(List.of(followers.get(nth)));
+    site.runMillis(2_000);
+
+    site.machine(site.leader()).execute(() -> site.log(site.leader()).handOver(() -> {}));
+    site.runMillis(500);
+
+    assertThat(site.leader()).isEqualTo(followers.get(1 - nth));
+  }
+
+  enum Slowness {
+    /** Each sync takes 60 ms. */
+    DISK,
+    /** The process is frozen for 60 ms of every 100. */
+    PROCESSOR
+  }
+
+  private static void suffer(Site site, List<Integer> nodes, Slowness slowness, int millis) {
+    if (slowness == Slowness.DISK) {
+      nodes.forEach(node -> site.disk(node).slowDown(60_000_000));
+      site.runMillis(millis);
+      nodes.forEach(node -> site.disk(node).slowDown(-60_000_000));
+      return;
+    }
+    for (int passed = 0; passed < millis; passed += 100) {
+      nodes.forEach(node -> site.machine(node).pause());
+      site.runMillis(60);
+      nodes.forEach(node -> site.machine(node).resume());
+      site.runMillis(40);
+    }
   }
 
   private static Site unevenSite(long seed, int size) {

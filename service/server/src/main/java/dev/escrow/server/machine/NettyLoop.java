@@ -3,6 +3,7 @@ package dev.escrow.server.machine;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.escrow.host.Loop;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
@@ -46,6 +47,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final int READERS = 32;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final OperatingSystemMXBean SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private final EventLoop thread = Sockets.threads("loop", 1).next();
   private final ThreadFactory workerThreads =
@@ -98,6 +101,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public int referenceNanos() {
     return speed.referenceNanos(nanos());
+  }
+
+  @Override
+  public long processorNanos() {
+    return SYSTEM.getProcessCpuTime();
   }
 
   @Override

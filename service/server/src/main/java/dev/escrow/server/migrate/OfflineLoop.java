@@ -74,6 +74,11 @@ public final class OfflineLoop implements Loop {
   }
 
   @Override
+  public long processorNanos() {
+    return nanos();
+  }
+
+  @Override
   public int referenceNanos() {
     return 0;
   }
