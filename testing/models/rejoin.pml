@@ -14,6 +14,16 @@
  * holds: -DSAFETY -DNOREDUCE -DNODES=4 -DELECTIONS_ONLY
  * fails: -DSAFETY -DNOREDUCE -DNODES=4 -DELECTIONS_ONLY -DWITHOUT_RECOUNT
  *
+ * TRUST_MEMORY is a rule that was not adopted: a node is proven at once if its disk has all that its
+ * machine's memory says it has promised. It fails if a snapshot of a whole machine is restored, which
+ * the real rule survives. Neither survives a snapshot whose process goes on running.
+ * See journal/bug-two-intact-nodes-of-three-wait.md.
+ *
+ * holds: -DSAFETY -DNOREDUCE -DTRUST_MEMORY
+ * fails: -DSAFETY -DNOREDUCE -DTRUST_MEMORY -DSNAPSHOTS
+ * holds: -DSAFETY -DNOREDUCE -DSNAPSHOTS
+ * fails: -DSAFETY -DNOREDUCE -DSNAPSHOTS -DRESUMED_PROCESS
+ *
  * A log is a set of bits: term t may add bit 2t-2 (its opening entry) and bit 2t-1 (a Rejoin).
  * Logs with the same last entry are equal, so the more up to date of two is the larger number.
  * A message is one step, but whoever gathers votes, acknowledgements or answers keeps them while
@@ -66,6 +76,11 @@ typedef Node {
 };
 
 Node node[NODES];
+
+/* What node 0's memory says that it has promised, and a snapshot's disk and memory, which agree. */
+#define PROMISES(n) (1 + n.log + 64 * (2 * n.term + n.voted))
+short memory, image; /* 0 if there is none */
+
 byte committed;
 byte ledTerms;
 byte forgetful; /* lost data and not proven since; always a minority */
@@ -120,6 +135,7 @@ inline endRollCall() {
 
 inline become(newStanding) {
   me.standing = newStanding; me.newTerm = 0;
+  memory = (i == 0 && newStanding != unproven -> 0 : memory);
   if
   :: caller == i -> endRollCall()
   :: else
@@ -177,6 +193,26 @@ inline forget(oldTerm) {
   me.log = me.log & (BIT(2 * oldTerm) - 1)
 }
 
+/* A proven node notes each promise before making it, so the note is current whenever the run ends. */
+inline remember() {
+#ifdef TRUST_MEMORY
+  memory = (i == 0 && me.standing == proven -> PROMISES(me) : memory)
+#else
+  skip
+#endif
+}
+
+inline restoreSnapshot() {
+  forget((image - 1) / 128);
+  me.voted = (image - 1) / 64 % 2;
+  me.log = (image - 1) % 64;
+#ifdef RESUMED_PROCESS
+  follow(me.term); prove()
+#else
+  restart()
+#endif
+}
+
 /* One process for each node i and each peer j that it may hear from. */
 active [NODES * NODES] proctype Link() {
   byte i = _pid / NODES, j = _pid % NODES;
@@ -211,10 +247,23 @@ end:
        committed = committed | me.log }
 
   /* Faults. */
-  :: d_step { i == j -> restart() }
-  :: d_step { j <= me.term && MAY_FORGET -> forget(j); restart() }
+  :: d_step { i == j -> remember(); restart() }
+  :: d_step { j <= me.term && MAY_FORGET -> remember(); forget(j); restart() }
   :: d_step { i == j && me.term > 0 && MAY_FORGET ->
-       forget(me.term); me.log = me.log & (OPENING(me.term) - 1); restart() }
+       remember(); forget(me.term); me.log = me.log & (OPENING(me.term) - 1); restart() }
+#ifdef SNAPSHOTS
+  :: d_step { _pid == 0 && image == 0 && me.standing == proven -> image = PROMISES(me) }
+  :: d_step { _pid == 0 && image != 0 && MAY_FORGET ->
+       restoreSnapshot();
+#ifdef TRUST_MEMORY
+       memory = image;
+#endif
+       image = 0 }
+#endif
+#ifdef TRUST_MEMORY
+  :: d_step { _pid == 0 && me.standing == unproven -> memory = 0; restart() } /* a loss of power */
+  :: d_step { _pid == 0 && me.standing == unproven && memory == PROMISES(me) -> prove() }
+#endif
 
   /* The first way back: an entry made after the restart, and committed by the others. */
   :: d_step { peer.role == leader && !COUNTS(me) && !(peer.log & REJOIN(peer.term)) ->

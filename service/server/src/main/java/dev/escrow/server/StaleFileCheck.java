@@ -14,7 +14,8 @@ import java.util.Optional;
  * a second copy of the site. Only a peer can tell them that the site has grown.
  *
  * <ul>
- *   <li>A node completes no roll call until its peers have had time to connect to it.
+ *   <li>A node completes no roll call until its peers have had time to connect to it. If another
+ *       site vouches for its members, it waits only until each has dialled once.
  *   <li>It completes none while a peer's file lists more nodes of its site. A working site is not
  *       disturbed by that, since a new file reaches one node at a time.
  *   <li>It is suspended if a node has joined its site that neither its file nor its log names. A
@@ -29,6 +30,8 @@ final class StaleFileCheck {
    * counted in ticks, so that a stall of this node does not use it up.
    */
   static final int LISTEN_TICKS = 60;
+
+  static final int DIAL_TICKS = 20;
 
   private int ticks;
   private boolean fileIsStale;
@@ -59,7 +62,10 @@ final class StaleFileCheck {
     if (unknownJoined > 0) {
       return Restriction.SUSPENDED;
     }
-    return fileIsStale || ticks < LISTEN_TICKS ? Restriction.NO_ROLL_CALL : Restriction.NONE;
+    if (fileIsStale || ticks < DIAL_TICKS) {
+      return Restriction.NO_ROLL_CALL;
+    }
+    return ticks < LISTEN_TICKS ? Restriction.ONLY_IF_VOUCHED : Restriction.NONE;
   }
 
   /** A node that is ready raises none, since the new file is probably on its way. */

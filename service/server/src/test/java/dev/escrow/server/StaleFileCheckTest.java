@@ -16,7 +16,11 @@ class StaleFileCheckTest {
   @Test
   void aNodeListensBeforeItsFirstRollCallEvenIfSomePeersAgreeWithIt() {
     for (int tick = 0; tick < StaleFileCheck.LISTEN_TICKS; tick++) {
-      assertThat(check.restriction()).isEqualTo(Restriction.NO_ROLL_CALL);
+      assertThat(check.restriction())
+          .isEqualTo(
+              tick < StaleFileCheck.DIAL_TICKS
+                  ? Restriction.NO_ROLL_CALL
+                  : Restriction.ONLY_IF_VOUCHED);
       check.tick(THREE, THREE, false);
     }
 

@@ -7,6 +7,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle;
+import dev.escrow.raft.model.ReplicatedLog.Restriction;
 import dev.escrow.world.Machine;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
@@ -38,6 +39,21 @@ class VouchingTest {
 
     rig.pass(1000);
 
+    assertThat(serves(FRA)).isTrue();
+  }
+
+  @Test
+  void nodesThatStillListenForNewerPeersStartOnAnotherSitesWordButNotOnTheirMarks() {
+    var cut = rig.world.wires().unplug(node -> node.site() == FRA);
+    rig.stopAll(FRA);
+    rig.site(FRA).forEach(Machine::start);
+    FOUNDERS.forEach(node -> rig.node(FRA, node).restrict(Restriction.ONLY_IF_VOUCHED));
+
+    rig.pass(2000);
+    assertThat(serves(FRA)).isFalse();
+
+    cut.heal();
+    rig.pass(1500);
     assertThat(serves(FRA)).isTrue();
   }
 

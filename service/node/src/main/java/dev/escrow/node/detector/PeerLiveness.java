@@ -16,7 +16,7 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
- * One site's row in {@link Reachability}: how old the latest news of it is, and what follows.
+ * One site's row in {@link Reachability}: whether it is up, silent or cut.
  *
  * <p>It is up while its packets are heard and say that it hears us, directly or through a third
  * site. Silence must be noticed within the promised 200 ms, which is too soon to be sure of a cut.
@@ -43,30 +43,17 @@ public final class PeerLiveness {
   private static final long DECLARE_AFTER_NANOS = Millis.toNanos(950);
 
   /**
-   * A call that comes a second into a cut is owed its verdict, but may wait 150 ms for it. So
-   * refusals are held for this long after the cut began, in case the link has only slowed.
+   * A new leader declares no cut for this long. It has missed most beacons, and a rise in latency
+   * may delay the next.
    */
-  private static final long REFUSE_AFTER_NANOS = Millis.toNanos(1_090);
-
-  /** That beginning is only estimated, so they are held no longer than this. */
-  private static final long LONGEST_DOUBT_NANOS = Millis.toNanos(150);
-
-  /**
-   * From a moment when the link surely worked, they are held until the last moment for that call,
-   * less a tick and the trip to a follower.
-   */
-  private static final long REFUSE_BY_NANOS = Millis.toNanos(1_170);
-
-  /** A new leader has missed most beacons until now. It may wait for one, and then meet a step. */
   private static final long FIRST_LOOK_NANOS = Millis.toNanos(800);
 
   /** What news of a heal may take beyond its round trip, when a few of its beacons are lost. */
   private static final long HEALING_SLACK_NANOS = Millis.toNanos(200);
 
   /**
-   * A step in delay and the beacons lost after it may leave a longer silence than a working link
-   * should. The far site's report of it comes a step later, and for up to this long is not
-   * believed.
+   * A far site's report of a silence is not believed for this long beyond the link's added latency.
+   * A sudden rise in latency, and a few lost beacons, can silence a working link for that long.
    */
   private static final long LOSSES_NANOS = Millis.toNanos(350);
 
@@ -81,6 +68,8 @@ public final class PeerLiveness {
   private static final long BLOCKED_AFTER_NANOS = Millis.toNanos(1_500);
 
   final int site;
+  final Contact contact;
+  private final RefusalDelay refusals;
   private final LinkStateTable linkStates;
   private final int self;
   private final long rttNanos;
@@ -90,20 +79,6 @@ public final class PeerLiveness {
 
   /** When a link to it last broke, by its latest packet. */
   public long brokeNanos;
-
-  private long heardNanos;
-  private long heardDirectNanos;
-
-  /** When the latest packet was sent that it is known to have got. */
-  private long echoedNanos;
-
-  /** The same, by what this leader has seen itself. No pause of this node moves it. */
-  private long reachedNanos;
-
-  /** When packets last left, each way, that crossed straight. No pause of this node moves them. */
-  private long workedOutNanos;
-
-  private long workedInNanos;
 
   /** When it was last up, or there was last a reason for it not to be. */
   private long stalledNanos;
@@ -117,13 +92,6 @@ public final class PeerLiveness {
   /** When it was first cut, or this node away, since it was last up. */
   private OptionalLong lostNanos = OptionalLong.empty();
 
-  /** How long the latest echo took. It is 0 until this site's leader has had one. */
-  private long roundTripNanos;
-
-  /** When that echo came. */
-  private long echoCameNanos;
-
-  private long doubtEndNanos;
   private boolean up;
   private boolean hadReports = true;
   private boolean connected;
@@ -143,13 +111,13 @@ public final class PeerLiveness {
     this.self = self;
     this.site = site;
     this.rttNanos = rttNanos;
-    this.roundTripNanos = roundTripNanos;
-    brokeNanos = heardNanos = heardDirectNanos = echoedNanos = nowNanos - LONG_AGO_NANOS;
-    workedOutNanos = workedInNanos = reachedNanos = echoedNanos;
+    brokeNanos = nowNanos - LONG_AGO_NANOS;
+    contact = new Contact(roundTripNanos, brokeNanos, nowNanos);
+    refusals = new RefusalDelay(brokeNanos, nowNanos);
     if (site != self && inherited.up(site)) {
       // It is taken to stay up, and by the same route, until it has had time to find this leader.
       boolean direct = !linkStates.hearsOnlyByDetour(site);
-      heard(direct, nowNanos + rttNanos + FINDING_NANOS);
+      contact.heard(direct, nowNanos + rttNanos + FINDING_NANOS);
       says = new Hearing(direct ? 1 << self : 0, 1 << self, 0);
     }
     watched = has(inherited.watched(), site);
@@ -160,43 +128,20 @@ public final class PeerLiveness {
     graceEndNanos = nowNanos + (wasCut ? LinkState.BROKEN_AFTER_NANOS : FIRST_LOOK_NANOS);
     stalledNanos = wasCut && isBlind() ? nowNanos - LONGEST_STALL_NANOS : nowNanos;
     provenNanos = nowNanos;
-    doubtEndNanos = nowNanos;
-    echoCameNanos = nowNanos;
-  }
-
-  void heard(boolean direct, long nanos) {
-    heardNanos = later(heardNanos, nanos);
-    heardDirectNanos = direct ? later(heardDirectNanos, nanos) : heardDirectNanos;
   }
 
   public void heardBy(Envelope.Kind kind, long nowNanos) {
-    heard(kind != Envelope.Kind.RELAYED, nowNanos);
-  }
-
-  boolean isHeard(long nowNanos) {
-    return nowNanos - heardNanos < SILENT_AFTER_NANOS;
-  }
-
-  boolean isHeardDirectly(long nowNanos) {
-    return nowNanos - heardDirectNanos < SILENT_AFTER_NANOS;
+    contact.heard(kind != Envelope.Kind.RELAYED, nowNanos);
   }
 
   /** How long ago the latest packet was sent that it is known to have got. */
   public long echoAgeNanos(long nowNanos) {
-    return nowNanos - echoedNanos;
-  }
-
-  long roundTripNanos() {
-    return roundTripNanos;
-  }
-
-  boolean wasReachedAfter(long nanos) {
-    return reachedNanos - nanos > 0;
+    return nowNanos - contact.echoedNanos();
   }
 
   /** When the last packet to come straight from it left. */
   long directSentNanos() {
-    return heardDirectNanos - rttNanos / 2;
+    return contact.heardDirectNanos() - rttNanos / 2;
   }
 
   /**
@@ -208,24 +153,19 @@ public final class PeerLiveness {
       return;
     }
     says = hearing;
-    if (has(says.anyhow(), self) && echo.orElse(echoedNanos) - echoedNanos > 0) {
-      reachedNanos = echoedNanos = echo.getAsLong();
-      roundTripNanos = nowNanos - echoedNanos;
-      echoCameNanos = nowNanos;
-      if (direct) {
-        linkStates.sawRoundTrip(site, nowNanos - echoedNanos, nowNanos);
-        workedOutNanos = echoedNanos;
-        workedInNanos = nowNanos - rttNanos / 2 - linkStates.lagNanos(site);
-      }
+    boolean isNews =
+        has(says.anyhow(), self) && echo.isPresent() && contact.echoed(echo.getAsLong(), nowNanos);
+    if (isNews && direct) {
+      linkStates.sawRoundTrip(site, contact.roundTripNanos(), nowNanos);
+      refusals.linkWorked(
+          contact.echoedNanos(), nowNanos - rttNanos / 2 - linkStates.lagNanos(site));
     }
   }
 
   /** This node was not running for a while, so that much silence says nothing of the site. */
   void excuse(long pauseNanos, boolean isCut, long nowNanos) {
-    heardNanos += pauseNanos;
-    heardDirectNanos += pauseNanos;
+    contact.excuse(pauseNanos, isCut);
     if (!isCut) {
-      echoedNanos += pauseNanos;
       stalledNanos += pauseNanos;
       graceEndNanos += pauseNanos;
       if (pauseNanos >= SILENT_AFTER_NANOS) {
@@ -236,16 +176,18 @@ public final class PeerLiveness {
 
   /** Takes in what the packets and the beacons show now, and returns whether a cut is proven. */
   boolean look(long nowNanos) {
-    up = isHeard(nowNanos) && has(says.anyhow(), self);
+    up = contact.isHeard(nowNanos) && has(says.anyhow(), self);
     connected = linkStates.connects(site, nowNanos);
     if (connected) {
       provenNanos = nowNanos;
     }
-    blocked = !connected && (blocked || (up && echoCameNanos - provenNanos >= BLOCKED_AFTER_NANOS));
+    blocked =
+        !connected
+            && (blocked || (up && contact.echoCameNanos() - provenNanos >= BLOCKED_AFTER_NANOS));
     watched |= connected;
-    boolean hears = linkStates.hears(site, nowNanos) || (isBlind() && isHeard(nowNanos));
+    boolean hears = linkStates.hears(site, nowNanos) || (isBlind() && contact.isHeard(nowNanos));
     if (hears && !hadReports) {
-      // The way out may have healed too. Or a step has held up the news, and holds that up as well.
+      // Its reports have resumed, so allow time to learn whether it hears this site again too.
       long stepNanos =
           Math.max(LinkState.BROKEN_AFTER_NANOS, linkStates.lagNanos(site) + LOSSES_NANOS);
       long waitNanos = isLost() ? rttNanos + HEALING_SLACK_NANOS : stepNanos;
@@ -261,7 +203,7 @@ public final class PeerLiveness {
       // It, or the only relay to it, may be the busy one, and then needs time to come back.
       stalledNanos = later(stalledNanos, nowNanos - LONGEST_STALL_NANOS / 2);
     }
-    if (up || (mayOnlyBeSlow(nowNanos) && !provenCut && isHeard(nowNanos))) {
+    if (up || (mayOnlyBeSlow(nowNanos) && !provenCut && contact.isHeard(nowNanos))) {
       lostNanos = OptionalLong.empty();
     }
     return provenCut;
@@ -271,7 +213,8 @@ public final class PeerLiveness {
   private boolean hasProof(long nowNanos) {
     boolean waited = isLost() || nowNanos - provenNanos >= UNDATED_NANOS;
     long byNanos = waited ? nowNanos : nowNanos - DECLARE_AFTER_NANOS;
-    return nowNanos - graceEndNanos >= 0 && linkStates.wasCut(site, echoedNanos, byNanos, nowNanos);
+    return nowNanos - graceEndNanos >= 0
+        && linkStates.wasCut(site, contact.echoedNanos(), byNanos, nowNanos);
   }
 
   boolean isUp() {
@@ -290,7 +233,7 @@ public final class PeerLiveness {
       return false;
     }
     if (!isLost()) {
-      doubtEndNanos = doubtEndNanos(nowNanos);
+      delayRefusals(nowNanos);
       lostNanos = OptionalLong.of(nowNanos);
       says = Hearing.NONE;
     }
@@ -299,15 +242,15 @@ public final class PeerLiveness {
   }
 
   /** A new leader that has had no echo knows only that the cut may be old. */
-  private long doubtEndNanos(long nowNanos) {
-    boolean wayOutWentFirst = isHeard(nowNanos) || !has(says.anyhow(), self);
+  private void delayRefusals(long nowNanos) {
+    boolean wayOutWentFirst = contact.isHeard(nowNanos) || !has(says.anyhow(), self);
     long beganNanos =
         wayOutWentFirst
-            ? echoedNanos
-            : earlier(heardNanos - rttNanos / 2, echoedNanos + rttNanos + SILENT_AFTER_NANOS);
-    return later(
-        earlier(beganNanos + REFUSE_AFTER_NANOS, nowNanos + LONGEST_DOUBT_NANOS),
-        (wayOutWentFirst ? workedOutNanos : workedInNanos) + REFUSE_BY_NANOS);
+            ? contact.echoedNanos()
+            : earlier(
+                contact.heardNanos() - rttNanos / 2,
+                contact.echoedNanos() + rttNanos + SILENT_AFTER_NANOS);
+    refusals.begin(beganNanos, wayOutWentFirst, nowNanos);
   }
 
   /** Whether it was cut so lately that no caller is owed a refusal yet. */
@@ -317,7 +260,7 @@ public final class PeerLiveness {
 
   /** For how much longer that holds. */
   long doubtNanos(long nowNanos) {
-    return Math.max(0, doubtEndNanos - nowNanos);
+    return refusals.remainingNanos(nowNanos);
   }
 
   private boolean isLost() {
@@ -344,35 +287,20 @@ public final class PeerLiveness {
   }
 
   void brief(Encoder out, long nowNanos) {
-    LongStream.of(
-            heardNanos,
-            heardDirectNanos,
-            echoedNanos,
-            workedOutNanos,
-            workedInNanos,
-            stalledNanos,
-            provenNanos,
-            graceEndNanos,
-            doubtEndNanos,
-            echoCameNanos)
+    contact.brief(out, nowNanos);
+    refusals.brief(out, nowNanos);
+    LongStream.of(stalledNanos, provenNanos, graceEndNanos)
         .forEach(nanos -> out.signed(nanos - nowNanos));
-    out.signed(roundTripNanos);
     says.encode(out).flag(hadReports).flag(isLost());
     lostNanos.ifPresent(nanos -> out.signed(nanos - nowNanos));
   }
 
   void takeBriefing(HandoverState handoverState) {
-    heardNanos = handoverState.time();
-    heardDirectNanos = handoverState.time();
-    echoedNanos = handoverState.time();
-    workedOutNanos = handoverState.time();
-    workedInNanos = handoverState.time();
+    contact.takeBriefing(handoverState);
+    refusals.takeBriefing(handoverState);
     stalledNanos = handoverState.time();
     provenNanos = handoverState.time();
     graceEndNanos = handoverState.time();
-    doubtEndNanos = handoverState.time();
-    echoCameNanos = handoverState.time();
-    roundTripNanos = handoverState.in().signed();
     says = Hearing.decode(handoverState.in());
     hadReports = handoverState.in().flag();
     lostNanos =

@@ -60,7 +60,8 @@ public final class Reachability {
   }
 
   public void startOver(View inherited, long nowNanos) {
-    Arrays.setAll(peers, site -> newRow(site, peers[site].roundTripNanos(), inherited, nowNanos));
+    Arrays.setAll(
+        peers, site -> newRow(site, peers[site].contact.roundTripNanos(), inherited, nowNanos));
     update(nowNanos);
   }
 
@@ -96,8 +97,8 @@ public final class Reachability {
 
   public void update(long nowNanos) {
     updatedNanos = nowNanos;
-    int direct = sitesWhere(peer -> peer.isHeardDirectly(nowNanos));
-    int anyhow = sitesWhere(peer -> peer.isHeard(nowNanos));
+    int direct = sitesWhere(peer -> peer.contact.isHeardDirectly(nowNanos));
+    int anyhow = sitesWhere(peer -> peer.contact.isHeard(nowNanos));
     hearing =
         new Hearing(direct, anyhow, anyhow & sitesWhere(peer -> has(peer.says.direct(), self)));
     boolean partitioned = (sitesWhere(peer -> peer.look(nowNanos)) & members.getAsInt()) != 0;
@@ -133,7 +134,7 @@ public final class Reachability {
 
   /** The sites that have echoed a packet that was sent after that time. */
   public int reachedAfter(long nanos) {
-    return sitesWhere(peer -> peer.wasReachedAfter(nanos));
+    return sitesWhere(peer -> peer.contact.wasReachedAfter(nanos));
   }
 
   public void wasBrokenAt(long nanos) {
@@ -148,7 +149,7 @@ public final class Reachability {
   public int calmMillis(long nowNanos) {
     long lastNanos = brokeNanos;
     for (PeerLiveness peer : peers) {
-      if (!peer.isHeardDirectly(nowNanos)) {
+      if (!peer.contact.isHeardDirectly(nowNanos)) {
         lastNanos = later(lastNanos, peer.directSentNanos());
       }
     }

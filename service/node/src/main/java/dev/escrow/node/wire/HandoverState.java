@@ -14,7 +14,7 @@ import dev.escrow.base.Decoder;
  */
 public record HandoverState(long term, Decoder in, long earliestNanos, long latestNanos) {
   /** Handovers are how a site is upgraded, so this must change whenever any share does. */
-  public static final int FORMAT = 10;
+  public static final int FORMAT = 11;
 
   /** It errs on the late side, which never makes a silence seem longer than it was. */
   public long time() {

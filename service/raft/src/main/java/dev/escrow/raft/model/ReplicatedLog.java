@@ -128,6 +128,10 @@ public interface ReplicatedLog {
   /** How far a node must hold back, because the list of nodes that it was given may be stale. */
   enum Restriction {
     NONE,
+    /**
+     * A roll call needs another site's word, which shows that the site has had no later members.
+     */
+    ONLY_IF_VOUCHED,
     /** Only a leader can admit it, since a roll call might leave out most of the site. */
     NO_ROLL_CALL,
     /** It gives up its vote and any lead, and is not ready, since its leader may be a false one. */

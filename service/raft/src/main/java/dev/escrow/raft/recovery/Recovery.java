@@ -1,7 +1,5 @@
 package dev.escrow.raft.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.escrow.raft.model.Content;
 import dev.escrow.raft.model.CrashVector;
 import dev.escrow.raft.model.Lineage;
@@ -56,12 +54,8 @@ import org.slf4j.LoggerFactory;
  * run what it promises. The log and its copies carry the runs to the majorities of later members. A
  * run that learns that it is superseded begins again, and {@linkplain Rivals yields}.
  *
- * <p>A roll call asks only the nodes that its logs and its cluster file name, and those may all be
- * old images or retired machines. So it also needs a sign that the site has had no later members:
- * enough {@linkplain Mark marks}, {@linkplain Vouching another site's word}, or an operator's word
- * that the cluster file is current. A site that has no entries may be empty images, so only an
- * operator's word founds it. Only that word starts a site most of whose disks are seen to be gone,
- * since the rest may be behind.
+ * <p>A roll call also needs {@linkplain MembersProof a sign} that the site has had no later
+ * members.
  *
  * <p>This is safe while fewer than half of the disks are old, empty, damaged or declared lost at
  * one time, where a node that runs on two machines counts as an old disk. It is checked in {@code
@@ -76,9 +70,6 @@ public final class Recovery {
 
   /** A run waits this long for every node before it does without any. */
   private static final int PATIENCE_TICKS = 20;
-
-  /** A node that has not answered for this long is shown to operators as silent. */
-  private static final int SILENT_TICKS = 40;
 
   /** A roll call that lacks nothing more is followed by an election within this time. */
   private static final int ELECTION_TICKS = 200;
@@ -103,8 +94,6 @@ public final class Recovery {
     void joinedWorkingSite();
   }
 
-  private record Heard(Present answer, int tick) {}
-
   private final Peers peers;
   private final Replica replica;
   private final Members founders;
@@ -113,43 +102,19 @@ public final class Recovery {
   private final Listener listener;
   private final Rivals rivals;
   private final Mark mark;
-  private final Vouching vouching;
+  private final MembersProof proof;
+  private final ForkCheck forks;
+  private final RollAnswers answers;
   private Listing file = Listing.NONE;
   private Restriction restriction = Restriction.NONE;
   private long run;
-  private boolean mayFound;
   private boolean proven;
   private boolean caughtUp;
   private boolean hasBeenAnswered;
   private Loss loss = Loss.NONE;
   private @Nullable String objection;
   private @Nullable Position floor;
-  private long round;
-  private Map<Integer, Present> answers = new TreeMap<>();
-  private Map<Integer, Present> earlierAnswers = new TreeMap<>();
-  private final Map<Integer, Heard> latest = new TreeMap<>();
   private Members lost = Members.NONE;
-
-  /** What each node has last said of its log. */
-  private final Map<Integer, Lineage> lineages = new TreeMap<>();
-
-  /** When this node first asked each leader for that. */
-  private final Map<Integer, Integer> askedTicks = new TreeMap<>();
-
-  /**
-   * The nodes that an operator has last said that the site is meant to have, until it is proven.
-   */
-  private Members confirmed = Members.NONE;
-
-  /**
-   * Nodes that the confirmed file retires, though a roll call's best log had not heard of their
-   * addition or return. They may still be the site's members, so the operator's word counts only
-   * with their answers.
-   */
-  private Members strangers = Members.NONE;
-
-  /** What the latest roll call that was otherwise enough had heard from other sites. */
-  private Vouching.Verdict verdict = Vouching.Verdict.CURRENT;
 
   /** The roll calls that were answered before this node had synced the runs that it knows. */
   private final Map<Integer, RollCall> answeredEarly = new TreeMap<>();
@@ -179,9 +144,11 @@ public final class Recovery {
     this.checkpoints = checkpoints;
     this.rivals = rivals;
     this.mark = mark;
-    this.vouching = vouching;
     this.random = random;
     this.listener = listener;
+    proof = new MembersProof(vouching);
+    forks = new ForkCheck(replica);
+    answers = new RollAnswers(random);
   }
 
   /** Begins a run, on a log that has just been read from disk. */
@@ -204,13 +171,10 @@ public final class Recovery {
     caughtUp = false;
     floor = null;
     lost = Members.NONE;
-    strangers = Members.NONE;
-    verdict = Vouching.Verdict.CURRENT;
     newTerm = NO_TERM;
     begunTick = ticks;
-    latest.clear();
-    answers.clear();
-    nextRound();
+    proof.beginRun();
+    answers.beginRun();
   }
 
   private void renumber() {
@@ -257,6 +221,7 @@ public final class Recovery {
   /** An old disk may name only some of today's members, so the roll includes these too. */
   public void want(Listing listing) {
     file = listing;
+    proof.want(listing);
   }
 
   public long run() {
@@ -273,7 +238,7 @@ public final class Recovery {
   private void prove() {
     proven = true;
     loss = Loss.NONE;
-    confirmed = Members.NONE;
+    proof.forgetConfirmation();
     mark.set();
   }
 
@@ -298,34 +263,13 @@ public final class Recovery {
     return proven() || (floor != null && candidatesLast.reaches(floor));
   }
 
-  /**
-   * Whether this node may take a leader's entries, which would ruin its disk if their logs have
-   * {@linkplain Lineage forked}. If in doubt it asks. After a while a follower's answer will do,
-   * since the leader may be in reach only by way of a relay.
-   */
+  /** Whether this node may take a leader's entries. If in doubt it asks: see {@link ForkCheck}. */
   public boolean mayFollow(int leader, int term) {
-    if (counts() || replica.lineage().equals(Lineage.NONE)) {
-      return true;
-    }
-    Lineage theirs = lineages.get(leader);
-    boolean may =
-        theirs == null
-            ? ticks - askedTicks.computeIfAbsent(leader, _ -> ticks) >= PATIENCE_TICKS
-                && latest.values().stream()
-                    .anyMatch(heard -> followsOnOurBranch(heard.answer(), term))
-            : !theirs.forksFrom(replica.lineage());
+    boolean may = counts() || forks.clears(leader, term, answers.latest(), ticks);
     if (!may) {
       peers.send(leader, rollCall());
     }
     return may;
-  }
-
-  private boolean followsOnOurBranch(Present answer, int term) {
-    return answer.proven()
-        && answer.hasLeader()
-        && answer.term() == term
-        && answer.lineage().committedIndex() >= replica.committed().index()
-        && !answer.lineage().forksFrom(replica.lineage());
   }
 
   public void applied(Content.Rejoin rejoin) {
@@ -370,29 +314,25 @@ public final class Recovery {
       return Optional.of("its cluster file lists other nodes");
     }
     if (!proven) {
-      confirmed = members;
-      vouching.noteConfirmed();
+      proof.confirm(members);
     }
     return Optional.empty();
   }
 
   public void allowFounding() {
-    mayFound = true;
+    proof.allowFounding();
   }
 
   /** Whether the latest roll call would have succeeded if another site had answered. */
   public boolean isHeldUpByOtherSites() {
-    return !proven && restriction == Restriction.NONE && verdict == Vouching.Verdict.NONE;
+    return !proven && restriction == Restriction.NONE && proof.verdict() == Vouching.Verdict.NONE;
   }
 
   /** Whether the roll call lacks only an operator's word, or one that would do in its place. */
   public boolean awaitsWord() {
-    if (proven || verdict == Vouching.Verdict.CURRENT) {
-      return false;
-    }
-    Attendance recent = attendance(recentAnswers());
-    boolean needsAll = recent.best().blank() || lacksMostDisks(recent);
-    return needsAll ? recent.complete() : recent.suffices();
+    return !proven
+        && proof.verdict() != Vouching.Verdict.CURRENT
+        && proof.isAllThatIsLacking(attendance(recentAnswers()));
   }
 
   /** Why the roll call has not succeeded, for operators. */
@@ -407,19 +347,8 @@ public final class Recovery {
     if (objection != null) {
       return new ReplicatedLog.Obstacle.Objection(objection);
     }
-    if (awaitsWord() && recent.best().blank()) {
-      return new ReplicatedLog.Obstacle.Unfounded();
-    }
-    if (awaitsWord() && unheardStrangers(recent).size() > 0) {
-      return new ReplicatedLog.Obstacle.Silence(unheardStrangers(recent).nodes());
-    }
-    if (awaitsWord() && lacksMostDisks(recent)) {
-      return new ReplicatedLog.Obstacle.Emptied(recent.bereft().nodes());
-    }
     if (awaitsWord()) {
-      return verdict == Vouching.Verdict.OUTDATED
-          ? new ReplicatedLog.Obstacle.Outdated()
-          : new ReplicatedLog.Obstacle.Unconfirmed();
+      return proof.obstacle(recent);
     }
     boolean lostAreNeeded = recent.tooManyLost() || recent.awaited().size() == 0;
     Members silent = recent.roll().where(node -> !recent.answers().containsKey(node));
@@ -462,7 +391,7 @@ public final class Recovery {
       listener.joinedWorkingSite();
     }
     hasBeenAnswered = true;
-    lineages.put(from, answer.lineage());
+    forks.hear(from, answer.lineage());
     if (proven()
         || replica.runs().supersedes(from, answer.run())
         || rivals.hasRival(from, answer.run())) {
@@ -474,11 +403,11 @@ public final class Recovery {
     if (!heardLately(from)) {
       progressTick = ticks;
     }
-    latest.put(from, new Heard(answer, ticks));
+    boolean inThisRound = answers.add(from, answer, ticks);
     // A node that starts after a declaration may have the best log, so it must learn of it too.
-    lost = lost.and(answer.lost()).where(node -> node != peers.self() && !latest.containsKey(node));
-    if (answer.round() == round) {
-      answers.put(from, answer);
+    lost =
+        lost.and(answer.lost()).where(node -> node != peers.self() && !answers.hasAnswered(node));
+    if (inThisRound) {
       endRoundIfAllAnswered();
     }
   }
@@ -491,49 +420,40 @@ public final class Recovery {
   }
 
   private void ask(Members roll) {
-    peers.sendAll(roll.and(strangers).nodes(), rollCall());
+    peers.sendAll(roll.and(proof.strangers()).nodes(), rollCall());
   }
 
   private RollCall rollCall() {
-    return new RollCall(round, newTerm, run, replica.runs(), replica.committed().index());
+    return new RollCall(answers.round(), newTerm, run, replica.runs(), replica.committed().index());
   }
 
   private void endRoundIfAllAnswered() {
-    if (answers.size() + 1 < file.wanted().size()) {
+    if (answers.countInRound() + 1 < file.wanted().size()) {
       return; // Working out the roll for each of a large site's answers would take seconds.
     }
     Attendance all = thisRound();
     if (!all.complete()) {
       return;
     }
-    if (yields() || restriction != Restriction.NONE) {
+    if (!mayConclude()) {
       objection = all.objection();
       seekWord(all); // So that the answer is here when the restriction ends.
-      nextRound();
+      answers.nextRound();
       return;
     }
     Members roll = all.roll();
-    CrashVector present = runsOf(roll.with(peers.self()));
-    if (!roll.nodes().stream().allMatch(this::sameRunAsEarlier)
+    CrashVector present = answers.runsOf(roll.with(peers.self()));
+    if (!roll.nodes().stream().allMatch(answers::sameRunAsEarlier)
         || !replica.runs().covers(present)) {
       learn(present);
-      nextRound();
+      answers.nextRound();
       ask(roll);
-    } else if (!roll.nodes().stream().allMatch(node -> knows(node, present))) {
-      nextRound();
+    } else if (!roll.nodes().stream().allMatch(node -> answers.knows(node, present))) {
+      answers.nextRound();
     } else if (enoughHaveSynced(all)) {
       conclude(all);
-      nextRound();
+      answers.nextRound();
     }
-  }
-
-  /** The runs in which these nodes have answered this round. */
-  private CrashVector runsOf(Members nodes) {
-    return CrashVector.from(nodes, node -> requireNonNull(answers.get(node)).run());
-  }
-
-  private boolean knows(int node, CrashVector runs) {
-    return requireNonNull(answers.get(node)).runs().covers(runs);
   }
 
   /** Not all need have, since a full disk must not keep its site from starting. */
@@ -545,19 +465,18 @@ public final class Recovery {
 
   /** A site that has a working leader is left alone, since a new term would depose it. */
   private void endRoundIfEnoughAnswered() {
-    boolean mayTry =
-        restriction == Restriction.NONE && !yields() && ticks - begunTick >= PATIENCE_TICKS;
+    boolean mayTry = mayConclude() && ticks - begunTick >= PATIENCE_TICKS;
     if (proven() || !mayTry || !thisRound().suffices()) {
       return;
     }
-    Map<Integer, Present> steady = new TreeMap<>(answers);
-    steady.keySet().removeIf(node -> node != peers.self() && !sameRunAsEarlier(node));
+    Map<Integer, Present> steady = new TreeMap<>(thisRound().answers());
+    steady.keySet().removeIf(node -> node != peers.self() && !answers.sameRunAsEarlier(node));
     if (!thisRound().showsAWorkingLeader() && attendance(steady).suffices()) {
       if (newTerm == NO_TERM) {
         newTerm = attendance(steady).highestTerm() + 1;
         enter(newTerm);
       }
-      CrashVector present = runsOf(Members.of(steady.keySet()));
+      CrashVector present = answers.runsOf(Members.of(steady.keySet()));
       learn(present);
       steady
           .values()
@@ -568,7 +487,7 @@ public final class Recovery {
         conclude(attendance(steady));
       }
     }
-    nextRound();
+    answers.nextRound();
   }
 
   /** Moves to the term that a roll call asks for, if that is later than this node's. */
@@ -578,19 +497,13 @@ public final class Recovery {
     }
   }
 
-  private boolean sameRunAsEarlier(int node) {
-    Present earlier = earlierAnswers.get(node);
-    Present now = answers.get(node);
-    return earlier != null && now != null && earlier.run() == now.run();
-  }
-
   private void conclude(Attendance attendance) {
     objection = attendance.objection();
     if (objection != null) {
       return;
     }
     seekWord(attendance);
-    if (verdict != Vouching.Verdict.CURRENT) {
+    if (proof.verdict() != Vouching.Verdict.CURRENT) {
       return;
     }
     Position best = attendance.best().last();
@@ -604,79 +517,34 @@ public final class Recovery {
   }
 
   private void seekWord(Attendance attendance) {
-    if (attendance.best().blank()) {
-      // No other site can tell that this one has never served, since it may have in a cut.
-      verdict =
-          mayFound || takesOperatorsWord(attendance)
-              ? Vouching.Verdict.CURRENT
-              : Vouching.Verdict.NONE;
-    } else if (lacksMostDisks(attendance)) {
-      verdict = takesOperatorsWord(attendance) ? Vouching.Verdict.CURRENT : Vouching.Verdict.NONE;
-    } else if (attendance.marksShowNoLaterMembers() || takesOperatorsWord(attendance)) {
-      verdict = Vouching.Verdict.CURRENT;
-    } else {
-      verdict = vouching.verdictOn(attendance);
-    }
+    proof.seek(attendance, restriction == Restriction.ONLY_IF_VOUCHED);
   }
 
-  /** A founding that was interrupted before its first commit leaves most disks empty too. */
-  private boolean lacksMostDisks(Attendance attendance) {
-    return attendance.mostAreBereft() && !(mayFound && attendance.showsNoCommit());
-  }
-
-  private boolean takesOperatorsWord(Attendance attendance) {
-    if (confirmed.size() == 0 || !confirmed.equals(file.wanted()) || !vouching.wasJustConfirmed()) {
-      return false;
-    }
-    strangers =
-        strangers.and(unknownTo(attendance.best()).where(node -> !file.wanted().contains(node)));
-    return unheardStrangers(attendance).size() == 0;
-  }
-
-  private Members unheardStrangers(Attendance attendance) {
-    return strangers
-        .where(unknownTo(attendance.best())::contains)
-        .where(node -> !attendance.answers().containsKey(node) && !lost.contains(node));
-  }
-
-  private Members unknownTo(Present answer) {
-    return file.unknownTo(answer.listed(), answer.returns());
-  }
-
-  private void nextRound() {
-    round = random.nextLong();
-    earlierAnswers = answers;
-    answers = new TreeMap<>();
+  private boolean mayConclude() {
+    return !yields()
+        && (restriction == Restriction.NONE || restriction == Restriction.ONLY_IF_VOUCHED);
   }
 
   private Attendance thisRound() {
-    answers.put(peers.self(), ownAnswer());
-    answers
-        .entrySet()
-        .removeIf(answer -> replica.runs().supersedes(answer.getKey(), answer.getValue().run()));
-    return attendance(answers);
+    return attendance(answers.ofRound(peers.self(), ownAnswer()));
   }
 
   /** Silent strangers are not on the roll, since another site's word would do without them. */
   private Attendance attendance(Map<Integer, Present> given) {
     return new Attendance(
-        given, file.wanted().and(strangers.where(this::heardLately)), founders, lost);
+        given, file.wanted().and(proof.strangers().where(this::heardLately)), founders, lost);
   }
 
   private boolean heardLately(int node) {
-    Heard heard = latest.get(node);
-    return heard != null && ticks - heard.tick() < SILENT_TICKS;
+    return answers.heardLately(node, ticks);
   }
 
   private Map<Integer, Present> recentAnswers() {
-    Map<Integer, Present> recent = new TreeMap<>(Map.of(peers.self(), ownAnswer()));
-    latest.values().removeIf(heard -> ticks - heard.tick() >= SILENT_TICKS);
-    latest.forEach((node, heard) -> recent.put(node, heard.answer()));
-    return recent;
+    return answers.recent(peers.self(), ownAnswer(), ticks);
   }
 
   private Present ownAnswer() {
-    return present(round, false, replica.lineage());
+    return present(answers.round(), false, replica.lineage());
   }
 
   private Present present(long inRound, boolean hearsRival, Lineage lineage) {
