@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
 import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.Ranges;
@@ -21,6 +22,7 @@ import dev.escrow.store.file.WriteBudget;
 import dev.escrow.store.ids.Growth;
 import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.ReadCounts;
+import dev.escrow.store.lsm.Search;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -56,6 +58,16 @@ public final class DiskIndexStorage implements IndexStorage {
   /** The free space is checked this often too, or one second of a backlog could take the log's. */
   private static final int ROWS_PER_CHECK = 1024;
 
+  /**
+   * Until the filters have loaded, each lookup reads the disk. A restarted node's backlog would
+   * then take all its processors, so those reads are held to 4,000 a second.
+   */
+  private static final long NANOS_PER_COLD_READ = 250_000;
+
+  /** Filters that leave fewer reads than this for each ID are as good as loaded. */
+  private static final double COLD_READS_PER_ID = 0.25;
+
+  private final Loop loop;
   private final Filters filters;
   private final ReadCounts reads;
 
@@ -83,6 +95,7 @@ public final class DiskIndexStorage implements IndexStorage {
   private boolean committing;
   private boolean timerIsSet;
   private boolean diskIsFull;
+  private long coldReadsPaidNanos;
   private Runnable lossListener = () -> {};
 
   public DiskIndexStorage(
@@ -94,6 +107,8 @@ public final class DiskIndexStorage implements IndexStorage {
       LongSupplier keptFreeBytes) {
     this.filters = filters;
     this.reads = reads;
+    loop = host.loop();
+    coldReadsPaidNanos = loop.nanos();
     folder = new IndexFolder(host, "index/" + slot + "/", budget, keptFreeBytes, _ -> lose());
     start(folder.open());
   }
@@ -179,7 +194,12 @@ public final class DiskIndexStorage implements IndexStorage {
       setTimer(); // Nothing else would notice that the disk has room again.
       return false;
     }
-    return unwrittenRows < MAX_UNWRITTEN_ROWS;
+    return unwrittenRows < MAX_UNWRITTEN_ROWS
+        && !(coldReadsPaidNanos - loop.nanos() > 0 && isCold());
+  }
+
+  private boolean isCold() {
+    return filters.isLoading() && Search.falseMatches(runs.all()) > COLD_READS_PER_ID;
   }
 
   @Override
@@ -387,6 +407,11 @@ public final class DiskIndexStorage implements IndexStorage {
   public void find(List<Key> ids, Consumer<List<ChargeRecord>> done) {
     runs.keepFilters();
     reads.listener.searchedIndex(ids.size());
+    if (isCold()) {
+      long owedNanos = Math.max(0, coldReadsPaidNanos - loop.nanos());
+      double expectedReads = ids.size() * Search.falseMatches(runs.all());
+      coldReadsPaidNanos = loop.nanos() + owedNanos + (long) (expectedReads * NANOS_PER_COLD_READ);
+    }
     reader(ranges).find(ids, reads, done);
   }
 

@@ -404,6 +404,22 @@ class DiskIndexStorageTest {
   }
 
   @Test
+  void afterARestartALargeLookupHoldsBackMoreRecordsUntilTheFiltersHaveLoaded() {
+    chargeNew(0, 20_000);
+    rig.settle();
+    rig.losePower();
+    List<Key> absent = IntStream.range(20_000, 60_000).mapToObj(id -> key(id)).toList();
+
+    index().find(absent, _ -> {});
+    assertThat(index().hasRoom()).isFalse();
+    rig.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(index().hasRoom()).isTrue();
+    index().find(absent, _ -> {});
+    assertThat(index().hasRoom()).isTrue();
+  }
+
+  @Test
   void aCommitWaitsOutADiskThatRefusesWrites() {
     rig.disk.setCapacity(0);
     chargeNew(0, 1_000);
