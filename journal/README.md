@@ -154,8 +154,10 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Voting after a restart](voting-after-restart.md) | Stands |
 | [Starting a site without some of its nodes](absent-nodes.md) | Stands |
 | [The log on disk, and catching up outside Raft](catch-up.md) | Stands, but [the log now recycles its files](background-writes.md#recycling-the-log) |
-| [Failover, catching up, going back in time, and idling](failover.md) | Stands |
-| [Handing over](handing-over.md) | Stands |
+| [Failover, catching up, going back in time, and idling](failover.md) | Partly superseded by [unnoticed-failures](unnoticed-failures.md) |
+| [Handing over](handing-over.md) | Partly superseded by [unnoticed-failures](unnoticed-failures.md) |
+| [Making a kill, a restart and a site's return cheaper for callers](unnoticed-failures.md) | Stands |
+| [Taking roles from a machine that has become slow](slow-machines.md) | Stands |
 | [Elections that no fault explains](busy-leaders.md) | Stands |
 | [A storm of elections](election-storm.md) | Stands |
 | [Getting entries to a large site](fan-out.md) | Partly superseded by [roles-by-speed](roles-by-speed.md) |

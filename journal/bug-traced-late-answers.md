@@ -24,18 +24,18 @@ That loan is what lets an heir return a duplicate without overspending, so we le
 
 ## A stall during a handover
 
-**Open.** All four late answers of the rolling restart were sent within 0.2 s of each other, just before one handover. The old leader logged a stall of 53 ms then, and its successor three of about 45 ms.
+**[Cured since](unnoticed-failures.md#the-briefing-came-after-the-election).** All four late answers of the rolling restart were sent within 0.2 s of each other, just before one handover. The old leader logged a stall of 53 ms then, and its successor three of about 45 ms.
 A successor [takes no briefing that is over 60 ms old](handing-over.md), and without one the calls that cross sites start again. `norDoesOneWhoseSuccessorStallsFor70Millis` takes about 700 ms, as the slowest real one did.
 The real record does not say whether the briefing was dropped. We did not raise the limit, since a briefing's times are only as exact as it is fresh.
 
 ## A slow connection after a failover
 
-**Open, and its cause is not proven.** For 6 s after a steward's leader was killed, [calls that needed another site took up to 1.8 s](bug-peak-after-the-fixes.md#after-a-stewards-leader-was-killed). No node logged a stall of over 130 ms meanwhile.
+**The simulated case is [cured](unnoticed-failures.md#the-briefing-came-after-the-election), but the real one's cause is not proven.** For 6 s after a steward's leader was killed, [calls that needed another site took up to 1.8 s](bug-peak-after-the-fixes.md#after-a-stewards-leader-was-killed). No node logged a stall of over 130 ms meanwhile.
 The same background load, cuts and kill make no such answer in the simulator, with any of three kinds of machine. But the simulator has no congestion windows, and the cuts may have shrunk the real ones.
 
 So we delayed the new leader's connections by a second. Under steady load nothing was late, since datagrams carried all that callers waited for. After a burst, that news takes the connection, however slow it is.
 The steward's purchases were then `unavailable` after 1.76 s, like the two slowest real ones, but they were prompt again within about a second. `soItDoesThoughItsNewLeadersConnectionsAreSlow` is that case.
-A link could stay with datagrams while they are the faster way, as it does when TCP is blocked. That has not been built.
+A link could stay with datagrams while they are the faster way, as it does when TCP is blocked. It now does.
 
 ## A slow start after all had lost power
 

@@ -19,10 +19,10 @@
  * the real rule survives. Neither survives a snapshot whose process goes on running.
  * See journal/bug-two-intact-nodes-of-three-wait.md.
  *
- * holds: -DSAFETY -DNOREDUCE -DTRUST_MEMORY
- * fails: -DSAFETY -DNOREDUCE -DTRUST_MEMORY -DSNAPSHOTS
- * holds: -DSAFETY -DNOREDUCE -DSNAPSHOTS
- * fails: -DSAFETY -DNOREDUCE -DSNAPSHOTS -DRESUMED_PROCESS
+ * holds: -DSAFETY -DNOREDUCE -DTRUST_MEMORY -DTERMS=1
+ * fails: -DSAFETY -DNOREDUCE -DTRUST_MEMORY -DSNAPSHOTS -DTERMS=1
+ * holds: -DSAFETY -DNOREDUCE -DSNAPSHOTS -DTERMS=1
+ * fails: -DSAFETY -DNOREDUCE -DSNAPSHOTS -DRESUMED_PROCESS -DTERMS=1
  *
  * A log is a set of bits: term t may add bit 2t-2 (its opening entry) and bit 2t-1 (a Rejoin).
  * Logs with the same last entry are equal, so the more up to date of two is the larger number.

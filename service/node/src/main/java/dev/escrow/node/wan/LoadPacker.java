@@ -129,9 +129,10 @@ final class LoadPacker {
         sendDatagram(fitting, nowNanos);
       }
     }
-    return idsAreDue && lanes.hasMoreIds()
-        ? sendOnConnection(Envelope.Kind.DIRECT, lanes.ids, nowNanos)
-        : sent;
+    if (idsAreDue && lanes.hasMoreIds()) {
+      return sendOnConnection(Envelope.Kind.DIRECT, lanes.ids, nowNanos);
+    }
+    return sent;
   }
 
   private boolean sendWithinDatagramWindows(List<LaneSender<?>> senders, long nowNanos) {
