@@ -203,6 +203,10 @@ class BillingAccount:
         if not view.get("complete") or sum(held.values()) != view.get("remaining"):
             yield "unsettled", self.calls[-1], f"the balance is {view}, and the sites say they hold {held}"
 
+    def is_overtaken(self, call: Call) -> bool:
+        return any(request_of(c) == request_of(call) and c["code"] in ("not_found", "insufficient", "cut_off", "frozen")
+                   and c["sent"] < call["got"] and call["sent"] < c["got"] for c in self.calls)
+
     def in_time(self) -> Findings:
         """A refund or a freeze has two seconds, and must be complete if no fault is near. A withdrawal is timed like a redemption."""
         load = [c for c in self.calls if c["phase"] == "load"]
@@ -220,4 +224,6 @@ class BillingAccount:
                 yield "late_refund_or_freeze", call, f"{call.get('reply', call['code'])} after {1000 * waited:.0f} ms"
         for request in {(c["op"], c["id"]) for c in load if c["op"] in ("redeem", "withdraw")}:
             for call, outcome in lateness.judge([c for c in load if (c["op"], c["id"]) == request], self.timeline):
+                if outcome in lateness.UNDECIDED and call["got"] - call["sent"] <= lateness.CONNECTED_S and self.is_overtaken(call):
+                    outcome = "excused: its own ID's refusal or 404 had overtaken it"
                 yield outcome, call, f"{call['code']} after {1000 * (call['got'] - call['sent']):.0f} ms"

@@ -213,3 +213,17 @@ def paused_node_redeems_after_frozen(c: Cluster) -> None:
     c.do("resume", "iad", sleeper)
     time.sleep(3)
     expect(c.balance("acme", "iad").get("remaining") == 900, "no attempt is charged after its retry was refused", c.balance("acme", "iad"))
+
+
+@spot("iad", nodes=3)
+def paused_node_undoes_a_freeze(c: Cluster) -> None:
+    """An unfreeze waits at a paused follower, and its caller hangs up and retries. The account is then frozen again."""
+    c.surely(c.buy, "acme", "opening", 900, "iad")
+    sleeper, other = c.followers("iad")
+    c.do("pause", "iad", sleeper)
+    orders = [("PUT", other), ("DELETE", sleeper), ("DELETE", other), ("PUT", other)]
+    assert [c.call(method, "/v1/accounts/acme/freeze", node=node, timeout_s=2).get("complete") for method, node in orders] == [True, None, True, True]
+    c.do("resume", "iad", sleeper)
+    time.sleep(3)
+    reply = c.redeem("acme", "job", 900, node=other)
+    expect(reply["code"] == "frozen", "no earlier call undoes a complete freeze", reply)

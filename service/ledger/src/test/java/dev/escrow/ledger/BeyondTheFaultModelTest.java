@@ -41,6 +41,22 @@ class BeyondTheFaultModelTest extends LossStories {
 
   @Test
   @ExpectedToFail(
+      value = "No word of the refund ever left the lost site",
+      withExceptions = AssertionError.class)
+  void aRefundThatASiteAcknowledgedWhileCutOffFromAllOthersOutlivesIt() {
+    sites = new Sites(4, 50, new NoLoans());
+    sites.settle(STEWARD, order("order", 100));
+    sites.settle(EAST, redeem("job", 10));
+    sites.isolate(EAST);
+    Answer refund = sites.settle(EAST, new Request.Refund(ACME, Sites.own("job"), 4));
+    Invariants.check(refund instanceof Answer.Refunded, "a site that is alone says yes");
+    fence(EAST);
+
+    assertThat(purchased()).isEqualTo(104);
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "To the survivors the ID is new, and an empty account must refuse a new ID",
       withExceptions = AssertionError.class)
   void anIdThatASiteChargedWhileCutOffFromAllOthersIsNotToldInsufficient() {

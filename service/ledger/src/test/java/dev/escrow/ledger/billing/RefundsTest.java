@@ -4,6 +4,7 @@ import static dev.escrow.ledger.Sites.own;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.base.Invariants;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
@@ -241,6 +242,24 @@ class RefundsTest {
 
     assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
         .containsExactly(new Loss("acme", 44, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The duplicate's void takes its refund back, and the fenced payer never pays it",
+      withExceptions = AssertionError.class)
+  void aRefundThatASurvivorPaidOnItsDuplicateOutlivesThePayersFence() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.isolate(EAST);
+    sites.stoppedIndexes = ~0;
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    Invariants.check(refund(WEST, JOB, 4) instanceof Refunded, "the refund is acknowledged");
+    sites.stoppedIndexes = 0;
+
+    fenceEast();
+
+    long writtenOff = sites.ledger(STEWARD).writtenOff(0).losses().getFirst().units();
+    assertThat(balance().heldBySite().stream().reduce(writtenOff, Long::sum)).isEqualTo(94);
   }
 
   @Test

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What each call does to a hold, and to the refusals of other calls. */
 class HoldsTest {
@@ -170,6 +171,17 @@ class HoldsTest {
     sites.runUntilQuiet();
 
     assertThat(calls).allMatch(Pending::isYes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site declares its holds whenever it asks for rights",
+      withExceptions = AssertionError.class)
+  void aCloseOnAnAmpleAccountIsLocalThoughItsSiteHasAskedForRights() {
+    hold(WEST, JOB, 10, 60);
+    redeem(WEST, own("next"), 10);
+
+    assertThat(send(WEST, CAPTURE, 3).isYes()).isTrue();
   }
 
   @Test
