@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
+import dev.escrow.ledger.dedup.DuplicateIndex;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.dedup.HomeNodes;
@@ -14,6 +15,7 @@ import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,36 @@ class SlicedIndexTest {
 
     story.redeem("iad", "the-rest", BOUGHT - jobs).gets("yes", 500);
     story.redeem("iad", "more", 1).gets("insufficient", 500);
+  }
+
+  @Test
+  void aLongBacklogThatIsInterruptedIsScreenedAsFarAsItHasCome() {
+    Story story = storyOf(9);
+    story.redeem("iad", "job-0", 1).gets("yes", 500);
+    Wires.Fault cut = story.isolate("fra");
+    story.pass(2000);
+    charge(story, (int) DuplicateIndex.LONG_BACKLOG + 60_000);
+    Wires.Fault slow = story.world.wires().throttle((from, to) -> from.site() > to.site(), 200_000);
+    cut.heal();
+    story.pass(3000);
+    assertThat(watermarks(story)).as("while the backlog is arriving").containsOnly(0L);
+    story.redeem("iad", "all-but-the-duplicate", BOUGHT - jobs - 1).gets("yes", 500);
+
+    cut = story.isolate("fra");
+    story.pass(8000);
+    assertThat(watermarks(story)).allMatch(position -> position > 0 && position < 60_000);
+
+    slow.heal();
+    cut.heal();
+    story.pass(5000);
+    assertThat(watermarks(story)).containsOnly((long) jobs);
+    story.redeem("iad", "the-duplicate", 1).gets("yes", 500);
+    story.redeem("iad", "more", 1).gets("insufficient", 500);
+  }
+
+  private static LongStream watermarks(Story story) {
+    return IntStream.range(0, ChargeRecord.RANGES)
+        .mapToLong(range -> story.ledger("iad").indexInput().logged(0, range).of(1));
   }
 
   @Test
