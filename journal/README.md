@@ -80,7 +80,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [One own ID is asked for at two sites](twin-asks.md) | Stands |
 | [Late answers of the rebuilt ledger, by cause](lateness-by-cause.md) | Stands |
 | [Comparing IDs outside the log](duplicate-index.md) | Stands |
-| [Which nodes hold the duplicate index](choosing-index-replicas.md) | Stands |
+| [Which nodes hold the duplicate index](choosing-index-replicas.md) | Stands for each slice; [sliced-index](sliced-index.md) extends it |
 | [A refusal waits for the IDs of a cut](backlog-after-a-cut.md) | Partly superseded by [carrying-charge-streams](carrying-charge-streams.md) |
 | Bug: [`cut_off` for units that a duplicate's return would cover](bug-cut-off-behind-a-duplicate.md) | Partly superseded by [duplicate-index](duplicate-index.md) |
 | Bug: [Wrong clocks made fresh IDs `expired`](bug-ids-from-the-future.md) | Fixed as far as is possible |
@@ -188,6 +188,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Entry | Status |
 |---|---|
 | [Slicing the request IDs over a site's nodes](sliced-ids.md) | Stands |
+| [Spreading the duplicate index over a site's slices](sliced-index.md) | Stands |
 | [Screening a backlog by sorted merges, at a pace](screening-backlogs.md) | Stands |
 | [Storing a day of request IDs](a-day-of-ids.md) | Stands for small sites; [sliced-ids](sliced-ids.md) extends it |
 | [The duplicate index's files](duplicate-index-files.md) | Stands |

@@ -76,7 +76,7 @@ With redemptions they missed by a little: a follower sent 116 batches where 111 
 | Run | Result |
 |---|---|
 | Simulated: 20 one-core nodes, 80,000 a second, minted IDs, weight 10 | 85 late of 944,000. It kept its rate through the loss of nine nodes |
-| The same with half of the IDs the callers' own | It served little for about 8 s once the nine had returned, and 188,646 answers were late. Without slices it collapses sooner. We suspect the rebuilding of the duplicate index, but have not traced it |
+| The same with half of the IDs the callers' own | It served little for about 8 s once the nine had returned, and 188,646 answers were late. Without slices it collapses sooner. [The cause](screening-backlogs.md#the-stall-when-nine-nodes-returned) was the rebuilding of the duplicate index |
 | Real: 9 processes on four cores, 5,000 a second, before the first two fixes below | 137 late under load. The closing audit added 22,594, and is late without slices too |
 | Real: 20 processes on four cores, 2,000 a second | 17 late until the last fault. A tenth node had not yet rejoined when nine were killed, so the site had no majority for 46 s, and 1,996 requests stayed unsettled. That part shows nothing about slices |
 
@@ -99,14 +99,4 @@ Argued and dropped: letting a node look up a few keys itself while its store is 
 - A site that shrinks below 18 or 9 nodes reloads every node's filters at once.
 - No front compares one owner's findings with another's. A wrong bit is left to [the checks in memory](bug-wrong-stored-ids.md).
 
-## Next: the duplicate index over the same slices
-This is a design, and nothing of it is built. Most of the peak's IDs are callers' own, and a steward compares all of those on one node and stores them on three.
-That caps a simulated one-core site near 80,000 own IDs a second at any size. At 94,000 a second all day, `escrow size` gives such a node 16 GiB. **So the 4 GiB hold only for the site's own IDs.**
-
-1. The ledger already keeps watermarks for each of 30 ranges, and 30 divides by 3 and by 6. Give each slice its ranges, and make an index replica a pair of a slot and a slice.
-2. Let `ReplicaChoice` pick three of each slice's owners. Unlike filters, these records are not on every disk, so a new replica must fetch them again. Keep the choice sticky, and use `Ownership` only as its preference.
-3. The router splits each stream's batch by slice, and tells every slice how far the batch reached. A range's watermark then advances without records of its own. The checksum covers a whole stream, so the router must check it before it splits.
-4. An ask goes to its ID's slice. A barrier waits for the least of all ranges, so gather the slices' reports into one entry.
-5. For a backlog, each slice sorts its share and merges it against its runs, as `IndexScan.repeats` does for one node.
-
-A node of 20 then has a sixth of the filters and of the disk. The risk is the barrier's tail, which becomes that of the slowest of six replicas. Extend `IndexGameTest` to replicas with some of the ranges first.
+[The duplicate index](sliced-index.md) has since been spread over the same slices.

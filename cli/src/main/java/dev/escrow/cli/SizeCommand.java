@@ -26,13 +26,24 @@ final class SizeCommand implements Runnable {
 
   private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
 
+  /** The calls a second that a simulated site of one-core nodes carries: see BENCHMARKS.md. */
+  private record Capacity(int nodes, long withMintedIds, long withOwnIds) {}
+
+  private static final List<Capacity> CAPACITIES =
+      List.of(
+          new Capacity(3, 68_000, 44_000),
+          new Capacity(9, 147_000, 93_000),
+          new Capacity(20, 220_000, 140_000),
+          new Capacity(60, 245_000, 168_000));
+
   private record Needs(
       int slices,
       long ids,
       long diskBytes,
       long moreDiskBytesIfOwnIds,
       long indexDiskBytes,
-      List<Machine> machines) {}
+      List<Machine> machines,
+      Capacity simulatedCapacity) {}
 
   @Option(
       names = "--rate",
@@ -125,8 +136,18 @@ final class SizeCommand implements Runnable {
               .formatted(
                   m.memoryGib, m.readsPerId, m.readsPerSecond, m.enough ? "enough" : "too little"));
     }
+    Capacity capacity =
+        CAPACITIES.reversed().stream()
+            .filter(each -> each.nodes <= nodes)
+            .findFirst()
+            .orElse(CAPACITIES.getFirst());
+    text.append(
+        "%n%nIn simulation, %d one-core nodes carry %,d calls a second with minted IDs, or %,d with own IDs.%n"
+            .formatted(capacity.nodes, capacity.withMintedIds, capacity.withOwnIds));
+    text.append("Plan for half of that at most, and measure your own machines with escrow bench.");
     output.print(
-        new Needs(slices(), sizing.ids(), sizing.diskBytes(), listBytes, indexBytes, machines),
+        new Needs(
+            slices(), sizing.ids(), sizing.diskBytes(), listBytes, indexBytes, machines, capacity),
         text.toString());
   }
 
