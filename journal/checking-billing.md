@@ -10,6 +10,7 @@ A tester who wrote none of them listed [promises P144 to P163](../testing/blackb
 The contract says that no earlier call undoes a complete freeze. The ledger keeps that for calls that are in a log, with two rounds and a version. A call that waits at a paused node is in no log yet.
 In run 403 a freeze timed out at a paused follower. Its caller retried, and later unfroze the account. The follower then woke, and froze the account at every site for good.
 `spot paused_node_undoes_a_freeze` plays the worse half, in which an account that was frozen for a chargeback spends everything. Redemptions have had a rule for stale attempts since [the same bug](bug-charged-after-hanging-up.md) was found in them.
+Freezes now have that rule too: a call carries its age, and is turned back if the opposite order has been applied since.
 
 ## Refunds that a fence loses
 

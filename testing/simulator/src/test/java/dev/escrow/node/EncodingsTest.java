@@ -43,17 +43,17 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, 68b5479c",
-    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, c71fbb57",
+    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, 13d4127d",
+    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, 5a6fd341",
     "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.VERSION, 4e8b430f",
     "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, e44eddad",
     "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.VERSION, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, acb7aa28",
     "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",
-    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, e7ac9075",
+    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, bca1e29d",
     "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
-    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, aa4b70df",
+    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, 980ba9b5",
     "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, fab895c",
     "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 855d1988",
     "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",

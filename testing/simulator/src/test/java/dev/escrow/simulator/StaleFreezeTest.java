@@ -9,14 +9,10 @@ import dev.escrow.workload.faults.NodeRef;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The black-box check's spot {@code paused_node_undoes_a_freeze}, in virtual time. */
 class StaleFreezeTest {
   @Test
-  @ExpectedToFail(
-      value = "A freeze call is ordered by when it enters the log, however old it is",
-      withExceptions = AssertionError.class)
   void anUnfreezeThatWaitedAtAPausedNodeDoesNotUndoALaterFreeze() {
     var story = new Story(3, "iad");
     story.buy("iad", story.ownId(), 100).answer();

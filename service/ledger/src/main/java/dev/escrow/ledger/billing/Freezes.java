@@ -33,6 +33,9 @@ public final class Freezes implements Component {
   /** How many orders have been applied. */
   private static final int VERSION = 1;
 
+  /** When the last of them was, on the ledger's clock. */
+  private static final int APPLIED_MILLIS = 2;
+
   /** Its sets of sites have a bit for each. */
   private static final class Call {
     final Request.Freeze request;
@@ -61,16 +64,29 @@ public final class Freezes implements Component {
   }
 
   public void decide(long ticket, Request.Freeze request) {
-    if (site.disks == Entry.Disks.CRITICAL) {
+    if (isStale(request)) {
+      site.answer(ticket, Answer.No.STALE);
+    } else if (site.disks == Entry.Disks.CRITICAL) {
       site.answer(ticket, Answer.No.DISKS_FULL);
     } else if (!quota.hasRoomFor(request.account())) {
       site.answer(ticket, Answer.No.OVERLOADED);
     } else {
-      add(ticket, new Call(request, site.uncutSites()));
+      add(ticket, new Call(request.withAge(0, 0), site.uncutSites()));
       site.sendToAll(
           site.uncutSites(),
           new SetFreeze(request.account(), ticket, request.frozen(), SetFreeze.NO_VERSION));
     }
+  }
+
+  /**
+   * Whether its caller may have given the call up, and made the opposite one, before it got here.
+   */
+  private boolean isStale(Request.Freeze request) {
+    Table.Row row = table.find(request.account());
+    return row != null
+        && request.ageMillis() > 0
+        && request.frozen() != isFrozen(request.account())
+        && row.get(APPLIED_MILLIS) >= site.nowMillis - request.ageMillis();
   }
 
   private void add(long ticket, Call call) {
@@ -84,6 +100,7 @@ public final class Freezes implements Component {
       Table.Row row = table.findOrAdd(order.account());
       row.set(FROZEN, order.frozen() ? 1 : 0);
       row.set(VERSION, ++version);
+      row.set(APPLIED_MILLIS, site.nowMillis);
     } else if (order.version() == SetFreeze.NO_VERSION) {
       var opposite = new Request.Freeze(order.account(), !order.frozen());
       new LinkedHashMap<>(byTicket)

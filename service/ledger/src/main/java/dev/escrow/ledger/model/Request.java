@@ -128,8 +128,19 @@ public sealed interface Request {
   /**
    * Tells every site in reach to refuse the account's new redemptions and holds, or to stop doing
    * so.
+   *
+   * @param ageMillis see {@link Redeem#ageMillis}
    */
-  record Freeze(Key account, boolean frozen) implements Request {}
+  record Freeze(Key account, boolean frozen, long ageMillis) implements Request {
+    public Freeze(Key account, boolean frozen) {
+      this(account, frozen, 0);
+    }
+
+    @Override
+    public Freeze withAge(long millis, long copy) {
+      return new Freeze(account, frozen, millis);
+    }
+  }
 
   /** Asks about a redemption or a withdrawal. Their IDs have different keys. */
   record Lookup(Key account, RequestId id) implements Request {}
@@ -210,8 +221,8 @@ public sealed interface Request {
   }
 
   /**
-   * The same request with another {@link Redeem#ageMillis} and {@link Redeem#copy}, if it is a
-   * redemption.
+   * The same request with another {@link Redeem#ageMillis} and {@link Redeem#copy}, as far as it
+   * has those.
    */
   default Request withAge(long millis, long copy) {
     return this;
@@ -266,7 +277,7 @@ public sealed interface Request {
       case Lookup l -> l.id.encode(out.tag(2));
       case Refund r -> r.id.encode(out.tag(13).count(r.totalUnits));
       case Threshold t -> t.label.encode(out.tag(20).count(t.units));
-      case Freeze f -> out.tag(14).flag(f.frozen);
+      case Freeze f -> out.tag(14).flag(f.frozen).count(f.ageMillis);
       case PurchaseLookup l -> l.id.encode(out.tag(15));
       case Balance _ -> out.tag(3);
       case LocalBalance _ -> out.tag(4);
@@ -335,7 +346,7 @@ public sealed interface Request {
         long units = in.count();
         yield new Threshold(account, Label.decode(in), units);
       }
-      case 14 -> new Freeze(account, in.flag());
+      case 14 -> new Freeze(account, in.flag(), in.count());
       case 15 -> new PurchaseLookup(account, RequestId.decode(in));
       default -> throw new MalformedException("unknown kind of request");
     };

@@ -97,6 +97,16 @@ class FreezesTest {
   }
 
   @Test
+  void anUnfreezeThatMayBeOlderThanTheFreezeIsTurnedBack() {
+    setFrozen(WEST, true);
+    sites.elapse(100);
+
+    assertThat(sites.settle(EAST, new Request.Freeze(ACME, false, 100))).isEqualTo(No.STALE);
+    assertThat(sites.settle(EAST, new Request.Freeze(ACME, false, 99)))
+        .isInstanceOf(Answer.Applied.class);
+  }
+
+  @Test
   void aFreezeEndsAnUnfreezeThatIsStillOpenAtAnotherSite() {
     Pending unfreeze = sites.send(WEST, new Request.Freeze(ACME, false));
     freezeWhileOnlyTheStewardsLinksWork(); // Each of the two ends the other.

@@ -367,10 +367,13 @@ public final class Ingress {
      * The ledger dates a refusal by when its call entered the log, so a slow one is old already.
      */
     private boolean wouldOvertakeARetry(int ticket, Reply reply) {
+      if (reply instanceof Reply.Freeze) {
+        return true; // The opposite call may follow at once.
+      }
       return reply instanceof Reply.Problem problem
           && switch (problem.code()) {
             case NOT_FOUND -> true;
-            case INSUFFICIENT, CUT_OFF, UNAVAILABLE ->
+            case INSUFFICIENT, CUT_OFF, FROZEN, UNAVAILABLE ->
                 loop.nanos() - tickets.arrivedNanos(ticket) < SLOW_REFUSAL_NANOS;
             default -> false;
           };

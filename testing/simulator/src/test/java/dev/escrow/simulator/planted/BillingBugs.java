@@ -109,6 +109,13 @@ final class BillingBugs {
               "order.version() >= 0",
               FREEZES),
           new Bug(
+              "freeze-ignores-its-age",
+              "A call that has waited at a paused node undoes a later one",
+              "ledger/billing/Freezes",
+              "if (isStale(request))",
+              "if (false)",
+              FREEZES),
+          new Bug(
               "open-freeze-outlives-rival",
               "A call that is still open undoes a later one that was complete",
               "ledger/billing/Freezes",
