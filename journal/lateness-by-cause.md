@@ -38,6 +38,23 @@ The last two rows also have holds and other changes of the same hours beneath th
 With all three, and the other changes of those hours, 51 of the same 300 seeds have a late answer, 21 of them an `extra_hop`, and none fails. Seeds 1 to 300 have 66.
 Seed 164 with operations had 52 late answers, and has none.
 
+## Seventy seeds, sorted
+
+At `25a7267b`, 81 of the plain seeds 1 to 400 had a late answer, and 69 had one that is no proven limit. With [purchases spread sooner](spreading-purchases.md) they are 81 and 70. The goal is 3 in 1,000.
+We sorted the 70 of a build between those two by their first late answer, and printed why each kept refusal was not repeated.
+
+| Seeds | Cause | Such as |
+|--:|---|---|
+| 23 | In a partition, a top-up ended the refusal that was kept for a retry, and a new fetch takes over 150 ms | 66, 177, 307 |
+| 3 | Such a retry found no kept refusal for another reason | 194, 210 |
+| 17 | No fault mattered, but the last units needed a further hop. In those that we traced, one own ID was at two sites, or a purchase was lent out just as it was asked for | 103, 140, 227 |
+| 23 | Cuts, changes of delay or elections came close together. In two of them an answer took 200 to 203 ms | 19, 58, 361 |
+| 4 | A site's disks were all slow | 30, 150 |
+
+**None of these was cured.** The first is the largest, and we see two ways, both only argued.
+Fetching again at each top-up would leave a round trip after each one uncovered, which is enough to make a busy account's seed late.
+Repeating `cut_off` despite the top-up would be in time, and promise 5 allows it. But it refuses units that are in reach, which [was once a bug](bug-kept-refusal-after-a-top-up.md), and a right answer comes before a timely one.
+
 ## What remains
 
 - **Rights that cross an ask.** In seeds 7 and 31000231, loans are on their way to a far site, or it sells units, just as its requests run out. Refusals and yeses there take 510 to 670 ms. The traces suggest that the steward waits for those rights to come back, but that is not proven.

@@ -1,5 +1,7 @@
 # Where rights wait
 
+**Partly superseded** by [when a purchase is spread](spreading-purchases.md), which also lengthens the three hours of habit to eight.
+
 **Problem.** A request that finds too few rights waits on the WAN, and in a cut it is refused. The starting policy made 0.15% of `peak` wait (the prototype's figure), so p99.9 was a WAN trip.
 The waits are nearly all in accounts with a few dozen units, which cannot put a useful share at twelve sites. Hot accounts and long cuts want opposite things: move little, or move everything.
 

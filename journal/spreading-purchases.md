@@ -26,7 +26,7 @@ A caller who redeems a whole purchase at once now waits for it to be gathered ag
 
 ## `partition-2h` cannot reach 98.5%
 
-The goal was to serve 98.5% of what one central counter would, where we served 96.9%. A run takes hours in the simulator, so these figures come from twelve real ledgers that exchange their messages every 4 s, with 200 accounts in each short group. It takes 30 s, and gives 96.5% where the simulator gave 96.4% to 96.9%.
+The goal was to serve 98.5% of what one central counter would, where we served 96.9%. The simulator needs over half an hour for it at any scale, so these figures come from twelve real ledgers that exchange their messages every 4 s, with 200 accounts in each short group. It takes 30 s, and gives 96.5% where the simulator gave 96.4% to 96.9%.
 
 | Served, % of a central counter | `enterprise` | `tight` | `topped` | All |
 |---|--:|--:|--:|--:|
@@ -40,5 +40,5 @@ The goal was to serve 98.5% of what one central counter would, where we served 9
 The `topped` accounts live on purchases under own IDs, which only their steward may decide. The central counter takes them all, but a purchase that is cut off from its steward is `unavailable`, and the units of any other stay on the steward's side.
 That alone loses 1.55%, counted in units, even for a policy that knows which site will be cut off and every request to come. A real policy has seen about 20 requests of each account.
 
-We kept the eight hours. The finer reviews gain another 0.17 points, but lend more often to every account in use, and the peak has almost no bytes to spare.
+We kept the eight hours. The simulator has not confirmed the gain, and we did not measure the units left idle. By the ample accounts' demand they should rise by under 0.1 points. The finer reviews gain another 0.17 points, but lend more often to every account in use, and the peak has almost no bytes to spare.
 We had guessed that the losses came from sites that an account had not used yet, but giving those more made it worse.
