@@ -48,7 +48,7 @@ class EncodingsTest {
     "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.VERSION, 4e8b430f",
     "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, e44eddad",
     "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.VERSION, c9289ad5",
-    "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, acb7aa28",
+    "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, 8ce43200",
     "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",
     "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, bca1e29d",
     "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, Formats.VERSION, 85e9913f",

@@ -29,11 +29,14 @@ public record MachineReport(int referenceNanos, boolean ledLately, Condition con
     return referenceNanos > 0;
   }
 
+  /** It goes with every acknowledgement, so its last two fields share a byte. */
   public void write(Encoder out) {
-    out.count(referenceNanos).flag(ledLately).tag(condition.ordinal());
+    out.count(referenceNanos).count(2L * condition.ordinal() + (ledLately ? 1 : 0));
   }
 
   public static MachineReport read(Decoder in) {
-    return new MachineReport(in.below(Integer.MAX_VALUE), in.flag(), in.oneOf(Condition.ALL));
+    int referenceNanos = in.below(Integer.MAX_VALUE);
+    int packed = in.below(2 * Condition.ALL.length);
+    return new MachineReport(referenceNanos, packed % 2 == 1, Condition.ALL[packed / 2]);
   }
 }
