@@ -1,7 +1,10 @@
 package dev.escrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.escrow.ledger.feed.EventType;
+import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
@@ -94,6 +97,30 @@ class LedgerImportTest {
     passGenerations(1);
 
     assertThat(sites.ledger(1).writtenOff(0).losses()).containsExactly(new Loss("acme", 10, 0));
+  }
+
+  @Test
+  void theStewardsFeedOpensWithWhatRemainsAndHasEachLaterWriteOffAndCreditOnce() {
+    importWithRightsAtEachSite(10);
+    sites.runUntilSettled();
+    for (int lost = 3, cut = 0; lost > 1; lost--) {
+      cut |= 1 << lost;
+      sites.cutOff(cut);
+      sites.settle(0, new Request.Fence(lost, false));
+      sites.runUntilSettled();
+      sites.reload(0);
+    }
+    sites.settle(0, new Request.Credit(ACME, 15));
+    sites.settle(0, new Request.Credit(ACME, 15));
+
+    assertThat(sites.ledger(0).site.feed.eventsAfter(0))
+        .extracting(StoredEvent::type, StoredEvent::units)
+        .containsExactly(
+            tuple(EventType.CREDIT, 40L),
+            tuple(EventType.WRITE_OFF, 10L),
+            tuple(EventType.WRITE_OFF, 10L),
+            tuple(EventType.CREDIT, 15L));
+    assertThat(sites.ledger(1).site.feed.lastSeq()).isZero();
   }
 
   private void passGenerations(int count) {
