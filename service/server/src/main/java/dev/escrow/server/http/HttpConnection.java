@@ -349,7 +349,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void closeIfStalled() {
-    if (!answeredLately && session.openCalls() == 0) {
+    boolean awaitsNode =
+        session.openCalls() > 0 || (!line.isEmpty() && line.element().response == null);
+    if (!answeredLately && !awaitsNode) {
       socket.close();
     }
     answeredLately = false;
