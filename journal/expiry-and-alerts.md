@@ -20,6 +20,19 @@ Rights that carried a date would have added a dimension to every transfer and ev
 The last two rules can take too little, since nobody knows which lot paid. In a migrated cluster `purchased` includes what came before the feed, so an account's first adjustment also counts its earlier spending as lost.
 `ExpiryAndAlertsTest` has a case for each row but the second.
 
+## Wrong clocks
+
+The running balance protects only an account that has no other units. A test on real processes gave one 900 lasting units, and had a site whose clock was 5 s ahead sell it 100 that expire.
+Another site redeemed 100 at once. That debit sorted before the purchase, so the expiry took 100 more.
+
+| Option | Outcome |
+|---|---|
+| Order events by when the archiver read them | A debit at a near site is read before its purchase at a far one, and a backlog has no order at all |
+| Always let a lot pay for the two hours of debits round its life | It is safe for every tolerated error, but takes too little from every ordinary account |
+| **Do that only for the difference that the archiver sees** | It is exact while clocks agree. It misses an error of under half a second, or one that has passed by the time that the events are read |
+
+Each page that reaches a feed's end shows that site's clock in `through`. A full cure needs causal times in the events, such as a hybrid logical clock that travels with the rights.
+
 ## Replaying late
 
 Debits must be applied in order of time, but sites' events arrive in any order. So nothing is done as they arrive. When a lot is due, its account's events are replayed from where the last replay ended.

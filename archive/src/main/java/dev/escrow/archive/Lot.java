@@ -5,8 +5,16 @@ package dev.escrow.archive;
  *
  * @param units what is left of it
  * @param asOfMillis the account's debits from before this time have been taken off
+ * @param usableMillis debits before this time use it up. It is the expiry, unless the sites' clocks
+ *     differed then
  */
-record Lot(String ref, long expiresMillis, long units, long asOfMillis, long boughtMillis) {
+record Lot(
+    String ref,
+    long expiresMillis,
+    long units,
+    long asOfMillis,
+    long boughtMillis,
+    long usableMillis) {
   static final String EXPIRY_PREFIX = "expiry:";
 
   /** The ID under which it is withdrawn, so that it expires once. */
@@ -15,6 +23,6 @@ record Lot(String ref, long expiresMillis, long units, long asOfMillis, long bou
   }
 
   Lot less(long used) {
-    return new Lot(ref, expiresMillis, units - used, asOfMillis, boughtMillis);
+    return new Lot(ref, expiresMillis, units - used, asOfMillis, boughtMillis, usableMillis);
   }
 }

@@ -3,9 +3,12 @@ package dev.escrow.archive;
 import dev.escrow.api.Event;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -23,6 +26,12 @@ final class LotReplay {
   private final Map<String, Lot> unbought = new HashMap<>();
   private final TreeSet<Lot> open =
       new TreeSet<>(Comparator.comparingLong(Lot::expiresMillis).thenComparing(Lot::ref));
+  private final PriorityQueue<Lot> byPurchase =
+      new PriorityQueue<>(Comparator.comparingLong(Lot::boughtMillis));
+
+  /** The lots whose units the balance has counted ahead of their events. */
+  private final Set<String> backdated = new HashSet<>();
+
   private long openUnits;
   private long balance;
 
@@ -34,12 +43,14 @@ final class LotReplay {
         keep(lot);
       } else {
         unbought.put(lot.ref(), lot);
+        byPurchase.add(lot);
       }
     }
   }
 
   void apply(Event event) {
-    balance += event.change();
+    openBackdatedBefore(event.time().toEpochMilli());
+    balance += backdated.remove(event.ref()) ? 0 : event.change();
     Lot bought = event.type() == Event.Type.PURCHASE ? unbought.remove(event.ref()) : null;
     if (bought != null) {
       keep(bought);
@@ -48,7 +59,7 @@ final class LotReplay {
     } else if (event.type() == Event.Type.WRITE_OFF) {
       use(event.units(), _ -> true); // The lost site may have spent these units before any expiry.
     } else if (event.type().sign() < 0) {
-      use(event.units(), lot -> lot.expiresMillis() > event.time().toEpochMilli());
+      use(event.units(), lot -> lot.usableMillis() > event.time().toEpochMilli());
     }
     use(openUnits - balance, _ -> true);
   }
@@ -56,6 +67,18 @@ final class LotReplay {
   /** The lots that have units left, with the soonest to expire first. */
   List<Lot> left() {
     return List.copyOf(open);
+  }
+
+  /** See {@link Lots#allowFor}. Any other lot has been opened by its own event. */
+  private void openBackdatedBefore(long millis) {
+    while (!byPurchase.isEmpty() && byPurchase.element().boughtMillis() < millis) {
+      Lot lot = unbought.remove(byPurchase.remove().ref());
+      if (lot != null) {
+        backdated.add(lot.ref());
+        balance += lot.units();
+        keep(lot);
+      }
+    }
   }
 
   private void use(long units, Predicate<Lot> usable) {

@@ -16,19 +16,26 @@ record Lots(Database database) {
         Math.max(boughtMillis + 1, requireNonNull(purchase.expiresAt()).toEpochMilli());
     insert(
         purchase.account(),
-        new Lot(purchase.ref(), expiresMillis, purchase.units(), boughtMillis, boughtMillis),
+        new Lot(
+            purchase.ref(),
+            expiresMillis,
+            purchase.units(),
+            boughtMillis,
+            boughtMillis,
+            expiresMillis),
         boughtMillis);
   }
 
   private void insert(String account, Lot lot, long asOfMillis) {
     database.update(
-        "INSERT OR IGNORE INTO lots VALUES (?, ?, ?, ?, ?, ?)",
+        "INSERT OR IGNORE INTO lots VALUES (?, ?, ?, ?, ?, ?, ?)",
         account,
         lot.ref(),
         lot.expiresMillis(),
         lot.units(),
         asOfMillis,
-        lot.boughtMillis());
+        lot.boughtMillis(),
+        lot.usableMillis());
   }
 
   /** In order, so many of the accounts after that one which have a lot that is due by that time. */
@@ -45,14 +52,15 @@ record Lots(Database database) {
   List<Lot> leftAt(String account, long untilMillis) {
     List<Lot> lots =
         database.list(
-            "SELECT ref, expires_ms, units, as_of_ms, bought_ms FROM lots WHERE account = ? ORDER BY as_of_ms",
+            "SELECT ref, expires_ms, units, as_of_ms, bought_ms, usable_ms FROM lots WHERE account = ? ORDER BY as_of_ms",
             row ->
                 new Lot(
                     row.getString(1),
                     row.getLong(2),
                     row.getLong(3),
                     row.getLong(4),
-                    row.getLong(5)),
+                    row.getLong(5),
+                    row.getLong(6)),
             account);
     if (lots.isEmpty()) {
       return lots;
@@ -68,6 +76,27 @@ record Lots(Database database) {
   void store(String account, long untilMillis, List<Lot> left) {
     database.update("DELETE FROM lots WHERE account = ? AND bought_ms < ?", account, untilMillis);
     left.forEach(lot -> insert(account, lot, Math.max(lot.asOfMillis(), untilMillis)));
+  }
+
+  /**
+   * Wrong clocks can date a debit before the purchase that paid for it, or after its expiry. So the
+   * lots that these events buy, and those that expire about now, take the debits of the whole
+   * spread.
+   */
+  void allowFor(SiteClocks.Spread spread, List<Event> events) {
+    for (Event event : events) {
+      if (event.expiresAt() != null) {
+        database.update(
+            "UPDATE lots SET bought_ms = ?1, as_of_ms = ?1 WHERE account = ?2 AND ref = ?3 AND bought_ms > ?1",
+            spread.earliestMillis(),
+            event.account(),
+            event.ref());
+      }
+    }
+    database.update(
+        "UPDATE lots SET usable_ms = ?2 WHERE expires_ms BETWEEN ?1 AND ?2 AND usable_ms < ?2",
+        spread.earliestMillis(),
+        spread.latestMillis());
   }
 
   void remove(String account, Lot lot) {

@@ -62,7 +62,8 @@ CREATE TABLE lots (
   expires_ms INTEGER NOT NULL,
   units INTEGER NOT NULL, -- What was left of it at as_of_ms.
   as_of_ms INTEGER NOT NULL,
-  bought_ms INTEGER NOT NULL,
+  bought_ms INTEGER NOT NULL, -- Debits from this time until usable_ms use it up.
+  usable_ms INTEGER NOT NULL,
   PRIMARY KEY (account, ref)
 ) STRICT, WITHOUT ROWID;
 
@@ -97,4 +98,4 @@ CREATE VIEW balances AS
 SELECT account, sum(remaining) AS remaining, sum(purchased) AS purchased
 FROM (SELECT * FROM totals UNION ALL SELECT * FROM untotalled) GROUP BY account;
 
-PRAGMA user_version = 2;
+PRAGMA user_version = 3;
