@@ -48,6 +48,10 @@ public final class RecordTable {
   private long firstTick = Long.MAX_VALUE;
   private long lastTick;
 
+  /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long touchedEntries;
+
   RecordTable(long generation) {
     this.generation = generation;
   }
@@ -115,6 +119,10 @@ public final class RecordTable {
   void find(List<Key> ids, List<ChargeRecord> found) {
     int mask = index.length - 1;
     var cursor = new Rows(new long[0]);
+    // This loop has no branch on what it loads, so its cache misses overlap.
+    for (Key id : ids) {
+      touchedEntries += index[(int) id.low() & mask];
+    }
     for (Key id : ids) {
       int tag = tagOf(id.low());
       for (int slot = (int) id.low() & mask; index[slot] != 0; slot = (slot + 1) & mask) {
