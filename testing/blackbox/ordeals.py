@@ -205,6 +205,16 @@ class Ordeals(Nemesis):
                     self.demo.set_knobs(site, node, sync_ms=delay)
                 self.hold(*(3, 7) if delay else (sync_ms / 1000,) * 2)
 
+    def stuttering_leader(self, site: str) -> None:
+        """It runs for only a part of the time, as on a crowded host."""
+        (node,), stop_s = self.pick(site, 1, True), self.random.choice([0.03, 0.12, 0.4])
+        with self.faulty(site, [node], f"stuttering_leader {stop_s} s"):
+            end = now() + 6
+            while now() < end:
+                for do, lasts_s in ("pause", stop_s), ("resume", stop_s / 3):
+                    self.demo.order(do=do, site=site, node=str(node))
+                    time.sleep(lasts_s)
+
     def power_cut(self, site):
         """Its connections are left hanging. Unsynced writes are lost only with `--disks`."""
         nodes = self.random.choice([self.pick(site, 1, True), self.demo.members(site)])
