@@ -47,6 +47,10 @@ final class TrueHolds {
       deadlineMillis = nowMillis + 1000L * request.holdSeconds();
     }
 
+    boolean isHidden() {
+      return !status.isOpen() && closing == Long.MAX_VALUE;
+    }
+
     Answer yes(boolean replayed) {
       return new Yes(request.units(), site, replayed, status);
     }
@@ -140,7 +144,7 @@ final class TrueHolds {
       check(answer == No.NO_SUCH_HOLD || answer == No.UNDECIDED, "wrong answer: there is no hold");
       check(
           !remembers(site, call.hold(), nowMillis)
-              || (answer == No.UNDECIDED && (mayBeRedeemed || requireNonNull(fact).wasAnnounced)),
+              || (answer == No.UNDECIDED && (mayBeRedeemed || requireNonNull(fact).isHidden())),
           "lost: a hold is not found");
     } else if (!fact.status.isOpen()) {
       boolean isFirstYes = call.action() != Action.READ && answer.equals(fact.yes(false));
@@ -190,7 +194,7 @@ final class TrueHolds {
   void checkSite(int site, long reserved, Predicate<Key> isAnnounced, long nowMillis) {
     check(reserved == reservedAt(1 << site), "books: what is reserved is not what is in holds");
     for (Fact fact : facts) {
-      if (fact.site == site && !fact.status.isOpen() && fact.closing == Long.MAX_VALUE) {
+      if (fact.site == site && fact.isHidden()) {
         if (!isAnnounced.test(fact.request.id().key())) {
           fact.closing = closings++;
         } else if (!fact.wasAnnounced) {

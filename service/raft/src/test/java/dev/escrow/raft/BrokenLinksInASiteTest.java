@@ -52,7 +52,7 @@ class BrokenLinksInASiteTest {
     site.machine(first).execute(() -> site.log(first).handOver(() -> {}));
     site.awaitMillis("it hands over", () -> site.leader() >= 0 && site.leader() != first);
     int other = site.leader() == followers.get(2) ? followers.get(3) : followers.get(2);
-    site.machine(other).kill();
+    site.machine(other).killSilently();
     site.runMillis(5000);
 
     site.awaitEntries(10);
@@ -134,7 +134,7 @@ class BrokenLinksInASiteTest {
     Site site = Site.running(1, 3);
     int away = site.followers().get(0);
     int other = site.followers().get(1);
-    site.machine(away).kill();
+    site.machine(away).killSilently();
     site.awaitEntries(2000);
     Set<Integer> ends = Set.of(away, other);
     site.world

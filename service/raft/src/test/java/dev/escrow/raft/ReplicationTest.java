@@ -48,7 +48,7 @@ class ReplicationTest {
     List<Long> outagesMillis = new ArrayList<>();
     for (int kill = 0; kill < 31; kill++) {
       int leader = site.leader();
-      site.machine(leader).kill();
+      site.machine(leader).killSilently();
       outagesMillis.add(site.awaitEntries(3));
       site.machine(leader).start();
       site.awaitRecovery();
@@ -66,7 +66,7 @@ class ReplicationTest {
       Site site = Site.running(seed, size);
       site.world.wires().degrade((_, _) -> true, 2_000_000, 0);
       long term = site.log(site.leader()).term();
-      site.machine(site.leader()).kill();
+      site.machine(site.leader()).killSilently();
       site.awaitEntries(3);
       assertThat(site.log(site.leader()).term()).as("seed %d", seed).isEqualTo(term + 1);
     }
@@ -78,7 +78,7 @@ class ReplicationTest {
     site.founders.forEach(node -> site.disk(node).slowDown(300_000_000));
     site.runMillis(1000);
     long term = site.log(site.leader()).term();
-    site.machine(site.leader()).kill();
+    site.machine(site.leader()).killSilently();
     site.awaitMillis("there is a leader", () -> site.leader() != ReplicatedLog.NOBODY);
     assertThat(site.log(site.leader()).term()).isEqualTo(term + 1);
   }
@@ -138,7 +138,7 @@ class ReplicationTest {
     for (int awayMillis = 400; awayMillis < 2_000; awayMillis += 150) {
       Site site = Site.running(awayMillis, 3);
       List<Integer> followers = site.followers();
-      site.machine(followers.getFirst()).kill();
+      site.machine(followers.getFirst()).killSilently();
       var away =
           site.dropping(
               (from, to) -> from.equals(followers.getLast()) || to.equals(followers.getLast()));
@@ -265,7 +265,7 @@ class ReplicationTest {
     site.world.wires().filter((_, _, channel, _) -> channel == Channel.CATCH_UP);
     site.wipeAndRestart(site.followers().getFirst());
     site.runMillis(500);
-    site.machine(site.followers().getLast()).kill();
+    site.machine(site.followers().getLast()).killSilently();
     site.runMillis(200);
     assertThat(site.log(leader).backed()).isFalse();
   }
@@ -283,7 +283,7 @@ class ReplicationTest {
   void aSiteOfSlowDisksElectsALeaderAndKeepsIt() {
     Site site = Site.running(7, 5);
     site.founders.forEach(node -> site.disk(node).slowDown(300_000_000));
-    site.machine(site.leader()).kill();
+    site.machine(site.leader()).killSilently();
     site.awaitEntries(5);
     long term = site.log(site.leader()).term();
     site.runMillis(10_000);
@@ -299,7 +299,7 @@ class ReplicationTest {
       var done = new AtomicBoolean();
       site.log(leader).handOver(() -> done.set(true));
       long outageMillis = site.awaitMillis("it hands over", done::get);
-      site.machine(leader).kill();
+      site.machine(leader).killSilently();
       assertThat(outageMillis + site.awaitEntries(1)).isLessThan(30);
       site.machine(leader).start();
       site.awaitRecovery();

@@ -40,7 +40,7 @@ class RetiringLeaderTest {
             .filter(node -> site.log(node).term() > term)
             .findFirst()
             .orElseThrow();
-    site.machine(successor).kill();
+    site.machine(successor).killSilently();
 
     assertThat(site.awaitEntries(5)).isLessThan(1_000);
   }

@@ -101,7 +101,7 @@ class FoundByTheCheckTest {
   @Test
   void bothRacersHearInTimeThoughThePurchaseIsJustBeingSpread() {
     for (String loser : List.of("ord", "fra", "jnb")) {
-      winnerOfARaceForAPurchase(new Story(3, "iad", "sin", loser), loser).gets("yes", 500);
+      winnerOfARaceForAPurchase(new Story(3, "iad", "sin", loser), loser).gets("yes", 350);
     }
   }
 

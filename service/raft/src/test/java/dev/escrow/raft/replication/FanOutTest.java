@@ -33,7 +33,7 @@ class FanOutTest {
       assertThat(relays)
           .hasSize(relayCount)
           .doesNotContainAnyElementsOf(working.reversed().subList(0, frontCount));
-      site.machine(relays.iterator().next()).kill();
+      site.machine(relays.iterator().next()).killSilently();
       site.runMillis(600);
     }
   }

@@ -59,7 +59,7 @@ class RolesTest {
     site.runMillis(6_000);
     List<Integer> followers = byMeasuredSpeed(site, site.followers());
 
-    site.machine(followers.get(3)).kill();
+    site.machine(followers.get(3)).killSilently();
     site.runMillis(600);
 
     assertThat(fronts(site, site.leader())).hasSameElementsAs(followers.subList(4, 9));
