@@ -57,4 +57,15 @@ Each row is one run of that workload, shortened to 45 s with only its last fault
 **The rule.** After each batch a node rests in proportion to the square of its busy time over its idle time, so one with a whole processor idle never rests. Idle time is measured late, so a new backlog starts slowly.
 A floor on the rate of intake would be too high for a slice and too low for a whole index. So the floor is on progress: each backlog must shrink by 20,000 records a second.
 
-**What remains.** In the whole workload, the nine now include the leader, while a tenth node is still catching up. The site is then without a majority for 1.3 s, and was still slow under the saved-up retries when that run was stopped 3 s later. The index took up to half of one node's core meanwhile.
+The whole workload is only partly cured. Each row is one run at that weight. The builds differ in other ways too, and so do the nodes that the faults hit.
+
+    ./escrow simulate workloads/slice-owners.json --machine plain-one-core --scale 0.4 --weight 10 --clients 10 --full-store
+
+| Build | Violations | Least served in 5 s, of the calls offered | When |
+|---|--:|--:|---|
+| Not sliced | 445,841 | None | Once the nine had returned |
+| Sliced, with no pace | 907,142 | 2% | From their loss on |
+| Sliced and paced | 251,418 | 53%, and then 82% | From their loss until about 8 s after their return |
+
+**What remains.** Their return no longer stalls the site. But in the last row the nine include the leader, while a tenth node is still catching up, so the site has no leader for over a second. Eleven nodes then cannot work off the saved-up retries.
+In a traced run, one of them spent half of its core on the floor's progress, which the weight multiplies tenfold. In the short workload at a weight of 5, losing the leader and eight others caused 713 violations, and the site kept its rate.

@@ -41,6 +41,18 @@ At its quietest an event took 1.7 µs. With 3 sites at the same average rate a s
 | Run each site alone for as long as no packet can reach it | The busy sites are 10 to 13 ms from their neighbours, which is only a few entries; and the checks need one order of time (argued) | No |
 | One ledger for a site's three replicas | Faster (argued), but could not show that replicas agree | No |
 
+## `partition-2h` no longer fits in 16 GB
+With the rebuilt ledger and 3 nodes a site, it fills a heap of 16 GB before it has opened its 2 million accounts. A run at a scale of 0.08 took 3.3 GB once they were open, of which these parts grow with the accounts.
+
+| Part, for 36 nodes | Measured, MB | If equal pages were shared | At full scale, GB (computed) |
+|---|--:|--:|--:|
+| The ledgers' rows | 426 | | 5.3 |
+| Their images on the simulated disks | 229 | 214 | 2.9 |
+| Spools and files of IDs | 465 | 191 | 5.8 |
+| Logs, which checkpoints bound | 579 | 347 | 3 to 7 |
+
+The load's 20 million calls would add about 8 GB of IDs, indexes and events. So neither sharing pages nor a shorter log reaches 16 GB, and neither was built. The simulated disks must move to a real file, of about 20 GB.
+
 ## An idle node
 A wake-up costs about 130 µs on this machine, whatever it is for. A follower has 120 a second, mostly the log's 40 heartbeats and 40 ticks, and the compiler is still at work after a minute.
 The leader of a lone site had 200, and now ticks only ten times a second while nobody calls. Its loop went from 2.5% of a core to 2.0%.
