@@ -62,10 +62,10 @@ On four cores, with one run each, five silences were 90, 2,438, 2,586, 5,617 and
 
 ## The briefing came after the election
 
-We believed that [a briefing](handing-over.md) was lost only if the successor stalled for 60 ms. But the third node's vote is enough to elect, and the old leader writes its briefing in code that it has never run. On real processes the briefing was taken 7, 13, 16, 17 and 134 ms after the election,
-while a first commit takes a few milliseconds. The simulator charges nothing for cold code, so it never showed this.
+We believed that [a briefing](handing-over.md) was lost only if the successor stalled for 60 ms. But the third node's vote is enough to elect, and the old leader writes its briefing in code that it has never run. In the simulator, an old leader that stalls for 80 ms just then made a far purchase take 638 ms.
+On real processes, five successors that waited took their briefings 7, 13, 16, 17 and 134 ms after their elections. Those times include the first commit, so they suggest the race but do not prove it.
 
-- The successor now takes no calls until it has the briefing, or for 150 ms at most (`Succession`). An old leader that has nothing to tell says so.
+- The successor now takes no calls until it has the briefing, or for 150 ms at most (`Succession`). An old leader that has nothing to tell says so. The price is that a briefing which is lost holds up every call for that long.
 - A briefing and the packets that are held with it are good for 200 ms, which is how long any node may stall without distrusting its sockets. Its times are bounds, so their use does not depend on that limit. Beacons are still dropped after 60 ms.
 - An old leader that has stalled briefly still briefs.
 
