@@ -114,15 +114,26 @@ Its packets are right, but it stalls far too seldom. The median real node logged
 
 A site of 20 took the load of `workloads/slice-owners.json` for 200 s. Pairs of nodes were killed, paused, emptied and rolled back. The leader was paused, killed and deprived of power, and at last nine nodes lost power together.
 Of 3.76 million requests, none was overspent, lost, charged twice, wrongly refused or left unsettled. The p50 was 41 ms and the p99.9 732. About 1,700 answers were late under load, and failovers took up to 612 ms.
+A second run, at `ada12b32` and on other machines, had no wrong or unsettled answer either. Its p99.9 was 593 ms, 308 answers were late under load, and failovers took up to 544 ms. The audits added 42,000 and 49,000 late answers.
+
+## An overloaded site passes its lead around
+
+By `ada12b32` a leader that is kept from its processor hands over. In the rising mix on 60 nodes, that build was ready after 14 s and again carried 65,000 a second. Past that, the rule moved the lead five times in 18 s.
+Offered 95,000 a second, the site served 37,000, where the earlier build had served 87,000 on other machines. It left 24,807 requests unsettled.
+
+This looks like the mistake above: a full machine loses time to its host, so the condition follows the role. It is not fixed, and the simulator cannot show it. The likely cure is that no leader hands over for this reason while another node has led lately.
 
 ## Twelve sites
 
 `play` delays each node's packets by `wan-12.json` itself, for 3 to 4% of a leader's core, so any flat network will do. The load machines have no delay, and so are local to every site.
 Opening the accounts takes an unpredictable time on cold nodes, and several runs missed their agreed start. So shards now agree on it through the cluster (`Rendezvous`).
 
+A rehearsal at `ada12b32` had nine nodes at iad, three at each other site, and a tenth of the peak's rate. Its p50 was 19 ms and its p99.9 352, with no wrong answer and 1,300 late under load.
+Every leader was at least 62% busy, and opening 111,000 accounts took 27 s.
+
 ## What to try next
 
-1. Let only relays and fronts talk to the leader. Index reports and pinned calls could travel with the relays' messages.
+1. Stop the lead from moving under overload. Then let only relays and fronts talk to the leader. Index reports and pinned calls could travel with the relays' messages.
 2. Find the 2 ms that an entry costs each node. At 110 entries a second, that is over a fifth of the core.
 3. Have nodes compile their hot code before they take a role, or raise a new site's load over minutes.
 4. Then run the busiest steward with stand-ins for the other sites, which is question 7 and is still open.
