@@ -68,4 +68,4 @@ The whole workload is only partly cured. Each row is one run at that weight. The
 | Sliced and paced | 251,418 | 53%, and then 82% | From their loss until about 8 s after their return |
 
 **What remains.** Their return no longer stalls the site. But in the last row the nine include the leader, while a tenth node is still catching up, so the site has no leader for over a second. Eleven nodes then cannot work off the saved-up retries.
-In a traced run, one of them spent half of its core on the floor's progress, which the weight multiplies tenfold. In the short workload at a weight of 5, losing the leader and eight others caused 713 violations, and the site kept its rate.
+The node that stays full is a front that also makes many of its slice's lookups. Another spends up to 60% of its core on rebuilding a slice of the index, which the weight overstates. In the short workload at a weight of 5, losing the leader and eight others caused 713 violations, and the site kept its rate.
