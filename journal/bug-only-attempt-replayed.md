@@ -12,3 +12,6 @@
 
 **An independent attempt to break it** found no only call that said `replayed: true` in 850 seeds of `OneCallGameTest`, which also has purchases that wait for a witness.
 It did find that a call which is lost between a follower and its leader, with no election, was not sent again. [It now is.](bug-calls-lost-in-a-site.md)
+
+**It came back for purchases** in 3 of 500 seeds of that test. The deciding site changed its leader while a purchase's first copy was parked, and the resent copy was answered first, as a replay. Only calls that wait for a decision were checked for a parked copy.
+Every resent call now is, and gets `unavailable` in that case (`aPurchaseDoesNotReplayItsOwnParkedCopy`).

@@ -15,6 +15,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each ID has one call, of which the nodes make copies as leaders change at both ends and links
@@ -34,6 +36,13 @@ class OneCallGameTest {
             .toList();
 
     assertThat(failures).isEmpty();
+  }
+
+  /** In these seeds a purchase was resent while its first copy was still parked. */
+  @ParameterizedTest
+  @ValueSource(ints = {124, 248, 429})
+  void aPurchaseDoesNotReplayItsOwnParkedCopy(int seed) {
+    assertThat(new Game(seed).play()).isEmpty();
   }
 
   private static final class Game {

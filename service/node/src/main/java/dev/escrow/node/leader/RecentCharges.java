@@ -14,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Which attempts got a first yes in the last second. Each entry lists its attempts' numbers, so
@@ -49,12 +51,21 @@ public final class RecentCharges {
     }
   }
 
-  private record Applied(List<Run> runs, long firstTicket, BitSet charged, long nanos) {
+  private record Applied(
+      List<Run> runs, long firstTicket, BitSet answered, BitSet charged, long nanos) {
     boolean hasCharged(long number) {
+      return hasCopy(number, charged::get);
+    }
+
+    boolean hasParked(long number) {
+      return hasCopy(number, position -> !answered.get(position));
+    }
+
+    private boolean hasCopy(long number, IntPredicate atPosition) {
       long position = 0;
       for (Run run : runs) {
         long offset = number - run.firstNumber;
-        if (offset >= 0 && offset < run.length && charged.get((int) (position + offset))) {
+        if (offset >= 0 && offset < run.length && atPosition.test((int) (position + offset))) {
           return true;
         }
         position += run.length;
@@ -79,7 +90,7 @@ public final class RecentCharges {
 
   /** Precedes the ledger's answers to an entry. */
   public void applying(List<Run> runs, long firstTicket, long nowNanos) {
-    newestFirst.addFirst(new Applied(runs, firstTicket, new BitSet(), nowNanos));
+    newestFirst.addFirst(new Applied(runs, firstTicket, new BitSet(), new BitSet(), nowNanos));
     while (nowNanos - newestFirst.getLast().nanos > KEEP_NANOS) {
       forgottenNanos = newestFirst.removeLast().nanos;
     }
@@ -103,15 +114,18 @@ public final class RecentCharges {
 
   public void answered(long ticket, Answer answer) {
     Long call = openCalls.isEmpty() ? null : openCalls.remove(ticket);
-    if (answer instanceof Answer.Yes yes && !yes.replayed()) {
-      if (call != null) {
-        chargedCalls.putLast(call, newestFirst.getFirst().nanos);
-      }
-      for (Applied entry : newestFirst) {
-        if (ticket >= entry.firstTicket) {
-          entry.charged.set((int) (ticket - entry.firstTicket));
-          return;
+    boolean charged = answer instanceof Answer.Yes yes && !yes.replayed();
+    if (charged && call != null) {
+      chargedCalls.putLast(call, newestFirst.getFirst().nanos);
+    }
+    for (Applied entry : newestFirst) {
+      if (ticket >= entry.firstTicket) {
+        int position = (int) (ticket - entry.firstTicket);
+        entry.answered.set(position);
+        if (charged) {
+          entry.charged.set(position);
         }
+        return;
       }
     }
   }
@@ -137,14 +151,17 @@ public final class RecentCharges {
     long sentNanos = attempt.firstSentNanos.getAsLong();
     if (!yes.replayed()
         || chargedCalls.containsKey(Attempt.callOf(attempt.number))
-        || newestFirst.stream()
-            .takeWhile(entry -> entry.nanos - sentNanos >= 0)
-            .anyMatch(entry -> entry.hasCharged(attempt.number))) {
+        || entriesSince(sentNanos).anyMatch(entry -> entry.hasCharged(attempt.number))) {
       return yes.withReplayed(false);
     }
     long unknownNanos = isRepeatable(attempt.number) ? callsForgottenNanos : forgottenNanos;
-    return unknownNanos - sentNanos >= 0 || openCalls.containsValue(Attempt.callOf(attempt.number))
-        ? Answer.No.UNDECIDED
-        : answer;
+    boolean copyIsParked =
+        openCalls.containsValue(Attempt.callOf(attempt.number))
+            || entriesSince(sentNanos).anyMatch(entry -> entry.hasParked(attempt.number));
+    return unknownNanos - sentNanos >= 0 || copyIsParked ? Answer.No.UNDECIDED : answer;
+  }
+
+  private Stream<Applied> entriesSince(long nanos) {
+    return newestFirst.stream().takeWhile(entry -> entry.nanos - nanos >= 0);
   }
 }
