@@ -82,13 +82,14 @@ public final class OwnMachine {
 
   /** No speed is given in a small site, nor for a machine that has processors to spare. */
   MachineReport report() {
+    boolean ledLately = loop.nanos() - ledNanos < LED_LATELY_NANOS;
     if (replica.members().size() < Roles.LARGE_SITE_NODES || loop.hasSpareProcessors()) {
-      return new MachineReport(0, /* ledLately= */ false, condition);
+      return new MachineReport(0, ledLately, condition);
     }
     int nanos = loop.referenceNanos();
     return new MachineReport(
         nanos > 0 && stateMachine.hasOtherDuty() ? OTHER_DUTY_FACTOR * nanos : nanos,
-        loop.nanos() - ledNanos < LED_LATELY_NANOS,
+        ledLately,
         condition);
   }
 }

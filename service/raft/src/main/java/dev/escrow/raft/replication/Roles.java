@@ -206,9 +206,14 @@ final class Roles {
     return rank(node) < UNMEASURED && followers.condition(node) == Condition.FIT;
   }
 
-  /** Whether this leader lacks its processor, and its successor would at worst be cold. */
+  /**
+   * Whether this leader lacks its processor, and its successor would at worst be cold. If another
+   * node has led lately, the lead itself may be the cause, since a host takes most from its busiest
+   * machines.
+   */
   boolean isStarvedAlone() {
-    if (own.report().condition() != Condition.STARVED) {
+    if (own.report().condition() != Condition.STARVED
+        || !followers.members(node -> followers.get(node).machine.ledLately()).isEmpty()) {
       return false;
     }
     int follower = followers.successor(replica.membership().goal());

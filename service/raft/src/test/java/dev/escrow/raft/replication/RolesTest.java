@@ -113,7 +113,7 @@ class RolesTest {
   @ParameterizedTest
   @CsvSource({"3, DISK", "3, PROCESSOR", "20, DISK", "20, PROCESSOR"})
   void aSlowLeaderHandsOverWithinTwoSeconds(int size, Slowness slowness) {
-    Site site = unevenSite(1, size);
+    Site site = Site.running(1, size);
     site.runMillis(6_000);
     int slow = site.leader();
 
@@ -149,6 +149,20 @@ class RolesTest {
     suffer(site, List.copyOf(site.wanted()), slowness, 40_000);
 
     assertThat(site.log(site.leader()).term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20})
+  void ifEachLeaderIsStarvedInTurnTheLeadMovesOnlyOnce(int size) {
+    Site site = Site.running(1, size);
+    long term = site.log(site.leader()).term();
+
+    for (int round = 0; round < 400; round++) {
+      int leader = site.leader();
+      suffer(site, leader < 0 ? List.of() : List.of(leader), Slowness.PROCESSOR, 100);
+    }
+
+    assertThat(site.log(site.leader()).term()).isEqualTo(term + 1);
   }
 
   @Test
