@@ -121,7 +121,7 @@ A second run, at `ada12b32` and on other machines, had no wrong or unsettled ans
 By `ada12b32` a leader that is kept from its processor hands over. In the rising mix on 60 nodes, that build was ready after 14 s and again carried 65,000 a second. Past that, the rule moved the lead five times in 18 s.
 Offered 95,000 a second, the site served 37,000, where the earlier build had served 87,000 on other machines. It left 24,807 requests unsettled.
 
-This looks like the mistake above: a full machine loses time to its host, so the condition follows the role. It is not fixed, and the simulator cannot show it. The likely cure is that no leader hands over for this reason while another node has led lately.
+This looks like the mistake above: a full machine loses time to its host, so the condition follows the role. [No leader now hands over for this reason](slow-machines.md) while another node has led lately. That has not run on real machines.
 
 ## Twelve sites
 
