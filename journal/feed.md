@@ -43,3 +43,24 @@ An empty feed was the other choice, but then no statement would add up until an 
 
 An idle log can go 20 minutes without an entry, and a follower may be behind. So a read that reaches the feed's end first sends a barrier through the log.
 That gives it every acknowledged event and a fresh `through`, for one small entry. A full page needs no barrier.
+
+## What it costs
+
+One site of three nodes and its load driver shared four cores of a busy machine. They ran the peak's mix of IDs at 107,000 a second for 40 s, on 100,000 accounts.
+
+| Build | Processor time for each call, on all three nodes | Bytes written for each call, on all three | p99.9 |
+|---|---|---|---|
+| `85f8e3e1`, without the feed | 17.6 µs | 750 | 64 ms |
+| `dd11fd2c`, with it | 21.4 µs | 1,230 | 68 ms |
+
+**That is 21% more, against a target of 5%.** It is a single pair of runs. Five more were spoilt by other load on the machine, and in those the old build also took 21.4 µs, so the figure is uncertain.
+
+The bytes are not noise. By its format, a label adds about 27 bytes to the log and an event takes about 30, yet each node wrote 160 more. Two causes are likely, and neither has been measured by itself:
+
+- Checkpoints are spaced by the log's bytes, so they now come about 1.6 times as often, and each cuts a file of IDs short. `CheckpointSchedule`'s two intervals could grow by as much.
+- Each checkpoint writes the spool's tail of up to 4 MiB, which the spool later writes again.
+
+## Checks
+
+`escrow bench workloads/peak-holds.json --nodes 1 --scale 0.01 --check-feeds` found that 582,042 events add up to all 20,001 balances. Its 12 nodes were starved on four cores, so it had 437,000 late and 10,519 unsettled requests, and no wrong answer.
+It has not been run at full scale. The simulator compares the feeds with complete balances in every seed without a fence, and the four bugs in `FeedBugs` are caught.

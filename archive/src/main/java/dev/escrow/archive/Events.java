@@ -18,7 +18,13 @@ import java.util.Set;
 record Events(Database database) {
   private static final long MINUTE_MILLIS = 60_000;
 
-  /** Adding to the totals rewrites most of that table, so it waits for this many events. */
+  /**
+   * Under load, adding to the totals rewrites most of that table, so it waits for this many
+   * batches.
+   */
+  private static final long BATCHES_PER_TOTAL = 10;
+
+  /** Each statement scans the events that the totals lack. */
   private static final int MOST_UNTOTALLED = 1_000_000;
 
   private record Chain(long minute, String account) {
@@ -67,7 +73,8 @@ record Events(Database database) {
         SET change = change + excluded.change, last_position = excluded.last_position
         """,
         heads);
-    if (position - database.number("SELECT totalled_position FROM progress") >= MOST_UNTOTALLED) {
+    long untotalled = position - database.number("SELECT totalled_position FROM progress");
+    if (untotalled > Math.min(MOST_UNTOTALLED, BATCHES_PER_TOTAL * events.size())) {
       addToTotals();
     }
   }

@@ -45,7 +45,9 @@ record History(Database database, String account, long lastPosition) {
    */
   long balanceAt(long millis) {
     long minute = Events.minuteOf(millis);
-    return database.number("SELECT remaining FROM balances WHERE account = ?", account)
+    // SQLite would work out the view `balances` for every account before it chose one.
+    return new Events(database).totalOf(account)
+        + database.number("SELECT sum(remaining) FROM untotalled WHERE account = ?", account)
         - database.number(
             MINUTES
                 + "SELECT sum(change) FROM used CROSS JOIN minutes USING (minute) WHERE account = ?3",
