@@ -227,3 +227,19 @@ def paused_node_undoes_a_freeze(c: Cluster) -> None:
     time.sleep(3)
     reply = c.redeem("acme", "job", 900, node=other)
     expect(reply["code"] == "frozen", "no earlier call undoes a complete freeze", reply)
+
+
+@spot("iad,fra", nodes=3)
+def paused_node_undoes_a_far_freeze(c: Cluster) -> None:
+    """The same, but the later orders are given at another site, and the paused node's leader dies before it wakes."""
+    c.open("acme")
+    sleeper, other = c.followers("iad")
+    leader = c.leader("iad")
+    c.do("pause", "iad", sleeper)
+    assert c.call("DELETE", "/v1/accounts/acme/freeze", node=sleeper, timeout_s=2)["code"] == "timeout"
+    assert all(until(lambda: freeze(c, "acme", "fra", method).get("complete")) for method in ("DELETE", "PUT"))
+    c.do("kill", "iad", leader)
+    c.do("resume", "iad", sleeper)
+    time.sleep(5)
+    codes = [c.redeem("acme", "job", 1, site, other)["code"] for site in c.names]
+    expect(codes == ["frozen"] * 2, "no earlier call undoes a complete freeze", codes)

@@ -264,6 +264,21 @@ class RefundsTest {
 
   @Test
   @ExpectedToFail(
+      value = "Each member pays its share before it is known that the shares fall short",
+      withExceptions = AssertionError.class)
+  void aRefundThatIsRefusedForAFencedPayerGivesNothingBack() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.elapse(1_000);
+    sites.settle(WEST, new Redeem(ACME, JOB, 30));
+    fenceEast();
+
+    Invariants.check(refund(WEST, JOB, 30) == No.NOT_REFUNDABLE, "the refund is refused");
+
+    assertThat(balance().refunded()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "A recount takes a duplicate off without knowing of its refund",
       withExceptions = AssertionError.class)
   void aRefundedDuplicateOfAFencedSiteIsWrittenOffLessItsRefund() {
