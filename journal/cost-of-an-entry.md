@@ -3,7 +3,7 @@
 Status: current.
 
 **Decision.** The log keeps its sync thread, followers apply each entry as it commits, the gap between entries is unchanged, and nodes stay on G1. A few allocations of each call are gone.
-**The targets of 18 CPU seconds per million and of no allocation are missed by far.** This entry has the profiles for whoever goes on.
+**The targets of 18 CPU seconds per million and of no allocation are missed by far.** This entry has the profiles for whoever goes on. [A later one](the-tail-at-the-peak.md) profiles all 12 sites.
 
 ## Where the CPU goes
 
