@@ -1,9 +1,40 @@
 # Past benchmarks
 
-Status: a record. These are all the published runs up to the first of the rebuilt ledger, with their commits and the worse runs. [BENCHMARKS.md](../BENCHMARKS.md) has the current figures.
+Status: a record. These are all the published runs up to `ee897709`, with their commits and the worse runs. [BENCHMARKS.md](../BENCHMARKS.md) has the current figures.
 
 Every run has syncs on and checks every answer. A figure is one run unless several are shown. "Busy" means a
 32-core machine that other work kept at a load of 25 to 100, so times taken there are rough.
+
+## The peak at `ee897709`
+
+This is `./escrow bench workloads/peak.json --nodes 3 --tls` on a quiet 32-core virtual machine. The previous release is `d183e898`. **The bytes written are [overcounted](the-tail-at-the-peak.md#the-bytes-were-miscounted).**
+
+The two builds took turns, three times each, with new data for every run. Nothing was overspent, lost, charged twice, wrongly refused or left unsettled, but **all six runs fail on late answers.**
+The load lasts 150 s. The waits leave out its first 30 s, which run at about half the rate; the counts of late answers include them.
+
+| | Target | `ee897709` | The previous release | Verdict |
+|---|--:|--:|--:|---|
+| p50 | 4 | 12.0; 11.9; 11.3 | 21.2; 18.0; 17.7 | **Missed** |
+| p99 | 10 | 70; 56; 54 | 1,250; 3,250; 228 | **Missed** |
+| p99.9 | 20 | 139; 109; 127 | 2,679; 11,584; 399 | **Missed** |
+| p99 of the calls that waited for no other site | | 68; 55; 52 | Not reported | |
+| Their p99.9 | | 113; 84; 93 | Not reported | |
+| p50 of the 0.1% that waited for another site | | 262; 262; 255 | Not reported | |
+| Their p99.9 | | 488; 446; 450 | Not reported | |
+| Late, of 53 million | 0 | 417; 47; 34 | 500,257; 2,273,499; 63,506 | **Missed** |
+| Of those, counted in the first 15 s | 0 | 345; 42; 34 | 27,966; 17,603; 48,782 | **Missed** |
+| Of those, counted by the load's end | 0 | 369; 44; 34 | 500,257; 2,273,499; 63,506 | **Missed** |
+| CPU | 18 | 52.6; 53.0; 52.5 | 43.9; 43.5; 42.2 | **Missed** |
+| Bytes between sites, for each call | 25 | 24.7; 24.7; 24.8 | 24.9; 25.05; 25.03 | Met |
+| Bytes written to disk, for each call | | 2,010; 2,020; 2,050 | 2,310; 2,380; 2,340 | |
+| Data left, GB | | 31 | 24 | |
+| Opening the accounts, s | | 69; 63; 59 | 62; 58; 61 | |
+| The host's delay, CPU seconds | | 17.6; 2.6; 1.7 | 128.6; 3.9; 7.3 | |
+
+`ee897709` carried the load in every run. It takes 21% more CPU than the previous release, by medians, and leaves more data.
+In the previous release's first two runs the driver fell behind, and sent 1.1 and 3.7 million calls well after they were due. That release also did much better in [an earlier comparison](#the-first-peak-on-the-rebuilt-ledger), with a p99 of 116 to 294, and we have not traced the difference.
+
+The host's delay is the time that the virtual machine's cores waited for real ones. The previous release reports neither its writes nor its opening time, so for both builds these come from Linux's counts for all processes and from the times of the progress lines. No peer serves this workload, since none answers at a site that is cut off.
 
 ## The first peak on the rebuilt ledger
 
@@ -24,7 +55,7 @@ The release is `d183e898` and the new ledger `18bfd6fb`. They took turns, as 12 
 | Release | 12.8 | 116 | 236 | 48.5 | 25.4 | 10,024 | 9,653 | 24 |
 | New ledger | 14.3 | 83 | 155 | 53.5 | 42.5 | 305,113 | 303,965 | 29 |
 
-The new ledger missed every target: 4, 10 and 20 ms, no late answer, 18 CPU seconds and 25 bytes. [Runs of `ee897709`](../BENCHMARKS.md#the-peak) have replaced these.
+The new ledger missed every target: 4, 10 and 20 ms, no late answer, 18 CPU seconds and 25 bytes. [Runs of `ee897709`](#the-peak-at-ee897709) have replaced these.
 The other sections' timings are of the earlier ledger.
 
 ## What the fixes for correctness cost
