@@ -65,9 +65,27 @@ All used `testing/blackbox/run --lab`, with four cores of a busy machine for all
 | 407 | 2 × 9, `--reuse` | 34, with every index emptied or rolled back | 23,663 | No wrong answer. One node took over 30 s to be ready |
 
 **Runs 404 and 406 were set up badly.** The tester ran builds and tests on the same four cores, and in 404 a node needed 20 to 30 s just to start. That is the likely cause of their unready nodes and unfinished audit, but it is not proven.
-So this check says nothing of loads above 3,000 redemptions a second. In a site of three, a second quick kill leaves only one node that may vote, so `kill_each_leader` then waits for a restart.
+So these runs say nothing of loads above 3,000 redemptions a second. In a site of three, a second quick kill leaves only one node that may vote, so `kill_each_leader` then waits for a restart.
 
 `escrow import` was given 26 variants of an export, as other tools might write it. It misread none, and named the line of each of the 12 that it refused.
+
+## A heavier run, on free cores
+
+Run 412 was made at `a9c19a3e` on 16 cores of its own: `--lab --seed 412 --sites iad,fra --billing 6 --holds 4 --ballast 20000 --rate 30 --duration 120 --faults kill_each_leader,rolling_restart,kill_leader,empty_disks,old_disks,isolate,pause_leader`.
+Its 80,650 calls and 21 faults gave no wrong answer and 127 late ones. No node stayed unready, and none of the ballast's 3.3 million requests was overspent, lost, charged twice or unsettled. That fits starvation as the cause of runs 404 and 406, but it had another seed and other faults, so it does not prove it.
+
+The ballast counted 60,332 wrong refusals. They are exactly its `cut_off` answers, since it is not told of cuts, and they were not judged one by one. It also counted 1.2 million late attempts, which include the seconds in which a site had no majority.
+
+At the same commit, 300 fresh seeds of each family from 830,000, and 300 more with billing from 840,000, gave no wrong answer.
+
+| Family | Seeds | Failed, for a late answer with no fault near | Others with a late answer that is no proven limit |
+|---|--:|--:|--:|
+| Plain | 300 | 1 (830204) | 41 |
+| Operations | 300 | 0 | 179 |
+| Holds | 300 | 1 (830182) | 47 |
+| Billing | 600 | 17, such as 830010 and 840289 | 107 |
+
+None of the 19 failures is traced.
 
 ## What the check got wrong
 
