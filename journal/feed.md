@@ -46,16 +46,27 @@ That gives it every acknowledged event and a fresh `through`, for one small entr
 
 ## What it costs
 
-One site of three nodes and its load driver shared four cores of a busy machine. They ran the peak's mix of IDs at 107,000 a second for 40 s, on 100,000 accounts.
+One site of three nodes and its load driver had 16 cores of a quiet 32-core machine. They ran `fra`'s share of `peak.json` over TLS: 300,000 accounts, 8 s of warm-up, and 60,000 calls a second for 42 s.
+`85f8e3e1`, without the feed, and `dd11fd2c`, with it, ran in turns. Nobody read the feed. Processor time and bytes are for all three nodes, and the bytes are the device's own count.
 
-| Build | Processor time for each call, on all three nodes | Bytes written for each call, on all three | p99.9 |
+| | Three runs without the feed | Three runs with it | Change in the median |
 |---|---|---|---|
-| `85f8e3e1`, without the feed | 17.6 µs | 750 | 64 ms |
-| `dd11fd2c`, with it | 21.4 µs | 1,230 | 68 ms |
+| CPU seconds for a million calls | 40.65, 40.57, 39.34 | 41.27, 39.84, 40.57 | None |
+| p50, ms | 3.3, 3.4, 3.1 | 3.5, 3.1, 3.3 | None |
+| p99, ms | 6.8, 6.7, 6.1 | 7.9, 6.9, 7.1 | +6% |
+| p99.9, ms | 11.1, 10.0, 10.0 | 12.1, 11.3, 11.8 | **+18%** |
+| Bytes written for each call | 711, 770, 775 | 990, 1,015, 1,033 | **+32%** |
+| Late answers | 0, 0, 0 | **3,940**, 0, 0 | |
 
-**That is 21% more, against a target of 5%.** It is a single pair of runs. Five more were spoilt by other load on the machine, and in those the old build also took 21.4 µs, so the figure is uncertain.
+**At this load, processor time meets the target of 5%. The tail of the waits and the bytes written miss it.** The pairs differ in processor time by +1.5%, -1.8% and +3.1%.
+Each run checked 2,725,950 answers and found none wrong. One run failed for its late answers. Its longest wait after the warm-up was 20 ms, so we infer that they fell in the warm-up, but their cause is unknown.
 
-The bytes are not noise. By its format, a label adds about 27 bytes to the log and an event takes about 30, yet each node wrote 160 more. Two causes are likely, and neither has been measured by itself:
+An earlier single pair, at 107,000 a second on four cores of a busy machine, gave 17.6 and 21.4 CPU seconds, or 21% more. The old build also took 21.4 in other runs there, so that may have been noise.
+But a call costs half as much on those full cores, so the feed's share may be larger there. That load has not been repeated on a quiet machine.
+
+The processes' own counts of bytes, which those commits report, were five to seven times the device's: 4,795 to 5,111 without the feed, and 4,930 to 5,453 with it.
+
+By its format, a label adds about 27 bytes to the log and an event takes about 30, yet each node wrote 82 more. Two causes are likely, and neither has been measured by itself:
 
 - Checkpoints are spaced by the log's bytes, so they now come about 1.6 times as often, and each cuts a file of IDs short. `CheckpointSchedule`'s two intervals could grow by as much.
 - Each checkpoint writes the spool's tail of up to 4 MiB, which the spool later writes again.
