@@ -1,12 +1,12 @@
 # The archive is one SQLite file
 
-Status: current. Its rate has not been shown to reach the target, and the rival stores have not been timed.
+Status: current. The store alone just reaches the target rate. A whole archiver has not been timed.
 
 An archive must keep up with a site's share of the peak, 107,000 events a second. It must also give one account's statement quickly, and let a billing team query it with stock tools while it runs.
 
 ## The store
 
-The choice rests on these arguments. [`Stores.java`](archive-stores/Stores.java) is written to time all three on the peak's mix of accounts and IDs, but only its `chained` mode has been run.
+The choice was made on these arguments, before the rivals were timed.
 
 | Store | For | Against |
 |---|---|---|
@@ -16,12 +16,30 @@ The choice rests on these arguments. [`Stores.java`](archive-stores/Stores.java)
 
 Each row points to its account's previous event of the same minute. Only the heads of those chains are indexed, by minute and then account, so the part that changes stays small however long the archive grows.
 
+## The three stores, timed
+
+[`Stores.java`](archive-stores/Stores.java) filled each store with the peak's mix of accounts and IDs, in batches of 400,000. The times include starting up and making the events.
+The four rows ran side by side, on one core each and one shared disk. The bytes written are each process's count of what it passed to write calls.
+
+| Store | Events | Events a second, in each run | CPU µs for each | Bytes kept for each | Bytes written for each |
+|---|---|---|---|---|---|
+| DuckDB and Parquet | 4 million | 102,000, 106,000, 118,000 | 8.1 to 9.2 | 37 | 263 |
+| SQLite with an index | 4 million | 149,000, 154,000, 166,000 | 5.5 to 6.2 | 154 | 523 |
+| SQLite with an index | 12 million | 141,000 | 6.3 | 155 | 838 |
+| **SQLite with chains** | 4 million | 113,000, 115,000, 125,000 | 7.8 to 8.6 | 126 | 308 |
+
+- **The plain index is a third faster than the chains at this size.** But its writes for each event had grown by 60% at 12 million events, which is under two minutes of the peak. The chains were not run that far, and no run found the size at which they win.
+- Parquet is 3.4 times smaller. The guess that it fills faster was wrong on one core. Scans and statements were not timed.
+
+The program's `indexed` mode fails as committed, because its `INSERT` lacks the column `expires_ms`. These runs added that column, with the value 0.
+
 ## The rate
 
 On one core of a busy machine, with pages of 10,000 events and no network, two runs stored **88,000 and 84,000 events a second, which misses the target.** Each event took 11.5 and 13.3 µs, and 360 and 332 bytes were written for it.
 In the second run's profile, finding and updating the heads was about 45% of the samples, inserting the rows about 35%, and the commit 5%.
 
-So pages now gather while the writer works, up to 400,000 events, and each batch is sorted by account. That should about halve the heads, and it lets the next pages be fetched meanwhile. **The rate since that change has not been measured.**
+So pages now gather while the writer works, up to 400,000 events, and each batch is sorted by account. That should about halve the heads, and it lets the next pages be fetched meanwhile. 
+The store now takes **113,000 to 125,000 events a second, against a target of 107,000.** The machine was quieter for those runs, so not all of the gain is the change's. They leave out fetching and decoding the pages.
 
 ## A statement's opening balance
 
