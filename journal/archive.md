@@ -31,8 +31,6 @@ The four rows ran side by side, on one core each and one shared disk. The bytes 
 - **The plain index is a third faster than the chains at this size.** But its writes for each event had grown by 60% at 12 million events, which is under two minutes of the peak. The chains were not run that far, and no run found the size at which they win.
 - Parquet is 3.4 times smaller. The guess that it fills faster was wrong on one core. Scans and statements were not timed.
 
-The program's `indexed` mode fails as committed, because its `INSERT` lacks the column `expires_ms`. These runs added that column, with the value 0.
-
 ## The rate
 
 On one core of a busy machine, with pages of 10,000 events and no network, two runs stored **88,000 and 84,000 events a second, which misses the target.** Each event took 11.5 and 13.3 µs, and 360 and 332 bytes were written for it.

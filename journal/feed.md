@@ -58,7 +58,7 @@ One site of three nodes and its load driver had 16 cores of a quiet 32-core mach
 | Bytes written for each call | 711, 770, 775 | 990, 1,015, 1,033 | **+32%** |
 | Late answers | 0, 0, 0 | **3,940**, 0, 0 | |
 
-**At this load, processor time meets the target of 5%. The tail of the waits and the bytes written miss it.** The pairs differ in processor time by +1.5%, -1.8% and +3.1%.
+**At this load, processor time meets the target of 5%. The tail of the waits and the bytes written grow by more.** The pairs differ in processor time by +1.5%, -1.8% and +3.1%.
 Each run checked 2,725,950 answers and found none wrong. One run failed for its late answers. Its longest wait after the warm-up was 20 ms, so we infer that they fell in the warm-up, but their cause is unknown.
 
 An earlier single pair, at 107,000 a second on four cores of a busy machine, gave 17.6 and 21.4 CPU seconds, or 21% more. The old build also took 21.4 in other runs there, so that may have been noise.

@@ -52,8 +52,8 @@ public final class Stores {
       for (int page = 1; page <= pages; page++) {
         if (indexed) {
           database.updateAll(
-              "INSERT INTO events (site, seq, time_ms, type, account, id, ref, units, change, refunded, previous)"
-                  + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0)",
+              "INSERT INTO events (site, seq, time_ms, type, account, id, ref, units, change, refunded, expires_ms, previous)"
+                  + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, 0, 0)",
               page().stream()
                   .sorted(java.util.Comparator.comparing(Event::account))
                   .map(Stores::rowOf)
