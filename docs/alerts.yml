@@ -25,8 +25,8 @@ groups:
         annotations:
           summary: "Nodes of {{ $labels.site }} cannot vote until they hear from {{ $labels.peer_node }}"
           action: >-
-            Start that node, or mend its network. If it is gone for good or never joined, run
-            `escrow declare-lost {{ $labels.peer_node }}`.
+            Start that node, or mend its network. If it runs, see whether an alarm blames its release.
+            If it is gone for good or never joined, run `escrow declare-lost {{ $labels.peer_node }}`.
 
       - alert: EscrowSiteNearlyDown
         expr: >-

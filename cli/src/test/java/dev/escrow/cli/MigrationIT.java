@@ -191,6 +191,25 @@ class MigrationIT {
     }
   }
 
+  @Test
+  void aNewNodeAmongOldOnesBlamesTheirReleaseAndDoesNotAdviseDeclaringThemLost() throws Exception {
+    addSite("iad", 3);
+    start("iad-0", nodeCommand(OLD, "iad-0"));
+    start("iad-1", nodeCommand(OLD, "iad-1"));
+    start("iad-2", nodeCommand(NEW, "iad-2"));
+    Callable<String> alarms =
+        () -> yes(() -> http("iad").get("/v1/status")).path("alarms").toString();
+
+    await(
+        "both are named", () -> alarms.call().contains("cannot work with this one: iad-0, iad-1"));
+
+    assertThat(alarms.call())
+        .contains("older than 1.0", "escrow migrate")
+        .doesNotContain("declare-lost");
+    assertThat(dir.resolve("iad-2.log")).content().contains("older than 1.0");
+    assertThat(dir.resolve("iad-0.log")).content().contains("a release with other rules");
+  }
+
   private List<String> twoAccountsOfEachSteward() {
     Cluster cluster = file().cluster();
     var translator = new Translator(cluster);

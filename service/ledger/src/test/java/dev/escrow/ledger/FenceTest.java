@@ -913,7 +913,7 @@ class FenceTest {
 
   @Test
   void anEntryOrCheckpointUnderOtherRulesIsRefused() {
-    byte[] written = new Encoder().tag(ProtocolVersion.VERSION + 1).count(0).take();
+    byte[] written = new Encoder().tag(ProtocolVersion.NEWEST + 1).count(0).take();
 
     assertThatThrownBy(() -> Entry.decode(new Decoder(written)))
         .isInstanceOf(ProtocolVersion.UnknownException.class)

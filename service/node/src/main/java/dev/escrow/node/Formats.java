@@ -26,8 +26,8 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
- * What two nodes must have in common before they exchange a message. Otherwise one could read a
- * call or an answer as one of another kind.
+ * What two builds that claim the same versions of the protocol must have in common before they
+ * exchange a message. Otherwise one could read a call or an answer as one of another kind.
  *
  * <p>Versions are raised by hand, which can be forgotten. So the shapes of the messages count too:
  * their kinds, the types of their fields, the order of their constants, and the tags of calls and
@@ -44,7 +44,7 @@ public final class Formats {
       fingerprint(
           List.of(
               VERSION,
-              ProtocolVersion.VERSION,
+              ProtocolVersion.NEWEST,
               RaftLog.MESSAGE_FORMAT,
               Store.FORMAT, // Checkpoints carry the store's files from node to node.
               kindsByTag(in -> Request.decodeFor(new Key(0, 0), in)),

@@ -7,6 +7,7 @@ import dev.escrow.server.config.ClusterFile;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param newestEntry when the newest entry of this node's log was made, or null if it has none
  * @param started when this process started. An age is counted up to then, so that an alarm's text
  *     stays the same and is logged once
+ * @param runsAnotherRelease whether the node of that number is refused for its release
  */
 record ObstacleAlarms(
-    ClusterFile file, ClusterFile.Site site, @Nullable Instant newestEntry, Instant started) {
+    ClusterFile file,
+    ClusterFile.Site site,
+    @Nullable Instant newestEntry,
+    Instant started,
+    Predicate<Integer> runsAnotherRelease) {
   String explain(Obstacle obstacle) {
     return switch (obstacle) {
       case Obstacle.Rival() ->
@@ -27,6 +33,11 @@ record ObstacleAlarms(
       case Obstacle.Objection(String reason) -> "this node cannot vote: " + reason;
       case Obstacle.Silence(List<Integer> nodes) when nodes.isEmpty() ->
           "this node cannot vote until its site has a leader; look for a full disk";
+      case Obstacle.Silence(List<Integer> nodes) when nodes.stream().anyMatch(runsAnotherRelease) ->
+          "this node hears no leader, and cannot vote until it hears from "
+              + namesOf(nodes)
+              + "; these are not lost, but run a release that cannot work with this one: "
+              + namesOf(nodes.stream().filter(runsAnotherRelease).toList());
       case Obstacle.Silence(List<Integer> nodes) ->
           "this node hears no leader, and cannot vote until it hears from "
               + namesOf(nodes)

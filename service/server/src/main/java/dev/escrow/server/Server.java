@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.host.Host;
+import dev.escrow.host.NodeId;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.server.config.ClusterFile;
@@ -21,6 +22,7 @@ import dev.escrow.server.machine.NativeLibraries;
 import dev.escrow.server.machine.NettyLoop;
 import dev.escrow.server.machine.RuntimeFile;
 import dev.escrow.server.machine.Sockets;
+import dev.escrow.server.peer.IncompatiblePeers;
 import dev.escrow.server.peer.PeerNetwork;
 import dev.escrow.server.peer.SiteSize;
 import dev.escrow.server.security.Guard;
@@ -38,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -224,9 +227,13 @@ public final class Server {
     List<String> alarms = new ArrayList<>(status.alarms());
     ClusterFile.Site site = file.sites().get(settings.self().site());
     Instant newestEntry = node.newestEntry();
+    IncompatiblePeers incompatible = network.incompatiblePeers();
+    alarms.addAll(incompatible.alarms());
+    Predicate<Integer> runsAnotherRelease =
+        number -> incompatible.contains(new NodeId(settings.self().site(), number));
     status
         .obstacle()
-        .map(new ObstacleAlarms(file, site, newestEntry, started)::explain)
+        .map(new ObstacleAlarms(file, site, newestEntry, started, runsAnotherRelease)::explain)
         .ifPresent(alarms::add);
     alarms.addAll(libraryAlarms);
     fileCheck.alarm(status.ready()).ifPresent(alarms::add);

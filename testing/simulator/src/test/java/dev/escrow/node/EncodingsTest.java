@@ -43,11 +43,11 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.VERSION, 13d4127d",
-    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.VERSION, 5a6fd341",
-    "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.VERSION, 4e8b430f",
-    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.VERSION, e44eddad",
-    "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.VERSION, c9289ad5",
+    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.NEWEST, 13d4127d",
+    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.NEWEST, 5a6fd341",
+    "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.NEWEST, 4e8b430f",
+    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.NEWEST, e44eddad",
+    "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.NEWEST, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, 8ce43200",
     "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",
     "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, bca1e29d",
@@ -100,8 +100,7 @@ class EncodingsTest {
       bytes[at] = (byte) random.nextInt(bounds[random.nextInt(bounds.length)]);
     }
     switch (owner) {
-      case "ledger.context.Entry", "node.wire.Packet$Envelope" ->
-          bytes[0] = ProtocolVersion.VERSION;
+      case "ledger.context.Entry", "node.wire.Packet$Envelope" -> bytes[0] = ProtocolVersion.NEWEST;
       case "raft.wire.Wire" -> {
         bytes[0] = (byte) RaftLog.MESSAGE_FORMAT;
         bytes[1] = (byte) random.nextInt(32);

@@ -21,7 +21,7 @@ class OtherRulesTest {
                 (from, _, channel, packet) -> {
                   if (from.site() == 1
                       && (channel == Channel.SITES || channel == Channel.EXPRESS)) {
-                    packet[0] = ProtocolVersion.VERSION + 1;
+                    packet[0] = ProtocolVersion.NEWEST + 1;
                   }
                   return false;
                 });

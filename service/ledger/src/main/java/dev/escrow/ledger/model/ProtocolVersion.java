@@ -5,28 +5,42 @@ import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 
 /**
- * The version of the ledger's and the placement's decisions. Each replica works them out for
- * itself, so one that followed other rules would drift from its site unnoticed. Every entry,
- * checkpoint and packet between sites therefore begins with the rules that it was written under.
+ * The one version of all that nodes must agree on: the ledger's rules, the messages between nodes
+ * and the files on their disks. A release knows a range of versions, and keeps to the one that its
+ * cluster is at. docs/releasing.md says how to add one.
  */
 public final class ProtocolVersion {
-  /** Raise it with any change to what this module decides, sends or saves. */
-  public static final int VERSION = 11;
+  /** The version of release 1.0. */
+  public static final int FIRST = 11;
+
+  /** The oldest version that this release can run. A new site begins at it. */
+  public static final int OLDEST = 11;
+
+  /** Raise it with the first change since the last release to what nodes decide, send or save. */
+  public static final int NEWEST = 11;
 
   private ProtocolVersion() {}
 
+  public static boolean isKnown(int version) {
+    return OLDEST <= version && version <= NEWEST;
+  }
+
+  /** A range of versions, for a message to an operator. */
+  public static String inWords(int oldest, int newest) {
+    return oldest == newest ? "version " + oldest : "versions " + oldest + " to " + newest;
+  }
+
   public static Encoder stamp(Encoder out) {
-    return out.tag(VERSION);
+    return out.tag(OLDEST);
   }
 
   /** Reads the stamp, and refuses what this release could misread. */
   public static void check(Decoder in, String what) {
     int version = in.tag();
-    if (version != VERSION) {
+    if (!isKnown(version)) {
       throw new UnknownException(
-          "%s follows version %d of the ledger's rules, and this release knows only version %d;"
-                  .formatted(what, version, VERSION)
-              + " run a release that knows both");
+          "%s follows version %d of the protocol, and this release knows only %s; run a release that knows both"
+              .formatted(what, version, inWords(OLDEST, NEWEST)));
     }
   }
 

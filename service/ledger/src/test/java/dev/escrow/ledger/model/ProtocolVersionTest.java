@@ -31,9 +31,9 @@ class ProtocolVersionTest {
       play(new SplittableRandom(seed));
     }
 
-    assertThat("rules %d: %x".formatted(ProtocolVersion.VERSION, checksum.getValue()))
+    assertThat("rules %d: %x".formatted(ProtocolVersion.NEWEST, checksum.getValue()))
         .as(
-            "Unless only the tests have changed, raise ProtocolVersion.VERSION before you pin the new value")
+            "Unless only the tests have changed, raise ProtocolVersion.NEWEST before you pin the new value")
         .isEqualTo(PINNED);
   }
 

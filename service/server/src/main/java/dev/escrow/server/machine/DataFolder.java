@@ -35,7 +35,7 @@ public final class DataFolder implements AutoCloseable {
   private static final String STATE = "state";
 
   public static final String FORMAT =
-      "rules %d, log %d, store %d".formatted(ProtocolVersion.VERSION, RaftLog.FORMAT, Store.FORMAT);
+      "rules %d, log %d, store %d".formatted(ProtocolVersion.NEWEST, RaftLog.FORMAT, Store.FORMAT);
 
   private final Path folder;
   private final FileChannel lock;

@@ -39,7 +39,7 @@ final class Complaints {
     if (System.nanoTime() - quietUntilNanos >= 0) {
       quietUntilNanos = System.nanoTime() + MINUTES.toNanos(1);
       LOG.warn(
-          "Closed a connection {}: {}. Compare the two ends' cluster files and certificates.",
+          "Closed a connection {}: {}. Compare the two ends' releases, cluster files and certificates.",
           connection,
           reason);
     }

@@ -167,7 +167,8 @@ final class Dialer {
             ++serial,
             roundTripMillis,
             sizes.reportFor(to, file),
-            seals.nextNumber());
+            seals.nextNumber(),
+            Dialect.ofThisRelease(seals.version()));
     ByteBuf bytes = socket.alloc().ioBuffer();
     Frames.write(bytes, Frames.HELLO, hello.encode());
     socket.write(bytes);

@@ -1,15 +1,14 @@
 package dev.escrow.server.peer;
 
 import dev.escrow.host.NodeId;
-import dev.escrow.node.Formats;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /**
  * The first frame of a connection. Messages follow it at once. The other node answers with its own,
- * for the sake of the datagram number. It ends with the sender's {@link Formats}, which must be
- * ours.
+ * for the sake of the datagram number. Every release must write it in the same way, so that any two
+ * can tell whether they work together.
  *
  * @param cluster the sender's {@code ClusterFile.identityUpTo}
  * @param bulk whether this is the sender's second connection, for catching up
@@ -28,10 +27,11 @@ record Hello(
     long serial,
     int roundTripMillis,
     SiteSizes.Report sizes,
-    long datagramNumber) {
+    long datagramNumber,
+    Dialect dialect) {
   private static final int CLUSTER_BYTES = 16;
   static final int BYTES =
-      CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 3 * Long.BYTES + 2 * Integer.BYTES;
+      CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 3 * Long.BYTES + Short.BYTES + Dialect.BYTES;
 
   byte[] encode() {
     return ByteBuffer.allocate(BYTES)
@@ -43,10 +43,10 @@ record Hello(
         .put((byte) (bulk ? 1 : 0))
         .putLong(run)
         .putLong(serial)
-        .putInt(roundTripMillis)
+        .putShort((short) Math.min(roundTripMillis, Dialer.CONNECT_MILLIS))
         .put(sizes.encode())
         .putLong(datagramNumber)
-        .putInt(Formats.FINGERPRINT)
+        .put(dialect.encode())
         .array();
   }
 
@@ -54,9 +54,6 @@ record Hello(
     byte[] bytes = frame.message();
     if (frame.type() != Frames.HELLO || bytes.length != BYTES) {
       throw new CorruptedFrameException("it did not say who it is");
-    }
-    if (ByteBuffer.wrap(bytes).getInt(BYTES - Integer.BYTES) != Formats.FINGERPRINT) {
-      throw new CorruptedFrameException("it runs a release with other rules or formats");
     }
     var in = ByteBuffer.wrap(bytes).position(CLUSTER_BYTES);
     return new Hello(
@@ -66,9 +63,10 @@ record Hello(
         in.get() != 0,
         in.getLong(),
         in.getLong(),
-        Math.clamp(in.getInt(), 0, Dialer.CONNECT_MILLIS),
+        Math.clamp(in.getShort(), 0, Dialer.CONNECT_MILLIS),
         SiteSizes.Report.read(in),
-        in.getLong());
+        in.getLong(),
+        Dialect.read(in));
   }
 
   boolean precedes(Hello other) {

@@ -26,16 +26,12 @@ final class PairKeys {
 
   private final NodeId self;
 
-  /** Part of every key, so that a node with other formats can neither read nor be read. */
-  private final int formats;
-
   private final Function<NodeId, @Nullable SecretKey> secrets;
   private final Map<NodeId, Keys> derived = new ConcurrentHashMap<>();
 
   /** A peer's secret changes when its certificate is revoked, and is null if it has none. */
-  PairKeys(NodeId self, int formats, Function<NodeId, @Nullable SecretKey> secrets) {
+  PairKeys(NodeId self, Function<NodeId, @Nullable SecretKey> secrets) {
     this.self = self;
-    this.formats = formats;
     this.secrets = secrets;
   }
 
@@ -64,7 +60,7 @@ final class PairKeys {
   private SecretKey derive(SecretKey secret, String use) {
     try {
       Mac mac = Mac.getInstance(DERIVATION);
-      mac.init(new SecretKeySpec((use + " " + formats).getBytes(UTF_8), DERIVATION));
+      mac.init(new SecretKeySpec(use.getBytes(UTF_8), DERIVATION));
       return new SecretKeySpec(mac.doFinal(secret.getEncoded()), "AES");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has " + DERIVATION, e);

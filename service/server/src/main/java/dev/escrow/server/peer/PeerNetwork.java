@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
-import dev.escrow.node.Formats;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
@@ -49,6 +48,7 @@ public final class PeerNetwork implements Network {
   private static final int MAX_RUNS_PER_PEER = 3;
 
   private static final Channel[] CHANNELS = Channel.values();
+  private static final String OTHER_RELEASE = "it runs a release with other rules or formats";
 
   /** Bulk copies have a connection of their own, so that nothing waits behind them. */
   private record Lane(NodeId peer, boolean bulk) {}
@@ -71,6 +71,7 @@ public final class PeerNetwork implements Network {
   private final Seals seals;
   private final SiteSizes sizes;
   private final Datagrams datagrams;
+  private final IncompatiblePeers incompatible;
   private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
   private final Map<Lane, PeerConnection> links = new HashMap<>();
   private final Map<Sender, Inlet> inlets = new LinkedHashMap<>();
@@ -92,9 +93,10 @@ public final class PeerNetwork implements Network {
     this.tls = tls;
     this.loop = loop;
     this.secretWithoutTls = new SecretKeySpec(file.identityUpTo(0).getBytes(UTF_8), "Generic");
-    this.keys = new PairKeys(self, Formats.FINGERPRINT, this::secretSharedWith);
+    this.keys = new PairKeys(self, this::secretSharedWith);
     this.seals = new Seals(self, keys, Instant.now());
     this.sizes = new SiteSizes(self.site());
+    this.incompatible = new IncompatiblePeers(loop::nanos);
     this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
     this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
     this.dialer =
@@ -210,6 +212,11 @@ public final class PeerNetwork implements Network {
     fenced = sites;
   }
 
+  /** On the loop. */
+  public IncompatiblePeers incompatiblePeers() {
+    return incompatible;
+  }
+
   /** Running totals by metric name. On the loop. */
   public Map<String, Long> counters() {
     return Map.of(
@@ -226,6 +233,15 @@ public final class PeerNetwork implements Network {
     if (!isRetired(from) && !isFenced(from) && sizes.hear(from, report)) {
       reportSizes(peer -> peer.site() == from.site());
     }
+  }
+
+  private boolean worksWith(Dialect theirs) {
+    return Dialect.ofThisRelease(seals.version()).worksWith(theirs);
+  }
+
+  private void noteIncompatible(NodeId peer, Dialect theirs) {
+    String explanation = Dialect.ofThisRelease(seals.version()).explainConflictWith(theirs);
+    incompatible.add(peer, file.member(peer).name(), explanation);
   }
 
   private boolean isFenced(NodeId node) {
@@ -364,6 +380,11 @@ public final class PeerNetwork implements Network {
       int type = frame.type();
       if (type == Frames.HELLO && hello == null) {
         hello = Hello.decode(frame);
+        if (!worksWith(hello.dialect())) {
+          noteIncompatible(from, hello.dialect());
+          throw new CorruptedFrameException(OTHER_RELEASE);
+        }
+        incompatible.remove(from);
         hearSizes(from, hello.sizes());
         seals.learn(from, hello.run(), hello.datagramNumber());
         link(lane).identify(socket, hello.run());
@@ -388,6 +409,15 @@ public final class PeerNetwork implements Network {
       String cluster = file.identityUpTo(Math.max(from.site(), self.site()));
       require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
       require(claim.to().equals(self), "it was meant for another node");
+      if (!worksWith(claim.dialect())) {
+        if (!unlisted && proves(socket, from)) {
+          noteIncompatible(from, claim.dialect());
+          // The reply lets the peer name the cause too.
+          dialer.greet(socket, from, claim.bulk(), claim.roundTripMillis());
+          socket.flush();
+        }
+        throw new CorruptedFrameException(OTHER_RELEASE);
+      }
       if (unlisted && isNewerNodeOfThisSite()) {
         hearSizes(from, claim.sizes());
       }
@@ -406,6 +436,7 @@ public final class PeerNetwork implements Network {
       }
       require(proven, "its certificate is revoked, or is not that of " + file.member(from).name());
       noteConnected(socket, from);
+      incompatible.remove(from);
       hearSizes(from, claim.sizes());
       hello = claim;
       addresses.doubt(file.member(from).peer());

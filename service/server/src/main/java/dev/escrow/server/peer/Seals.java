@@ -2,6 +2,7 @@ package dev.escrow.server.peer;
 
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.ProtocolVersion;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -32,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * each process, and only one that is not yet known must be beyond those of the others.
  */
 final class Seals {
-  private static final byte VERSION = 8;
-
-  /** The version, the sender's site and number, and the channel. They are not encrypted. */
+  /**
+   * The protocol's version, the sender's site and number, and the channel. They are not encrypted.
+   */
   private static final int HEAD_BYTES = 4;
 
   /**
@@ -88,6 +89,7 @@ final class Seals {
   private final AtomicLong lastNumber = new AtomicLong();
 
   private final Map<NodeId, Heard> heardByPeer = new HashMap<>();
+  private volatile int version = ProtocolVersion.OLDEST;
 
   Seals(NodeId self, PairKeys keys, Instant now) {
     this.self = self;
@@ -98,6 +100,15 @@ final class Seals {
     if (rehearsal != null) {
       var _ = open(rehearsal);
     }
+  }
+
+  /** The version of the protocol that this node's messages follow. */
+  int version() {
+    return version;
+  }
+
+  void setVersion(int version) {
+    this.version = version;
   }
 
   /** Tells this process from the node's others. */
@@ -132,7 +143,7 @@ final class Seals {
       return null;
     }
     var datagram = ByteBuffer.allocate(BODY_OFFSET + message.length + TAG_BYTES);
-    datagram.put(VERSION).put((byte) self.site()).put((byte) self.number());
+    datagram.put((byte) version).put((byte) self.site()).put((byte) self.number());
     datagram.put((byte) channel.ordinal()).putLong(nextNumber()).putInt((int) run);
     try {
       cipherFor(Cipher.ENCRYPT_MODE, pair.sending(), datagram.array())
@@ -143,9 +154,12 @@ final class Seals {
     return datagram.array();
   }
 
-  /** Null unless the node that it names sealed it for this one, and it is no replay. */
+  /**
+   * Null unless the node that it names sealed it for this one under a known version, and it is no
+   * replay.
+   */
   @Nullable Opened open(byte[] datagram) {
-    if (datagram.length < BODY_OFFSET + TAG_BYTES || datagram[0] != VERSION) {
+    if (datagram.length < BODY_OFFSET + TAG_BYTES || !ProtocolVersion.isKnown(datagram[0])) {
       return null;
     }
     var from = new NodeId(datagram[1], datagram[2]);

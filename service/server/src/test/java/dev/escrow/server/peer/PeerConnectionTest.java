@@ -27,7 +27,7 @@ class PeerConnectionTest {
     try (var peer = new ServerSocket(0, 0, InetAddress.getByName("localhost"));
         var loop = new NettyLoop(failures::add)) {
       ClusterFile file = withPeerAt(new Address("localhost", peer.getLocalPort()));
-      var seals = new Seals(SELF, new PairKeys(SELF, /* formats= */ 1, _ -> null), Instant.now());
+      var seals = new Seals(SELF, new PairKeys(SELF, _ -> null), Instant.now());
       var dialer =
           new Dialer(
               file,

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.server.Clusters;
 import dev.escrow.server.Mutations;
 import dev.escrow.server.config.Address;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
   private static final SiteSizes.Report NO_SIZES = new SiteSizes.Report(0, 0, 0);
+  private static final Dialect OURS = Dialect.ofThisRelease(ProtocolVersion.OLDEST);
   private static final NodeId IAD_0 = new NodeId(0, 0);
   private static final NodeId IAD_1 = new NodeId(0, 1);
   private static final NodeId IAD_3 = new NodeId(0, 3);
@@ -223,7 +225,8 @@ class PeerNetworkTest {
     try {
       for (int run = 1; run <= 10; run++) {
         sockets.add(new Socket(address.host(), address.port()));
-        var hello = new Hello(file.identityUpTo(1), FRA_3, IAD_0, false, run, 1, 0, NO_SIZES, 0);
+        var hello =
+            new Hello(file.identityUpTo(1), FRA_3, IAD_0, false, run, 1, 0, NO_SIZES, 0, OURS);
         sockets.getLast().getOutputStream().write(stream(hello, Channel.SITES));
         await("it is heard", () -> node.heard.size() == sockets.size());
       }
@@ -456,11 +459,34 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aPeerOfAnIncompatibleReleaseIsNamedInAnAlarmUntilItReturnsWithAFittingOne()
+      throws Exception {
+    Peer receiver = new Peer(file, IAD_0, null);
+    IncompatiblePeers incompatible = receiver.network.incompatiblePeers();
+    int next = ProtocolVersion.NEWEST + 1;
+
+    inject(hello(IAD_1, IAD_0, new Dialect(next, next - 1, next, (short) 0)), Channel.CALLS);
+
+    assertThat(receiver.heard).isEmpty();
+    assertThat(receiver.loop.call(incompatible::alarms))
+        .singleElement()
+        .asString()
+        .contains("cannot work with that of iad-1", "is at " + next, "upgrade this node");
+
+    inject(
+        hello(IAD_1, IAD_0, new Dialect(OURS.spoken(), OURS.oldest(), next, (short) 0)),
+        Channel.CALLS);
+
+    assertThat(receiver.heard).hasSize(1);
+    assertThat(receiver.loop.call(incompatible::alarms)).isEmpty();
+  }
+
+  @Test
   void aWrongHelloIsTheLastThingRead() throws Exception {
     Peer receiver = new Peer(file, IAD_0, null);
     String otherCluster = new ClusterFile("other", null, null, null, file.sites()).identity();
 
-    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, 0, NO_SIZES, 0), Channel.SITES);
+    inject(new Hello(otherCluster, FRA_0, IAD_0, false, 1, 1, 0, NO_SIZES, 0, OURS), Channel.SITES);
     inject(hello(new NodeId(7, 0), IAD_0), Channel.SITES);
     inject(hello(IAD_0, IAD_0), Channel.SITES);
     inject(hello(FRA_0, IAD_1), Channel.SITES);
@@ -758,8 +784,12 @@ class PeerNetworkTest {
   }
 
   private Hello hello(NodeId from, NodeId to) {
+    return hello(from, to, OURS);
+  }
+
+  private Hello hello(NodeId from, NodeId to, Dialect dialect) {
     int lastSite = Math.min(Math.max(from.site(), to.site()), file.sites().size() - 1);
-    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, 0, NO_SIZES, 0);
+    return new Hello(file.identityUpTo(lastSite), from, to, false, 1, 1, 0, NO_SIZES, 0, dialect);
   }
 
   /** After the hello, each channel's name on that channel. */

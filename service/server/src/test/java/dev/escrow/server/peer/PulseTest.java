@@ -27,7 +27,7 @@ class PulseTest {
   @Test
   void theGroupsTakeTurns() throws IOException {
     var self = new NodeId(0, 0);
-    var keys = new PairKeys(self, 0, _ -> new SecretKeySpec(new byte[32], "Generic"));
+    var keys = new PairKeys(self, _ -> new SecretKeySpec(new byte[32], "Generic"));
     var seals = new Seals(self, keys, Instant.now());
 
     try (var first = new DatagramSocket(0, InetAddress.getLoopbackAddress());
@@ -52,7 +52,7 @@ class PulseTest {
   void aLoopThatWaitsForItsStorageFallsSilentAndGoesOnWithIt(@TempDir Path folder)
       throws Exception {
     var self = new NodeId(0, 0);
-    var keys = new PairKeys(self, 0, _ -> new SecretKeySpec(new byte[32], "Generic"));
+    var keys = new PairKeys(self, _ -> new SecretKeySpec(new byte[32], "Generic"));
     var seals = new Seals(self, keys, Instant.now());
     var hung = new CountDownLatch(1);
     var loop = new NettyLoop(_ -> {});
@@ -91,7 +91,7 @@ class PulseTest {
   @Test
   void aLoopThatNeverComesBackIsReportedAsHung() throws InterruptedException {
     var self = new NodeId(0, 0);
-    var seals = new Seals(self, new PairKeys(self, 0, _ -> null), Instant.now());
+    var seals = new Seals(self, new PairKeys(self, _ -> null), Instant.now());
     var nowhere = new InetSocketAddress(InetAddress.getLoopbackAddress(), 9);
     var hung = new CountDownLatch(1);
     long everyNanos = 1_000_000;

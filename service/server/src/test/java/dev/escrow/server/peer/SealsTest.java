@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.ProtocolVersion;
 import java.time.Instant;
 import java.util.Arrays;
 import javax.crypto.spec.SecretKeySpec;
@@ -131,22 +132,21 @@ class SealsTest {
   }
 
   @Test
-  void aDatagramOfAReleaseWithOtherFormatsIsNotOpened() {
+  void aDatagramInAnUnknownVersionOfTheProtocolIsNotOpened() {
     var from = new NodeId(RECEIVER.site() + 1, 0);
     Seals opener = started(RECEIVER, Instant.EPOCH);
     Instant later = Instant.EPOCH.plusSeconds(60);
 
-    assertThat(opener.open(grant(started(from, /* formats= */ 2, later)))).isNull();
+    Seals newer = started(from, later);
+    newer.setVersion(ProtocolVersion.NEWEST + 1);
+
+    assertThat(opener.open(grant(newer))).isNull();
     assertThat(opener.open(grant(started(from, later)))).isNotNull();
   }
 
   private static Seals started(NodeId self, Instant now) {
-    return started(self, /* formats= */ 1, now);
-  }
-
-  private static Seals started(NodeId self, int formats, Instant now) {
     return new Seals(
-        self, new PairKeys(self, formats, _ -> new SecretKeySpec(new byte[32], "Generic")), now);
+        self, new PairKeys(self, _ -> new SecretKeySpec(new byte[32], "Generic")), now);
   }
 
   private static byte[] grant(Seals from) {
