@@ -25,6 +25,7 @@ The contract says that what is due at a fenced site goes into its write-off. `sp
 | After the fence, a survivor had paid for a part of the charge | A grid of 18 cases, in `spot refunds_meet_a_payers_fence` | The refund is now `expired`. But the survivor still pays its part, which is open |
 | A survivor refunds its own duplicate, whose void then takes the refund back | Run 402 | Open |
 
+Both open cases have [since been cured](refunds-after-a-fence.md), and the first now gets a yes.
 The tester proposed that a refund be acknowledged only once its units are back, and took that for the whole cure. The random run then showed the third case, in which they had been back.
 The spot shows that case only if the refund overtakes the void, so `RefundsTest` stages it.
 The same run lost refunds that only the destroyed site knew of, since it had been cut off. Those are [beyond the fault model](../docs/guarantees.md#the-fault-model-for-whole-sites), like its purchases, and are reported apart.

@@ -21,7 +21,7 @@ Clocks decided whether two charges were one request, and a steward's memory deci
 | 9, 12 | A settled generation is forgotten, and a token guards purchases | [copying-sales-and-books](copying-sales-and-books.md) |
 | 10 | Fences and joins are one procedure | [reconfiguration](reconfiguration.md) |
 | 11 | A write-off follows from the totals and the surviving charges | [recounting-a-lost-site](recounting-a-lost-site.md) |
-| 13 | Refunds | In the model only |
+| 13, 16 | Every payer applies a refund, and every member records who owes it | [refunds](refunds.md), [refunds-after-a-fence](refunds-after-a-fence.md) |
 | 14, 15 | A full index reads on and evicts, and a node without space sheds its newest records | [evicting-from-a-full-index](evicting-from-a-full-index.md) |
 
 The model was changed three times while the code was written: for claims and past ceilings, for a recovery that outlives a restart, and for the recount. The three were tried apart, and then together in 20,000 games with no failure.

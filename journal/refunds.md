@@ -18,7 +18,7 @@ The code follows it, with these choices.
 
 A refund is recorded before the steward has heard, since a void that came meanwhile must see it. Only a refund reads that record, and its reply waits for the same announcement. Its event does not wait, just as a purchase's does not.
 
-Each reply says how much of the total its sender has given back. With no fence those shares add up to the total at least, because each unit of a charge is unvoided at the earliest payer that covers it. So one test finds every charge that no member can refund, whether it is migrated, forgotten or lost.
+Each reply says how much of the total its sender has given back. With no fence those shares add up to the total at least, because each unit of a charge is unvoided at the earliest payer that covers it. So one test finds every charge that no member can refund, whether it is migrated or forgotten.
 
 A refund that is sent to a site without the charge took up to eight hops, and the workload's attempts gave up after a second, so some never ended. A payer now replies to the steward without waiting for `Heard`, since that reply follows the announcement. That leaves six hops, and the workload allows the contract's two seconds.
 
@@ -28,16 +28,13 @@ A balance adds the voids that follow its poll. If such a void meets a refund, th
 
 ## What is left
 
-**A fence.** A refund that is due at a fenced site should go into its write-off, and does not. The members cannot tell which of the refunds that they saw the lost site had applied, because they keep no record of refunds that are not their own.
-Such records would cost every site a write for each refund. Adding each retry to the write-off without them would count some refunds twice. So a refund that finds its payer fenced is `expired`.
-The first version said yes, with `complete: false`, while the payer was cut off. The independent check then fenced that payer, and the acknowledged refund was lost. A refund now gets its yes only once its units are back.
-For the same reason a recount takes a lost site's duplicate off in full, though that site may have refunded a part.
+**A fence** gave four wrong answers, until [every member recorded who owes each refund](refunds-after-a-fence.md). We had avoided that because it costs every site a write for each refund.
 
 **An empty account that lives on refunds** answers late, as one that lives on top-ups does. With 300 redemptions a second and four in five refunded, the simulated p99.9 was 1,005 ms for own IDs and 1,181 for minted ones. With 200 small purchases a second instead, it was 1,166.
 
 ## Checks
 
-`BillingOracleTest` plays the exact oracle's games with refunds, withdrawals and freezes, through cuts, joins and fences. `escrow simulate --billing --seeds N` runs whole nodes with them under random faults, without fences.
+`BillingOracleTest` plays the exact oracle's games with refunds, withdrawals and freezes, through cuts, joins and fences. `escrow simulate --billing --seeds N` runs whole nodes with them under random faults.
 
 `workloads/peak-holds.json` has been run only in the simulator, at a hundredth of its size with one node a site. In one run of 768,092 requests, nothing was wrong, late or unsettled. Its p99.9 was 183 ms, where `peak.json` had 6.7 ms, because the share of calls that waited for another site rose from 0.09% to 0.12%.
 The processor time of a refund has not been measured. Nor has [that of a hold](holds.md#what-a-hold-costs) been measured again since the feed was added.

@@ -29,7 +29,7 @@ public class Model {
     SETTLED_AHEAD_OF_SWEEP, FORGET_ONE_EARLY, FORGET_BY_GENERATION, HEARD_BEFORE_RESTATED, SELL_WITHOUT_TOKEN, TOKEN_AHEAD_OF_IDS,
     WRITE_OFF_OMITS_DUE, GRANT_AND_ITS_COPY, RESTATE_BEFORE_COPIES,
     REFUND_ADDS, REFUND_AT_ONE_PAYER, REFUND_UNANNOUNCED, REFUND_ANY_USE, REPORT_LEAVES_TICK, RECALL_TO_REFUSE,
-    REPLAYS_NOT_RECOVERED,
+    REPLAYS_NOT_RECOVERED, LOST_REFUNDS_FROM_TOTALS, REFUNDS_NOT_PASSED_ON, PAYER_KEEPS_ITS_PART, VOID_KEEPS_ITS_PART, PART_OMITS_EARLIER_PAYER, SHARED_PART_IS_LOST, NEWEST_SITE_STATES_REFUNDS,
     NO_READING_ON, EVICT_WITHOUT_READING_ON, EVICT_ONE_EARLY, EVICT_BEFORE_MATCHES_ARE_LOGGED, EVICT_BEFORE_RECOUNT, PASS_OUTLIVES_STORING, EVICTION_OUTLIVES_CONFIG, CURSOR_OUTLIVES_SHEDDING, MATCH_LEAVES_TWINS, PAST_CEILING_KEEPS_A_GRANT, REFERRAL_ENDS_ANY_ASK
   }
 
@@ -86,9 +86,14 @@ public class Model {
   record Heard(int credits) implements Message {}
   record Barrier(int number, int steward) implements Message {}
   record Passed(int origin, int number, Totals totals, boolean wasCut) implements Message {}
-  record Void(Charge c, int upTo) implements Message {}
+  record Void(Charge c, int upTo, Charge earlier) implements Message {}
   record Voided(Void v, Totals totals) implements Message {}
-  record Refund(Charge of, int upTo, int ghostNumber) implements Message {}
+  /** The charge's payer owes the units of a refund above "voided", up to "upTo". */
+  record Part(Charge c, int voided, int upTo) {
+    Part max(Part o) { return new Part(c, Math.max(voided, o.voided), Math.max(upTo, o.upTo)); }
+  }
+  record Parts(int origin, List<Part> parts) implements Message {}
+  record Refund(Charge of, int upTo, Parts news, int ghostNumber) implements Message {}
   record Settled(int gen, Totals[] sweep) implements Message {}
   record Restated(int settled, int lostNet, Totals[] totals) implements Message {}
   record Token(int saleIds) implements Message {}
@@ -396,12 +401,25 @@ public class Model {
         case Passed b -> { learn(from, b.totals); passed[b.origin][from] = b.number; if (b.wasCut && !omit("cut")) forget(); }
         case Void v -> {
           ghostVoiders |= 1 << from;
-          if (stream.contains(v.c)) held += giveBack(v.c, v.upTo, bug == Bug.VOID_ADDS, true);
+          if (stream.contains(v.c)) {
+            held += giveBack(v.c, v.upTo, bug == Bug.VOID_ADDS, true);
+            Fact f = facts.get(v.c.number);
+            if (v.upTo > f.voided) {
+              f.voided = v.upTo;
+              f.earlier = v.earlier;
+              if (f.refunded > 0 && bug != Bug.VOID_KEEPS_ITS_PART) tellAll(BULK, new Parts(me, partsOf(v.c, f.refunded)));
+            }
+          }
           checkNotOverspent();
           send(from, URGENT, new Voided(v, bug == Bug.VOIDED_WITHOUT_TOTALS ? null : totals()));
         }
         case Voided v -> { learn(from, v.totals); due.remove(v.v.c, v.v.upTo); }
+        case Parts news -> record(news, news);
         case Refund r -> { // 13
+          record(r.news, r);
+          ghostOrders.add(r);
+          for (Charge c : stream)
+            if (duplicates(c, r.of) && !r.news.parts.containsAll(partsOf(c, r.upTo)) && bug != Bug.PAYER_KEEPS_ITS_PART) tellAll(BULK, new Parts(me, partsOf(c, r.upTo)));
           for (Charge c : stream)
             if (duplicates(c, r.of) || bug == Bug.REFUND_ANY_USE && c.id == r.of.id) refunded += giveBack(c, r.upTo, bug == Bug.REFUND_ADDS, false);
           if (bug == Bug.REFUND_UNANNOUNCED) release(sold + refunded);
@@ -484,7 +502,7 @@ public class Model {
         int upTo = bug == Bug.VOID_IN_FULL ? m.later.units : Math.min(m.earlier.units, m.later.units);
         if (old.cover(m) || due.getOrDefault(m.later, 0) >= upTo) continue;
         due.put(m.later, upTo);
-        send(m.later.payer, URGENT, new Void(m.later, upTo));
+        send(m.later.payer, URGENT, new Void(m.later, upTo, m.earlier));
         count(config.steward() == me ? "voids by a steward" : "voids by another reader");
       }
       for (AskMatch m : r.askMatches) {
@@ -728,6 +746,7 @@ public class Model {
       int more = Math.max(0, Math.min(c.units, adds ? f.returned + upTo : upTo) - f.returned);
       if (isVoid) ghostUnannounced += Math.max(0, f.returned + more - Math.max(f.returned, coveredBy(owed(fenced), c)));
       f.returned += more;
+      if (!isVoid) f.refunded = Math.max(f.refunded, Math.min(c.units, upTo));
       if (isVoid) own.merge(c.gen(), -more, Integer::sum);
       returned += more;
       if (more > 0) count(isVoid ? "duplicates returned" : "refunds paid");
@@ -737,11 +756,37 @@ public class Model {
     void refund(int id) { // 13: the charge is the answer to a lookup.
       Charge c = current(id);
       if (c == null) return;
-      Refund r = new Refund(c, 1 + pick(c.units), refunds.size());
+      int total = 1 + pick(c.units);
+      Refund r = new Refund(c, total, new Parts(me, c.payer == me ? partsOf(c, total) : List.of(new Part(c, 0, total))), refunds.size());
       refunds.add(r);
       refundAppliedAt.add(now);
       if (bug == Bug.REFUND_AT_ONE_PAYER) send(c.payer, URGENT, r);
       else tellAll(URGENT, r);
+    }
+
+    // 16: every member records who owes each unit of each refund.
+    final Map<Charge, Part> parts = new LinkedHashMap<>();
+    /** By message, its origin. */
+    final Map<Message, Integer> kept = new LinkedHashMap<>();
+    final Set<Refund> ghostOrders = new HashSet<>();
+    void record(Parts news, Message m) {
+      for (Part p : news.parts) parts.merge(p.c, p, Part::max);
+      kept.put(m, news.origin);
+    }
+    List<Part> partsOf(Charge c, int total) {
+      Fact f = facts.get(c.number);
+      Part own = new Part(c, f.voided, Math.min(c.units, total));
+      return f.voided == 0 || bug == Bug.PART_OMITS_EARLIER_PAYER ? List.of(own) : List.of(own, new Part(f.earlier, 0, Math.min(f.voided, total)));
+    }
+    /** The units of the ID's refund that only fenced sites owe. */
+    int lostRefund(int id) {
+      int units = 0;
+      for (int unit = parts.values().stream().mapToInt(Part::upTo).max().orElse(0); unit > 0; unit--) {
+        int payers = 0;
+        for (Part p : parts.values()) if (p.c.id == id && p.voided < unit && unit <= p.upTo) payers |= 1 << p.c.payer;
+        if ((payers & config.fenced) != 0 && ((payers & ~config.fenced) == 0 || bug == Bug.SHARED_PART_IS_LOST)) units++;
+      }
+      return units;
     }
 
     void take(int from, int units, Ask grant) { // A grant is a transfer, spent in the same entry.
@@ -791,6 +836,7 @@ public class Model {
       asks.removeIf(o -> config.steward() != me || !config.has(o.ask.asker));
       if (!asks.isEmpty()) { tellAll(URGENT, new Barrier(++barriers, me)); for (Open o : asks) { o.ownBarrier = barriers; o.lows.clear(); } count("claims kept"); }
       mustRestate = true;
+      if (bug != Bug.REFUNDS_NOT_PASSED_ON) kept.forEach((m, origin) -> { if (config.lost(origin)) tellAll(BULK, m); });
       tellAll(URGENT, new Ready(ready[me]));
     }
 
@@ -1038,7 +1084,7 @@ public class Model {
   // ---- The oracle ----
 
   static class Fact {
-    final Charge c; final int time; final long past; final boolean afterFence; int returned;
+    final Charge c; final int time; final long past; final boolean afterFence; int returned, voided, refunded; Charge earlier;
     Fact(Charge c, int time, long past, boolean afterFence) { this.c = c; this.time = time; this.past = past; this.afterFence = afterFence; }
     int paid() { return c.units - returned; }
   }
@@ -1212,6 +1258,7 @@ public class Model {
       for (int id = 0; id < ids; id++) expected -= checkCost(id, steward.gen);
       check(held == expected, "books: held plus redeemed is not purchased");
     }
+    if (fenced != 0) for (int id = 0; id < ids; id++) checkLostRefund(id, steward);
     for (int f : BITS[fenced]) { // The write-off is the rest, so it is too small just if this is too large.
       Totals t = steward.latest[f];
       if (tracing) { trace("DIAG f "+f+" steward "+steward.me+" "+t+" minted "+ghostMinted[f]+" most "+mostKept[f]+" exact "+exactKept[f]); for (Fact x : facts) if (x.c.payer==f) trace("DIAG "+x.c+" known "+((known & x.c.bit())!=0)+" cov "+coveredBy(known,x.c)+" ret "+x.returned+" after "+x.afterFence); }
@@ -1224,6 +1271,27 @@ public class Model {
       check(kept >= exactKept[f] - ghostMinted[f], "books: the write-off is too large" + (steward.me >= ghostFounders ? " at a new site" : steward.config.version > 0 ? " after a move" : size > ghostFounders ? " after a join" : ""));
       count(ghostMinted[f] == 0 ? "write-offs checked exactly" : "write-offs checked but for minted spending");
     }
+  }
+
+  /** What the members have given back and what is written off add up to the highest total that reached a member. */
+  void checkLostRefund(int id, Site steward) {
+    int[] members = survivors();
+    Site recorder = bug == Bug.NEWEST_SITE_STATES_REFUNDS ? sites[members[members.length - 1]] : steward.me < ghostFounders ? steward : sites[members[0]];
+    int total = 0, givenBack = 0, paidByLost = 0, from = Integer.MAX_VALUE, until = 0;
+    for (int i : members) for (Refund r : sites[i].ghostOrders) if (r.of.id == id) { total = Math.max(total, r.upTo); until = Math.max(until, refundAppliedAt.get(r.ghostNumber)); }
+    for (Fact f : facts) {
+      if (f.c.id != id) continue;
+      if ((fenced >> f.c.payer & 1) == 0) givenBack += f.returned - f.voided;
+      else paidByLost += f.returned - f.voided;
+      from = Math.min(from, f.time);
+      until = Math.max(until, f.time);
+    }
+    if (total == 0 || until - from >= steps * STEP || members[0] >= ghostFounders) return;
+    int writtenOff = bug == Bug.LOST_REFUNDS_FROM_TOTALS ? paidByLost : recorder.lostRefund(id), most = 0;
+    for (Refund r : refunds) if (r.of.id == id) most = Math.max(most, r.upTo);
+    check(givenBack + writtenOff >= total, "lost: a refund is neither given back nor written off");
+    check(givenBack + writtenOff <= most, "books: a refund counts twice");
+    count(total < most ? "refunds checked after a fence that lost an order" : writtenOff > 0 ? "written-off refunds checked exactly" : "other refunds checked exactly after a fence");
   }
 
   /** Checks an ID's cost against a closed form, and returns it. */

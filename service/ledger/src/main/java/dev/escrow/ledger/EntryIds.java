@@ -9,6 +9,7 @@ import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.ids.MintedRefunds;
 import dev.escrow.ledger.ids.OwnIds;
 import dev.escrow.ledger.ids.PurchaseIds;
+import dev.escrow.ledger.ids.RefundRecords;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
@@ -51,6 +52,8 @@ public final class EntryIds {
       }
       if (id.minted() && request instanceof Request.Refund) {
         minted.add(MintedRefunds.totalKey(id.key()));
+      } else if (request instanceof Request.Refund) {
+        own.add(RefundRecords.firstKey(id.key()));
       }
 
     } else if (request instanceof Request.HoldCall call) {
@@ -83,6 +86,9 @@ public final class EntryIds {
       own.add(OwnIds.noteKey(order.charge()));
     } else if (message instanceof Message.RefundCharge order) {
       own.add(order.id());
+      add(order.owed());
+    } else if (message instanceof Message.RefundOwed owed) {
+      own.add(RefundRecords.firstKey(owed.id()));
     } else if (message instanceof Message.Replay replay) {
       own.add(replay.charge().id());
     } else if (message instanceof Message.Poll poll && poll.id() != null) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.billing.Freezes;
+import dev.escrow.ledger.billing.RefundDebts;
 import dev.escrow.ledger.billing.RefundPayer;
 import dev.escrow.ledger.billing.Refunds;
 import dev.escrow.ledger.channel.AccountAliases;
@@ -12,6 +13,7 @@ import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.channel.Streams;
 import dev.escrow.ledger.context.Deferrals;
 import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.LazyBroadcast;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Objections;
 import dev.escrow.ledger.context.Observer;
@@ -123,6 +125,8 @@ public final class Ledger {
   private final Steward steward;
   private final Reads reads;
   private final SaleCopies saleCopies;
+  private final LazyBroadcast saleBroadcast;
+  private final LazyBroadcast refundBroadcast;
   private final PurchaseList purchaseList;
   private final Recount recount;
   private final TotalsSweep totalsSweep;
@@ -194,7 +198,11 @@ public final class Ledger {
     books = components.add("books", new Books(site, bookRows, placement, checked, voids));
     holdings =
         components.add("holdings", new Holdings(site, placement, redemptionIds, books, deferrals));
-    saleCopies = components.add("sale copies", new SaleCopies(site, deferrals, storage));
+    saleBroadcast =
+        components.add("sale copies", new LazyBroadcast(site, storage, Spools.SALE_COPIES));
+    refundBroadcast =
+        components.add("refund copies", new LazyBroadcast(site, storage, Spools.REFUND_COPIES));
+    saleCopies = new SaleCopies(site, deferrals, saleBroadcast);
     purchaseList =
         components.add(
             "purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(storage)));
@@ -206,7 +214,14 @@ public final class Ledger {
         components.add(
             "handover",
             new Handover(
-                site, books, names, saleCopies, purchaseList, suspensions, deferrals, recount));
+                site,
+                books,
+                names,
+                List.of(saleBroadcast, refundBroadcast),
+                purchaseList,
+                suspensions,
+                deferrals,
+                recount));
     books.onReported(totalsSweep::onReported);
     settlement = new Settlement(site, voids, totalsSweep, recount);
     barriers = components.add("barriers", new Barriers(site, holdings, deferrals));
@@ -270,9 +285,14 @@ public final class Ledger {
     unheardCloses = components.add("unheard closes", new UnheardCloses(site));
     holds =
         new Holds(site, holdStore, unheardCloses, holdings, redemptionIds, redemptions, holdLimits);
+    RefundDebts refundDebts =
+        components.add(
+            "refund debts", new RefundDebts(site, redemptionIds.refundRecords, refundBroadcast));
     RefundPayer refundPayer =
-        components.add("refund payer", new RefundPayer(site, holdings, redemptionIds));
-    refunds = components.add("refunds", new Refunds(site, redemptionIds, reads, refundPayer));
+        components.add("refund payer", new RefundPayer(site, holdings, redemptionIds, refundDebts));
+    refunds =
+        components.add(
+            "refunds", new Refunds(site, redemptionIds, reads, refundPayer, refundDebts));
     freezes = components.add("freezes", new Freezes(site));
     requests =
         new RequestRouter(
@@ -316,6 +336,8 @@ public final class Ledger {
             headroom,
             holds,
             refundPayer,
+            refundDebts,
+            writeOffEvents,
             refunds,
             freezes);
     indexPort =
@@ -414,7 +436,8 @@ public final class Ledger {
     totalsSweep.advance(handover.hasSentTotals());
     redemptionIds.dropForgotten();
     site.streams.sealAll();
-    saleCopies.endEntry();
+    saleBroadcast.endEntry(deferrals.isEmpty());
+    refundBroadcast.endEntry(/* allAreQueued= */ true);
     site.congestion.endEntry();
     site.backpressure.endEntry();
   }

@@ -1,6 +1,7 @@
 package dev.escrow.ledger;
 
 import dev.escrow.ledger.billing.Freezes;
+import dev.escrow.ledger.billing.RefundDebts;
 import dev.escrow.ledger.billing.RefundPayer;
 import dev.escrow.ledger.billing.Refunds;
 import dev.escrow.ledger.context.Deferrals;
@@ -16,6 +17,7 @@ import dev.escrow.ledger.holder.Redemptions;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Membership;
 import dev.escrow.ledger.membership.Quorum;
+import dev.escrow.ledger.membership.WriteOffEvents;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.purchase.Headroom;
@@ -53,6 +55,8 @@ record MessageRouter(
     Headroom headroom,
     Holds holds,
     RefundPayer refundPayer,
+    RefundDebts refundDebts,
+    WriteOffEvents writeOffEvents,
     Refunds refunds,
     Freezes freezes) {
   /** A hint that the message, which is about an account with this prefix, will soon come. */
@@ -120,12 +124,20 @@ record MessageRouter(
       }
       case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
       case Message.ChargeRefunded m -> refunds.onReply(from, m);
+      case Message.RefundOwed m -> refundDebts.onStatement(from, m);
+      case Message.LostRefunds m -> {
+        books.onLostRefunds(from, m);
+        writeOffEvents.onChanged(m.account());
+      }
       case Message.SetFreeze m -> freezes.onSetFreeze(from, m);
       case Message.FreezeState m -> freezes.onFreezeState(from, m);
       case Message.Attest m -> sales.onAttest(m);
       case Message.Sale m -> sales.learn(m);
       case Message.Copy m -> sales.onCopy(from, m);
-      case Message.BookCopy m -> sales.onBookCopy(from, m);
+      case Message.BookCopy m -> {
+        sales.onBookCopy(from, m);
+        refundDebts.onBookCopy(m);
+      }
       case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
       case Message.Token m -> suspensions.takeToken(m.slot());
       case Message.PassedOn m -> handover.onPassedOn(from, m);
@@ -151,6 +163,7 @@ record MessageRouter(
   private void onVoid(int from, Message.VoidCharge order) {
     Key account = order.charge().account();
     long units = holdings.onVoid(from, order);
+    refundPayer.onVoided(order.charge());
     if (units > 0 && from != site.self && asks.isWanted(account)) {
       holdings.offerBought(account, units);
     }

@@ -23,6 +23,7 @@ class BillingOracleTest {
             "holds CAPTURED",
             "IDs used again",
             "refusals after a fence",
+            "refunds checked exactly after a fence",
             "joins");
   }
 }

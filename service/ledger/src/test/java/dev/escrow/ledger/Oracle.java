@@ -87,7 +87,7 @@ final class Oracle {
       this.site = site;
       this.request = request;
       steward = sites.ledger(site).topology().stewardOf(account);
-      billing.onCall(request);
+      billing.onCall(site, request);
       wasFrozen = billing.isFrozen(site);
     }
 

@@ -416,6 +416,8 @@ final class OracleGame {
           balance.refunded() == oracle.books.refundedInAll(),
           "books: the balance does not state what was refunded");
       oracle.billing.checkAtRest(oracle.books.facts, balance);
+    } else {
+      auditLostRefunds(sites.ledger(steward), balance);
     }
     for (int site = 0; site < sites.count(); site++) {
       Totals known = book.totals(site);
@@ -443,6 +445,20 @@ final class OracleGame {
               || generation - fact.charge.generation() > ChargeRecord.WINDOW
               || holders >= Math.min(3, members().length),
           "too few copies of a charge");
+    }
+  }
+
+  private void auditLostRefunds(Ledger steward, Answer.Balance balance) {
+    Book book = steward.books.read(account);
+    List<Totals> totals = IntStream.range(0, sites.count()).mapToObj(book::totals).toList();
+    long charged = totals.stream().mapToLong(each -> each.spent() - each.returned()).sum();
+    check(
+        balance.purchased() == held() + charged + book.lost() || book.lost() < 0,
+        "books: what is neither held nor charged is not written off");
+    if (steward.site.generations.current() <= ChargeRecord.WINDOW
+        && members()[0] < steward.topology().founders()) {
+      long minted = totals.stream().mapToLong(Totals::mintedRefunds).sum();
+      oracle.billing.checkAfterFences(destroyed, balance.refunded() - minted);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TrueBilling {
   private static final class Refund {
+    final int site;
     final Request.Refund request;
     @Nullable Answer answer;
 
-    Refund(Request.Refund request) {
+    Refund(int site, Request.Refund request) {
+      this.site = site;
       this.request = request;
     }
 
@@ -58,9 +61,9 @@ final class TrueBilling {
     return refunds.computeIfAbsent(id, _ -> new ArrayList<>());
   }
 
-  void onCall(Request request) {
+  void onCall(int site, Request request) {
     if (request instanceof Request.Refund refund) {
-      refundsOf(refund.id().key()).add(new Refund(refund));
+      refundsOf(refund.id().key()).add(new Refund(site, refund));
     } else if (request instanceof Request.Redeem redeem && redeem.withdrawal()) {
       withdrawals.add(redeem.id().key());
     } else if (request instanceof Request.Freeze freeze) {
@@ -153,6 +156,43 @@ final class TrueBilling {
           "wrong refusal: no freeze applies");
       count.accept("refusals as frozen");
     }
+  }
+
+  /**
+   * Each own ID's refund counts once, whether it was paid or written off. Only a call at a lost
+   * site may have been lost. No ID may have expired.
+   *
+   * @param refunded the part of the balance's refunds that is own IDs'
+   */
+  void checkAfterFences(int lost, long refunded) {
+    long least = 0;
+    long most = 0;
+    for (List<Refund> calls : refunds.values()) {
+      List<Refund> own = calls.stream().filter(call -> !call.request.id().minted()).toList();
+      check(
+          own.stream().noneMatch(call -> call.answer == No.NOT_REFUNDABLE),
+          "wrong refusal: a refund has expired within its period");
+      least +=
+          highest(
+              own, call -> call.answer instanceof Answer.Refunded && (lost >> call.site & 1) == 0);
+      most += highest(own, call -> !(call.answer instanceof No));
+    }
+    check(refunded >= least, "lost: a refund is neither given back nor written off");
+    check(refunded <= most, "books: a refund counts twice");
+    if (least > 0) {
+      count.accept(
+          least == most
+              ? "refunds checked exactly after a fence"
+              : "refunds bounded after a fence");
+    }
+  }
+
+  private static long highest(List<Refund> calls, Predicate<Refund> which) {
+    return calls.stream()
+        .filter(which)
+        .mapToLong(call -> call.request.totalUnits())
+        .max()
+        .orElse(0);
   }
 
   /**

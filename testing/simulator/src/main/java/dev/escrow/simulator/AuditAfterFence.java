@@ -42,6 +42,7 @@ final class AuditAfterFence {
   private final Clients clients;
   private final Translator translator;
   private final LossesBounded bounds;
+  private final RefundsAcrossFence refunds;
   private final int lost;
   private final String lostName;
   private final List<Integer> survivors;
@@ -71,6 +72,8 @@ final class AuditAfterFence {
     accounts = IntStream.range(0, all.count()).mapToObj(all::name).toList();
     bounds = new LossesBounded(histories, scenario.foundingFile().topology(), lost);
     histories.addReader(bounds);
+    refunds = new RefundsAcrossFence(lostName);
+    histories.addReader(refunds);
     clients.recordPayments();
   }
 
@@ -80,6 +83,9 @@ final class AuditAfterFence {
         && attempt.call().kind() == Call.Kind.PURCHASE
         && attempt.site() != lost) {
       bounds.noteYesFromSurvivor(purchaseOf(attempt.call()));
+    }
+    if (reply instanceof Reply.Refund && attempt.site() != lost) {
+      refunds.noteYesFromSurvivor(attempt.call());
     }
     MintedId minted = MintedId.parse(attempt.call().id());
     if (reply instanceof Reply.Yes
@@ -101,6 +107,8 @@ final class AuditAfterFence {
     var steps = new Procedure(world);
     checkBalances(steps);
     steps.ask("the yeses are replayed", this::replays);
+    if (!refunds.acknowledged().isEmpty())
+      steps.ask("the refunds are replayed", this::refundReplays);
     steps.ask(
         "the payments are retried", () -> clients.payments().stream().map(this::retry).toList());
     checkBalances(steps);
@@ -151,6 +159,18 @@ final class AuditAfterFence {
         .toList();
   }
 
+  private List<Question> refundReplays() {
+    List<Call> calls = refunds.acknowledged();
+    return dice.someOf(calls, Math.min(calls.size(), MOST_REPLAYS)).stream()
+        .map(
+            call ->
+                expect(
+                    dice.oneOf(survivors),
+                    call,
+                    reply -> reply instanceof Reply.Refund again && again.replayed()))
+        .toList();
+  }
+
   /** A payment is credited or replayed, unless the fence has lost it and it is blocked. */
   private Question retry(Call payment) {
     Request.Purchase request = purchaseOf(payment);
@@ -174,7 +194,8 @@ final class AuditAfterFence {
         Call.balance(name),
         reply -> {
           if (!(reply instanceof Reply.Balance balance)) return false;
-          bounds.check(name, key, balance.purchased(), held(name), writtenOff(name));
+          bounds.check(name, key, balance, held(name), writtenOff(name), refunds.asked(key));
+          refunds.check(name, key, balance.refunded());
           return balance.remaining() == held(name);
         });
   }

@@ -2,6 +2,7 @@ package dev.escrow.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.api.Reply;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
@@ -167,13 +168,20 @@ final class LossesBounded implements Histories.Reader {
             .anyMatch(report -> report.stream().allMatch(histories::hasArrived));
   }
 
-  /** Checks an account's settled figures, before any credit. The survivors hold {@code held}. */
-  void check(String name, Key key, long purchased, long held, long writtenOff) {
+  /**
+   * Checks an account's settled figures, before any credit.
+   *
+   * @param held what the survivors hold
+   * @param askedRefunds the most that refunds can have freed at the survivors, or at the lost site
+   */
+  void check(
+      String name, Key key, Reply.Balance balance, long held, long writtenOff, long askedRefunds) {
+    long purchased = balance.purchased();
     Account account = account(key);
 
     long sold = sold(account, _ -> true);
     long remembered = sold(account, this::mustBeRemembered);
-    requireBetween(name, "the purchases", remembered, purchased, sold);
+    requireBetween(name, "the purchases", remembered, purchased - balance.refunded(), sold);
 
     long cost = cost(account);
     long unreported = paid(account, p -> p.site == lost);
@@ -182,7 +190,12 @@ final class LossesBounded implements Histories.Reader {
 
     long missing = sold - cost - held - heldAtLostSite(key);
     long unreturned = account.payments.values().stream().mapToLong(this::mayStayUnreturned).sum();
-    requireBetween(name, "the rights at no site", 0, missing, inFlight.atMost(key) + unreturned);
+    requireBetween(
+        name,
+        "the rights at no site",
+        -2 * askedRefunds,
+        missing,
+        inFlight.atMost(key) + unreturned);
   }
 
   /**
@@ -223,7 +236,7 @@ final class LossesBounded implements Histories.Reader {
         - payments.stream().mapToLong(Payment::units).max().orElse(0);
   }
 
-  private static void requireBetween(String name, String what, long least, long found, long most) {
+  static void requireBetween(String name, String what, long least, long found, long most) {
     if (found < least || found > most) {
       throw new BrokenInvariantException(
           "after the fence, %s of account %s came to %d, and not %d to %d"

@@ -53,9 +53,13 @@ final class RandomLoad {
   /** Has some of each stream's jobs refunded, and the last group's accounts frozen and drawn on. */
   void addBilling() {
     if (dice.chance(0.3)) addHolds();
-    streams.replaceAll(stream -> stream.op() == Op.REDEEM ? stream.withRefunds(refunds()) : stream);
+    addRefunds();
     if (dice.chance(0.6)) add(Op.WITHDRAW, steady(dice.scale(0.5, 10)), Dist.between(1, 8));
     if (dice.chance(0.5)) add(Op.FREEZE, steady(dice.scale(0.2, 2)), Dist.between(1, 1_500));
+  }
+
+  void addRefunds() {
+    streams.replaceAll(stream -> stream.op() == Op.REDEEM ? stream.withRefunds(refunds()) : stream);
   }
 
   private Stream.Refunds refunds() {

@@ -69,9 +69,14 @@ public record Scenario(
     return random(seed, network, placement, RandomLoad::addHolds);
   }
 
-  /** The same, with refunds, withdrawals and freezes in the load. */
+  /**
+   * The same, with refunds, withdrawals and freezes in the load. Every fourth seed has refunds and
+   * a fence instead.
+   */
   public static Scenario randomWithBilling(long seed, Wan network, Placement placement) {
-    return random(seed, network, placement, RandomLoad::addBilling);
+    return seed % 4 == 0
+        ? randomWithOperations(seed, network, placement, /* withRefundsAndFence= */ true)
+        : random(seed, network, placement, RandomLoad::addBilling);
   }
 
   private static Scenario random(
@@ -90,12 +95,22 @@ public record Scenario(
 
   /** The same, while an operator changes a site's members, adds a site or fences one. */
   public static Scenario randomWithOperations(long seed, Wan network, Placement placement) {
+    return randomWithOperations(seed, network, placement, /* withRefundsAndFence= */ false);
+  }
+
+  private static Scenario randomWithOperations(
+      long seed, Wan network, Placement placement, boolean withRefundsAndFence) {
     var dice = new Dice(new SplittableRandom(seed).split());
     double faultsS = dice.between(4, 10);
     var plan = new RandomOperations(dice, faultsS);
+    while (withRefundsAndFence
+        && plan.operations.stream().noneMatch(Operation.LoseSite.class::isInstance)) {
+      plan = new RandomOperations(dice, faultsS);
+    }
     int sites = plan.listedNodes.size();
     Wan wan = network.only(dice.someOf(network.sites(), sites));
     var load = new RandomLoad(dice, sites, faultsS + OPERATING_S);
+    if (withRefundsAndFence) load.addRefunds();
     List<Integer> stewards = topology(wan, plan.founders).stewards();
     var faults = new RandomFaults(dice, plan.fewestMembers, stewards, faultsS);
     return random(seed, dice, wan, plan.listedNodes, load, faults, plan.operations, placement);

@@ -46,7 +46,7 @@ class EncodingsTest {
     "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.NEWEST, 13d4127d",
     "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.NEWEST, 5a6fd341",
     "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.NEWEST, 4e8b430f",
-    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.NEWEST, e44eddad",
+    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.NEWEST, fab3dd8a",
     "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.NEWEST, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, 8ce43200",
     "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",

@@ -1,22 +1,26 @@
 package dev.escrow.ledger.billing;
 
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
+import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.proto.RefundsState;
 import org.jspecify.annotations.Nullable;
 
 /** One caller's refund, and what the sites' replies have shown so far. */
 final class RefundCall {
-  /** A site that takes longer is behind a backlog. It is not waited for once the units are back. */
+  /** A site that takes longer is behind a backlog, and is waited for only if it is needed. */
   private static final long PATIENCE_MILLIS = 1_000;
 
   final long ticket;
   final Key account;
-  private final long totalUnits;
+  final Key id;
 
+  private final long totalUnits;
   private final long sinceMillis;
 
   /** The sites that were told and have not replied, a bit each. */
@@ -25,23 +29,35 @@ final class RefundCall {
   /** Those of them that have been in reach throughout. */
   private int awaitedSites;
 
+  private int repliedSites;
+  private RefundParts parts;
   private long earlierTotal;
   private long givenBack;
   private boolean isFull;
 
-  RefundCall(long ticket, Key account, long totalUnits, long sinceMillis, int sites) {
+  RefundCall(
+      long ticket,
+      Key account,
+      Key id,
+      long totalUnits,
+      RefundParts parts,
+      long sinceMillis,
+      int sites) {
     this.ticket = ticket;
     this.account = account;
+    this.id = id;
     this.totalUnits = totalUnits;
-
+    this.parts = parts;
     this.sinceMillis = sinceMillis;
     unrepliedSites = sites;
     awaitedSites = sites;
   }
 
   void onReply(int from, ChargeRefunded reply) {
-    unrepliedSites &= ~(1 << from);
+    repliedSites |= 1 << from;
+    unrepliedSites &= ~repliedSites;
     awaitOnly(unrepliedSites);
+    parts = parts.with(reply.corrections());
     earlierTotal = Math.max(earlierTotal, reply.earlierTotal());
     givenBack += reply.share();
     isFull |= reply.isFull();
@@ -55,32 +71,41 @@ final class RefundCall {
     return nowMillis - sinceMillis >= PATIENCE_MILLIS;
   }
 
-  /** Null while it must wait. */
+  /**
+   * Says yes once each unit is back, or is owed by a site that is cut off or fenced. Such a site
+   * pays after the heal, or through its write-off. The result is null while the call must wait.
+   */
   @Nullable Answer answer(long nowMillis, Roster roster) {
-    boolean isPaid = givenBack >= totalUnits;
-    if (awaitedSites != 0 && !(isPaid && isOverdue(nowMillis))) {
+    boolean isCopied = Integer.bitCount(repliedSites) > 1;
+    if (awaitedSites != 0 && !(isCopied && isOverdue(nowMillis) && isCovered())) {
       return null;
     }
     if (isFull) {
       return No.ACCOUNT_FULL;
     }
     boolean allHaveReplied = (unrepliedSites & roster.members()) == 0;
-    if (!isPaid) {
-      // A payer that is out of reach may be fenced before it hears of the refund.
+    if (!isCovered()) {
       return allHaveReplied ? No.NOT_REFUNDABLE : No.UNDECIDED;
     }
     return new Answer.Refunded(
         Math.max(totalUnits, earlierTotal), allHaveReplied, earlierTotal >= totalUnits);
   }
 
+  private boolean isCovered() {
+    return givenBack + parts.owedBy(~repliedSites & ~awaitedSites) >= totalUnits;
+  }
+
   RefundsState.Call save() {
     return RefundsState.Call.newBuilder()
         .setTicket(ticket)
         .setAccount(account.toProto())
+        .setId(id.toProto())
         .setTotalUnits(totalUnits)
+        .setParts(Encoder.pack(parts::encode))
         .setSinceMillis(sinceMillis)
         .setUnrepliedSites(unrepliedSites)
         .setAwaitedSites(awaitedSites)
+        .setRepliedSites(repliedSites)
         .setEarlierTotal(earlierTotal)
         .setGivenBack(givenBack)
         .setIsFull(isFull)
@@ -92,10 +117,13 @@ final class RefundCall {
         new RefundCall(
             saved.getTicket(),
             Key.of(saved.getAccount()),
+            Key.of(saved.getId()),
             saved.getTotalUnits(),
+            RefundParts.decode(new Decoder(saved.getParts().toByteArray())),
             saved.getSinceMillis(),
             saved.getUnrepliedSites());
     call.awaitedSites = saved.getAwaitedSites();
+    call.repliedSites = saved.getRepliedSites();
     call.earlierTotal = saved.getEarlierTotal();
     call.givenBack = saved.getGivenBack();
     call.isFull = saved.getIsFull();

@@ -9,10 +9,14 @@ import dev.escrow.ledger.holder.Announcements;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.ids.RefundEffect;
 import dev.escrow.ledger.ids.RequestIds;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.RefundCharge;
+import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.proto.RefundPayerState;
 import dev.escrow.ledger.state.Component;
 import java.util.ArrayList;
@@ -21,7 +25,7 @@ import java.util.List;
 /**
  * Applies refunds to this site's charges, and replies to the sites that took the calls. Freed units
  * are {@linkplain Announcements announced}, and each reply that would show them waits for the
- * steward.
+ * steward. Where this site owes other units than an order states, it tells every member.
  */
 public final class RefundPayer implements Component {
   private record Reply(int receiver, ChargeRefunded message) {}
@@ -29,44 +33,80 @@ public final class RefundPayer implements Component {
   private final LedgerContext site;
   private final Holdings holdings;
   private final RequestIds ids;
+  private final RefundDebts debts;
   private final Announcements<List<Reply>> unheard;
 
-  public RefundPayer(LedgerContext site, Holdings holdings, RequestIds ids) {
+  public RefundPayer(LedgerContext site, Holdings holdings, RequestIds ids, RefundDebts debts) {
     this.site = site;
     this.holdings = holdings;
     this.ids = ids;
+    this.debts = debts;
     unheard = new Announcements<>(site);
   }
 
   void refundMinted(long ticket, Request.Refund request) {
-    Key id = request.id().key();
-    long room = holdings.roomForRefunds(request.account());
-    conclude(
-        request.account(), id, ids.refundMinted(id, request.totalUnits(), room), site.self, ticket);
+    Key account = request.account();
+    RefundEffect effect =
+        ids.refundMinted(
+            request.id().key(), request.totalUnits(), holdings.roomForRefunds(account));
+    var reply =
+        new ChargeRefunded(
+            ticket, effect.earlierTotal(), effect.share(), effect.isFull(), RefundParts.NONE);
+    conclude(account, request.id(), effect, new Reply(site.self, reply));
   }
 
   public void onRefundCharge(int from, RefundCharge order) {
-    RefundEffect effect = ids.refundOwn(order, holdings.roomForRefunds(order.account()));
-    conclude(order.account(), order.id(), effect, from, order.ticket());
+    Key account = order.account();
+    RefundParts known = debts.onOrder(from, order);
+    RefundEffect effect = ids.refundOwn(order, holdings.roomForRefunds(account));
+    RefundParts own =
+        ids.partsOfRefund(account, order.id(), order.generation(), order.totalUnits());
+    RefundParts corrections = order.owed().parts().includes(own) ? RefundParts.NONE : own;
+    tellAll(account, order.id(), corrections);
+    long earlierTotal = Math.max(effect.earlierTotal(), earlierTotalOfAbsent(from, order, known));
+    var reply =
+        new ChargeRefunded(
+            order.ticket(), earlierTotal, effect.share(), effect.isFull(), corrections);
+    conclude(account, RequestId.own(order.id()), effect, new Reply(from, reply));
   }
 
-  private void conclude(Key account, Key id, RefundEffect effect, int asker, long ticket) {
+  /**
+   * One site speaks for each payer that cannot reply, so that of two equal calls only one is a
+   * replay. That is the called site for a payer that is cut off, and the recorder for a fenced one.
+   */
+  private long earlierTotalOfAbsent(int asker, RefundCharge order, RefundParts known) {
+    Roster roster = site.topology.roster();
+    int cutOff = asker == site.self ? roster.members() & ~site.uncutSites() : 0;
+    int fenced = debts.speaksForFenced(order.account()) || cutOff != 0 ? roster.fenced() : 0;
+    return known
+        .between(order.generation() - ChargeRecord.WINDOW, order.generation() + ChargeRecord.WINDOW)
+        .highestAt(cutOff | fenced);
+  }
+
+  /** Follows a void of this site's charge, which passes its refund on to an earlier payer. */
+  public void onVoided(ChargeRecord charge) {
+    tellAll(charge.account(), charge.id(), ids.partsAfterVoid(charge));
+  }
+
+  private void tellAll(Key account, Key id, RefundParts parts) {
+    if (!parts.equals(RefundParts.NONE)) {
+      site.sendInBulk(site.topology.roster().members(), debts.state(account, id, parts));
+    }
+  }
+
+  private void conclude(Key account, RequestId id, RefundEffect effect, Reply reply) {
     // A repeat finds the same total, and so the announcement that it must wait for.
-    var key = new Key(id.high() ^ effect.total(), ~id.low());
+    var key = new Key(id.key().high() ^ effect.total(), ~id.key().low());
     if (effect.freed() > 0
         && holdings.onRefund(account, id, key, effect.freed())
         && unheard.find(key) == null) {
       unheard.add(key, site.topology.stewardOf(account), new ArrayList<>());
     }
-    if (ticket == RefundCharge.NO_REPLY) {
+    if (reply.message.ticket() == RefundCharge.NO_REPLY) {
       return;
     }
-    var reply =
-        new Reply(
-            asker,
-            new ChargeRefunded(ticket, effect.earlierTotal(), effect.share(), effect.isFull()));
     // A reply to the steward follows the announcement in its lane.
-    boolean isForSteward = asker == site.topology.stewardOf(account);
+    boolean isForSteward = reply.receiver == site.topology.stewardOf(account);
     List<Reply> waiting = isForSteward ? null : unheard.find(key);
     if (waiting == null) {
       send(List.of(reply));

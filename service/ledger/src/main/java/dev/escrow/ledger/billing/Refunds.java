@@ -9,10 +9,14 @@ import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Charge;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.Polled.Cost;
 import dev.escrow.ledger.model.Message.RefundCharge;
+import dev.escrow.ledger.model.Message.RefundOwed;
+import dev.escrow.ledger.model.RefundPart;
+import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request.Refund;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.RefundsState;
@@ -36,16 +40,19 @@ public final class Refunds implements Component {
   private final RequestIds ids;
   private final Reads reads;
   private final RefundPayer payer;
+  private final RefundDebts debts;
   private final Quota quota = Quota.forRefunds();
 
   /** By ticket, with the oldest first. */
   private final Map<Long, RefundCall> open = new LinkedHashMap<>();
 
-  public Refunds(LedgerContext site, RequestIds ids, Reads reads, RefundPayer payer) {
+  public Refunds(
+      LedgerContext site, RequestIds ids, Reads reads, RefundPayer payer, RefundDebts debts) {
     this.site = site;
     this.ids = ids;
     this.reads = reads;
     this.payer = payer;
+    this.debts = debts;
   }
 
   /**
@@ -54,18 +61,22 @@ public final class Refunds implements Component {
   public void refundMinted(long ticket, Refund request, Answer found) {
     if (!(found instanceof Answer.Yes charge)) {
       site.answer(ticket, found);
-    } else if (begin(ticket, request, charge.units(), 1 << site.self)) {
+    } else if (begin(ticket, request, charge.units(), RefundParts.NONE, 1 << site.self)) {
       payer.refundMinted(ticket, request);
     }
   }
 
+  /**
+   * A fenced payer cannot say that its charge was a duplicate. So while every member is in reach,
+   * the steward looks for their charges before any of the refund is written off.
+   */
   public void refundOwn(long ticket, Refund request) {
     Charge known = ids.find(request.id());
-    if (known != null && known.units() >= request.totalUnits()) {
-      onFound(
-          ticket,
-          request,
-          new Cost(known.units(), known.site(), known.generation(), /* voided= */ false));
+    if (known != null
+        && known.units() >= request.totalUnits()
+        && (site.topology.roster().has(known.site()) || site.partitioned())) {
+      var charge = new Cost(known.units(), known.site(), known.generation(), /* voided= */ false);
+      onFound(ticket, request, charge, List.of(charge));
     } else if (site.partitioned()) {
       site.answer(ticket, No.UNDECIDED);
     } else if (site.topology.stewardOf(request.account()) == site.self) {
@@ -75,26 +86,45 @@ public final class Refunds implements Component {
     }
   }
 
-  /** Goes on with an own ID's refund, given a charge that covers it or else the ID's largest. */
-  public void onFound(long ticket, Refund request, Cost charge) {
-    int members = site.topology.roster().members();
+  /**
+   * Goes on with an own ID's refund.
+   *
+   * @param charge one that covers the refund, or else the ID's largest
+   * @param found all of the ID's charges that were found
+   */
+  public void onFound(long ticket, Refund request, Cost charge, List<Cost> found) {
     if (site.generations.isImported(charge.generation())) {
       // The earlier release let several sites record a charge for one shared grant.
       site.answer(ticket, No.NOT_REFUNDABLE);
-    } else if (begin(ticket, request, charge.units(), members)) {
-      site.sendInBulk(site.uncutSites(), orderFor(request, charge, ticket));
-      site.sendInBulk(
-          members & ~site.uncutSites(), orderFor(request, charge, RefundCharge.NO_REPLY));
+      return;
+    }
+    int members = site.topology.roster().members();
+    RefundParts parts = expectedParts(request, charge.generation(), found);
+    if (begin(ticket, request, charge.units(), parts, members)) {
+      RefundOwed owed = debts.state(request.account(), request.id().key(), parts);
+      var order = new RefundCharge(owed, charge.generation(), request.totalUnits(), ticket);
+      site.sendInBulk(site.uncutSites(), order);
+      site.sendInBulk(members & ~site.uncutSites(), order.withoutReply());
     }
   }
 
-  private static RefundCharge orderFor(Refund request, Cost charge, long ticket) {
-    return new RefundCharge(
-        request.account(), request.id().key(), charge.generation(), request.totalUnits(), ticket);
+  /** Another site's charge is taken to have stood, until its payer says otherwise. */
+  private RefundParts expectedParts(Refund request, long generation, List<Cost> found) {
+    long total = request.totalUnits();
+    RefundParts parts = ids.partsOfRefund(request.account(), request.id().key(), generation, total);
+    for (Cost each : found) {
+      if (!site.generations.isImported(each.generation())) {
+        parts =
+            parts.with(
+                new RefundPart(each.site(), each.generation(), 0, Math.min(total, each.units())));
+      }
+    }
+    return parts.between(generation - ChargeRecord.WINDOW, generation + ChargeRecord.WINDOW);
   }
 
   /** Awaits those sites' replies, or else refuses the call and returns false. */
-  private boolean begin(long ticket, Refund request, long chargedUnits, int sites) {
+  private boolean begin(
+      long ticket, Refund request, long chargedUnits, RefundParts parts, int sites) {
     No objection =
         request.totalUnits() > chargedUnits ? No.EXCEEDS_CHARGE : lackOfRoom(request.account());
     if (objection != null) {
@@ -102,7 +132,14 @@ public final class Refunds implements Component {
       return false;
     }
     var call =
-        new RefundCall(ticket, request.account(), request.totalUnits(), site.nowMillis, sites);
+        new RefundCall(
+            ticket,
+            request.account(),
+            request.id().key(),
+            request.totalUnits(),
+            parts,
+            site.nowMillis,
+            sites);
     call.awaitOnly(site.uncutSites());
     add(call);
     return true;
@@ -128,6 +165,9 @@ public final class Refunds implements Component {
     RefundCall call = open.get(reply.ticket());
     if (call != null) {
       call.onReply(from, reply);
+      if (!reply.corrections().equals(RefundParts.NONE)) {
+        debts.onReply(call.account, call.id, reply.corrections());
+      }
       answerIfDue(call);
     }
   }

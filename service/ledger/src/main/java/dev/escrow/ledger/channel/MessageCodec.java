@@ -6,7 +6,6 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.channel.AccountAliases.Form;
-import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
@@ -129,7 +128,7 @@ public final class MessageCodec {
 
   void encode(Message message) {
     switch (message) {
-      case Message.VoidCharge m -> m.charge().encode(out.tag(0).count(m.upTo()));
+      case Message.VoidCharge m -> m.encode(out.tag(0));
       case Voided m ->
           begin(26, m).count(m.position()).count(m.upTo()).count(m.units()).flag(m.reclassifies());
       case Report m -> m.encode(begin(1, m));
@@ -169,6 +168,8 @@ public final class MessageCodec {
       case Renewed m -> out.tag(RARE).tag(45).count(m.millis());
       case Message.RefundCharge m -> m.encode(begin(RARE, m).tag(50));
       case Message.ChargeRefunded m -> m.encode(out.tag(RARE).tag(51));
+      case Message.RefundOwed m -> m.encode(begin(RARE, m).tag(52));
+      case Message.LostRefunds m -> m.encode(begin(RARE, m).tag(53));
       case Message.Subscribe _ -> out.tag(RARE).tag(60);
       case Message.ToppedUpEarlier m -> begin(RARE, m).tag(63).count(m.ageMillis());
       case Message.Subscribed m -> out.tag(RARE).tag(61).count(m.knownMillis());
@@ -265,10 +266,7 @@ public final class MessageCodec {
 
   private static Message decode(int kind, @Nullable Key account, Decoder in, Memory memory) {
     return switch (kind) {
-      case 0 -> {
-        long upTo = Units.decodePositive(in);
-        yield new Message.VoidCharge(ChargeRecord.decode(in), upTo);
-      }
+      case 0 -> Message.VoidCharge.decode(in);
       case 1 -> Report.decode(named(account), in);
       case 2 -> Ask.decode(named(account), in);
       case 3 -> new Confirm(in.count());
@@ -333,6 +331,8 @@ public final class MessageCodec {
       case 45 -> new Renewed(in.count());
       case 50 -> Message.RefundCharge.decode(named(account), in);
       case 51 -> Message.ChargeRefunded.decode(in);
+      case 52 -> Message.RefundOwed.decode(named(account), in);
+      case 53 -> Message.LostRefunds.decode(named(account), in);
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();

@@ -29,6 +29,7 @@ import dev.escrow.ledger.model.Message.Voided;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Stock;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
@@ -92,10 +93,11 @@ public final class Holdings implements Component {
   private static final int DECLARED = 14;
 
   private static final int REFUNDED = 15;
-  private static final int WITHDRAWN = 16;
+  private static final int MINTED_REFUNDS = 16;
+  private static final int WITHDRAWN = 17;
 
   /** The first of the {@link UnsettledColumns}. */
-  private static final int UNSETTLED = 17;
+  private static final int UNSETTLED = 18;
 
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
@@ -436,7 +438,7 @@ public final class Holdings implements Component {
   /** Takes back whatever part of a duplicate has not come back before, and returns that. */
   public long onVoid(int steward, VoidCharge order) {
     ChargeRecord charge = order.charge();
-    VoidEffect effect = ids.applyVoid(charge, order.upTo());
+    VoidEffect effect = ids.applyVoid(order);
     long units = effect.freed();
     if (effect.units() > 0) {
       credit(charge.account(), units);
@@ -467,10 +469,11 @@ public final class Holdings implements Component {
   }
 
   /** Takes the rights of a refund, and returns whether they have been announced under that key. */
-  public boolean onRefund(Key account, Key id, Key announcement, long units) {
+  public boolean onRefund(Key account, RequestId id, Key announcement, long units) {
     credit(account, units);
     open(account).add(REFUNDED, units);
-    site.feed.add(EventType.REFUND, account, id, units, 0);
+    open(account).add(MINTED_REFUNDS, id.minted() ? units : 0);
+    site.feed.add(EventType.REFUND, account, id.key(), units, 0);
     site.leaveTrace();
     if (mustAnnounce(account)) {
       announce(account, announcement, units);
@@ -493,6 +496,7 @@ public final class Holdings implements Component {
             row.get(SPENT),
             row.get(RETURNED),
             row.get(REFUNDED),
+            row.get(MINTED_REFUNDS),
             row.get(WITHDRAWN),
             row.get(POSITION),
             unsettled.read(account, row, UNSETTLED))

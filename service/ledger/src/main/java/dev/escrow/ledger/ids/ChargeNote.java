@@ -8,33 +8,47 @@ import org.jspecify.annotations.Nullable;
  * first unit up, so the larger of the two has come back, whichever came first.
  *
  * @param voided how many of its units an earlier charge has paid for
+ * @param earlierPayer the site that made that charge
+ * @param earlierAge by how many generations that charge precedes this one
  * @param refunded the highest total of its refunds
  */
-record ChargeNote(long voided, long refunded, boolean isWithdrawal) {
-  static final ChargeNote WITHDRAWAL = new ChargeNote(0, 0, true);
+record ChargeNote(
+    long voided, int earlierPayer, int earlierAge, long refunded, boolean isWithdrawal) {
+  static final ChargeNote WITHDRAWAL = new ChargeNote(0, 0, 0, 0, true);
+
+  private static final int AGE_BITS = 5;
 
   /** The units that count as refunded here. Those that are voided count at the earlier charge. */
   long refundedHere() {
     return Math.max(0, refunded - voided);
   }
 
-  ChargeNote voidedUpTo(long units) {
-    return new ChargeNote(Math.max(voided, units), refunded, isWithdrawal);
+  ChargeNote voidedUpTo(long units, int payer, int age) {
+    return units > voided ? new ChargeNote(units, payer, age, refunded, isWithdrawal) : this;
   }
 
   ChargeNote refundedUpTo(long units) {
-    return new ChargeNote(voided, Math.max(refunded, units), isWithdrawal);
+    return new ChargeNote(
+        voided, earlierPayer, earlierAge, Math.max(refunded, units), isWithdrawal);
   }
 
   /** It is stored in the fields of a charge. */
   Charge toStored(long second) {
-    return new Charge(voided, isWithdrawal ? 1 : 0, second, refunded);
+    long packed = (refunded << AGE_BITS | earlierAge) << 1 | (isWithdrawal ? 1 : 0);
+    return new Charge(voided, earlierPayer, second, packed);
   }
 
   /** A redemption has no stored note until it is voided or refunded. */
   static ChargeNote of(@Nullable Charge stored) {
-    return stored == null
-        ? new ChargeNote(0, 0, false)
-        : new ChargeNote(stored.units(), stored.position(), stored.site() == 1);
+    if (stored == null) {
+      return new ChargeNote(0, 0, 0, 0, false);
+    }
+    long figures = stored.position() >> 1;
+    return new ChargeNote(
+        stored.units(),
+        stored.site(),
+        (int) (figures % (1 << AGE_BITS)),
+        figures >> AGE_BITS,
+        (stored.position() & 1) != 0);
   }
 }

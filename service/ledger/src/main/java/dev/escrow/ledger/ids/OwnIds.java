@@ -10,6 +10,9 @@ import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.RefundCharge;
+import dev.escrow.ledger.model.Message.VoidCharge;
+import dev.escrow.ledger.model.RefundPart;
+import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.proto.OwnIdsState;
 import dev.escrow.ledger.proto.OwnIdsState.Start;
@@ -157,13 +160,16 @@ public final class OwnIds {
   }
 
   /** See {@link RequestIds#applyVoid}. A void that comes after its charge has gone is a repeat. */
-  VoidEffect applyVoid(ChargeRecord charge, long upTo) {
+  VoidEffect applyVoid(VoidCharge order) {
+    ChargeRecord charge = order.charge();
     check(charge.payer() == site.self, "only its payer undoes a charge");
     if (charge.generation() <= site.generations.forgotten(site.topology.slotOf(charge.account()))) {
       return VoidEffect.NONE;
     }
     ChargeNote before = ChargeNote.of(charges.get(noteKey(charge)));
-    ChargeNote after = before.voidedUpTo(Math.min(upTo, charge.units()));
+    ChargeNote after =
+        before.voidedUpTo(
+            Math.min(order.upTo(), charge.units()), order.earlierPayer(), order.earlierAge());
     long units = after.voided() - before.voided();
     if (units > 0) {
       put(noteKey(charge), after.toStored(second()));
@@ -172,29 +178,36 @@ public final class OwnIds {
         units, before.refundedHere() - after.refundedHere(), before.isWithdrawal() ? units : 0);
   }
 
-  /**
-   * See {@link RequestIds#refundOwn}. A forgotten charge is left alone, since its note may have
-   * gone.
-   */
+  /** See {@link RequestIds#refundOwn}. */
   RefundEffect refund(RefundCharge order, long room) {
-    long forgotten = site.generations.forgotten(site.topology.slotOf(order.account()));
     RefundEffect effect = RefundEffect.NONE;
-    for (Charge charge : chargesSince(order.id(), forgotten + 1)) {
-      if (Math.abs(charge.generation() - order.generation()) <= ChargeRecord.WINDOW
-          && !site.generations.isImported(charge.generation())) {
-        effect = effect.and(refund(order, charge, room - effect.freed()));
-      }
+    for (Charge charge : refundable(order.account(), order.id(), order.generation())) {
+      effect = effect.and(refund(order, charge, room - effect.freed()));
     }
     return effect;
   }
 
-  /** Another site's charge gets a note too, so that a repeat is known for one even in a cut. */
+  /** This site's own charges that a refund of the ID's charge in that generation applies to. */
+  private List<Charge> refundable(Key account, Key id, long generation) {
+    return chargesSince(id, 0).stream()
+        .filter(
+            each ->
+                each.site() == site.self && isRefundable(account, each.generation(), generation))
+        .toList();
+  }
+
+  /** A forgotten charge is left alone, since its note may have gone. */
+  private boolean isRefundable(Key account, long generation, long foundGeneration) {
+    return Math.abs(generation - foundGeneration) <= ChargeRecord.WINDOW
+        && generation > site.generations.forgotten(site.topology.slotOf(account))
+        && !site.generations.isImported(generation);
+  }
+
   private RefundEffect refund(RefundCharge order, Charge charge, long room) {
     Key key = noteKey(order.id(), charge);
     ChargeNote before = ChargeNote.of(charges.get(key));
     ChargeNote after = before.refundedUpTo(Math.min(order.totalUnits(), charge.units()));
-    boolean isPaidHere = charge.site() == site.self;
-    long freed = isPaidHere ? after.refundedHere() - before.refundedHere() : 0;
+    long freed = after.refundedHere() - before.refundedHere();
     if (freed > room) {
       return RefundEffect.FULL;
     }
@@ -204,13 +217,51 @@ public final class OwnIds {
     if (freed > 0) {
       site.observer.refunded(order.id(), charge.position(), freed);
     }
-    return isPaidHere
-        ? new RefundEffect(before.refunded(), after.refunded(), after.refundedHere(), freed, false)
-        : new RefundEffect(before.refunded(), 0, 0, 0, false);
+    return new RefundEffect(
+        before.refunded(), after.refunded(), after.refundedHere(), freed, false);
+  }
+
+  /** See {@link RequestIds#partsOfRefund}. */
+  RefundParts partsOfRefund(Key account, Key id, long generation, long totalUnits) {
+    RefundParts parts = RefundParts.NONE;
+    for (Charge charge : refundable(account, id, generation)) {
+      ChargeNote note = ChargeNote.of(charges.get(noteKey(id, charge)));
+      long upTo = Math.min(totalUnits, charge.units());
+      parts = parts.with(partsOf(account, note, charge.generation(), upTo, generation));
+    }
+    return parts;
+  }
+
+  /** See {@link RequestIds#partsAfterVoid}. */
+  RefundParts partsAfterVoid(ChargeRecord charge) {
+    ChargeNote note = ChargeNote.of(charges.get(noteKey(charge)));
+    return note.refunded() == 0
+        ? RefundParts.NONE
+        : partsOf(
+            charge.account(), note, charge.generation(), note.refunded(), charge.generation());
+  }
+
+  /** This site's part, and that of the earlier payer whose charge has voided this one. */
+  private RefundParts partsOf(
+      Key account, ChargeNote note, long generation, long upTo, long foundGeneration) {
+    var own = RefundParts.NONE.with(new RefundPart(site.self, generation, note.voided(), upTo));
+    long earlier = generation - note.earlierAge();
+    return note.voided() > 0 && isRefundable(account, earlier, foundGeneration)
+        ? own.with(new RefundPart(note.earlierPayer(), earlier, 0, Math.min(note.voided(), upTo)))
+        : own;
+  }
+
+  /** One of the {@link RefundRecords} that begin at that key. */
+  @Nullable Charge get(Key first, int rank) {
+    return charges.get(keyOf(first, rank));
   }
 
   private long second() {
     return Math.max(site.nowSecond(), leastSecond);
+  }
+
+  void put(Key first, int rank, long units, int payer, long position) {
+    put(keyOf(first, rank), new Charge(units, payer, second(), position));
   }
 
   private void put(Key key, Charge record) {

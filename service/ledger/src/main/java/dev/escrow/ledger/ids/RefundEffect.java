@@ -3,8 +3,8 @@ package dev.escrow.ledger.ids;
 /**
  * What one refund has changed at one site.
  *
- * @param earlierTotal the highest total of the ID's refunds that the site knew of before
- * @param total the highest that it has applied to its own charges, now or before
+ * @param earlierTotal the highest total that the site had applied to its charges of the ID
+ * @param total the same afterwards
  * @param share how much of the total the site has given back, now or before
  * @param freed how much of that it gives back now
  * @param isFull whether it has left a charge as it was, since the account has no room for the units

@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.proto.RequestIdsState;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * expire by the generations that all sites share ({@link OwnIds}).
  */
 public final class RequestIds implements Component {
+  public final RefundRecords refundRecords;
+
   private final LedgerContext site;
   private final TimedIds minted;
   private final OwnIds own;
@@ -40,6 +43,7 @@ public final class RequestIds implements Component {
     this.holds = holds;
     minted = new TimedIds(site, IdKind.MINTED, storage);
     own = new OwnIds(site, storage);
+    refundRecords = new RefundRecords(own);
     mintedRefunds = new MintedRefunds(site, storage);
     replayedBySlot =
         IntStream.range(0, site.topology.slots())
@@ -128,8 +132,8 @@ public final class RequestIds implements Component {
   }
 
   /** Undoes one of this site's charges up to so many units in all. Repeating it changes nothing. */
-  public VoidEffect applyVoid(ChargeRecord charge, long upTo) {
-    return own.applyVoid(charge, upTo);
+  public VoidEffect applyVoid(Message.VoidCharge order) {
+    return own.applyVoid(order);
   }
 
   /**
@@ -145,6 +149,16 @@ public final class RequestIds implements Component {
   /** The same for a minted ID that has been charged at least so many units. */
   public RefundEffect refundMinted(Key id, long totalUnits, long room) {
     return mintedRefunds.refund(id, totalUnits, room);
+  }
+
+  /** Who owes a refund of that total, as far as this site's charges of the own ID show. */
+  public RefundParts partsOfRefund(Key account, Key id, long generation, long totalUnits) {
+    return own.partsOfRefund(account, id, generation, totalUnits);
+  }
+
+  /** Who now owes what this site had refunded of a charge that has been voided. */
+  public RefundParts partsAfterVoid(ChargeRecord charge) {
+    return own.partsAfterVoid(charge);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.channel.Outbox;
 import dev.escrow.ledger.context.Deferrals;
+import dev.escrow.ledger.context.LazyBroadcast;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.feed.AccountNames;
 import dev.escrow.ledger.model.Configuration;
@@ -17,11 +18,11 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.HandoverState;
 import dev.escrow.ledger.proto.HandoverState.Stage;
 import dev.escrow.ledger.purchase.PurchaseList;
-import dev.escrow.ledger.purchase.SaleCopies;
 import dev.escrow.ledger.purchase.Suspensions;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.steward.Books;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -29,7 +30,8 @@ import java.util.function.LongConsumer;
  * bulk lane, in paced stages, and no redemption or refusal waits for it.
  *
  * <ol>
- *   <li>Every member passes on the lost sites' latest sales, which some member may lack.
+ *   <li>Every member passes on the lost sites' latest sales and refunds, which some member may
+ *       lack.
  *   <li>It sends each steward the lost sites' totals as it knows them, the generations that it
  *       knows to be settled, and then {@link PassedOn}.
  *   <li>A steward that has had all that, and every restatement, starts a {@link Recount}.
@@ -51,7 +53,7 @@ public final class Handover implements Component {
   private final LedgerContext site;
   private final Books books;
   private final AccountNames names;
-  private final SaleCopies copies;
+  private final List<LazyBroadcast> broadcasts;
   private final PurchaseList purchases;
   private final Suspensions suspensions;
   private final Deferrals deferrals;
@@ -76,7 +78,7 @@ public final class Handover implements Component {
       LedgerContext site,
       Books books,
       AccountNames names,
-      SaleCopies copies,
+      List<LazyBroadcast> broadcasts,
       PurchaseList purchases,
       Suspensions suspensions,
       Deferrals deferrals,
@@ -84,7 +86,7 @@ public final class Handover implements Component {
     this.site = site;
     this.books = books;
     this.names = names;
-    this.copies = copies;
+    this.broadcasts = broadcasts;
     this.purchases = purchases;
     this.suspensions = suspensions;
     this.deferrals = deferrals;
@@ -189,7 +191,15 @@ public final class Handover implements Component {
   }
 
   private boolean passOnLostSales() {
-    return visit(position + copies.ofLostSites(), _ -> copies.passOnNext());
+    long kept = broadcasts.stream().mapToLong(LazyBroadcast::ofLostSites).sum();
+    return visit(position + kept, _ -> passOnNext());
+  }
+
+  private void passOnNext() {
+    broadcasts.stream()
+        .filter(each -> each.ofLostSites() > 0)
+        .findFirst()
+        .ifPresent(LazyBroadcast::passOnNext);
   }
 
   private boolean passOnLostTotals() {

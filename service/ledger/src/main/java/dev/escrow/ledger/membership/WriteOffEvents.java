@@ -53,6 +53,15 @@ public final class WriteOffEvents implements Component {
     }
   }
 
+  /** A refund can enlarge a write-off after its book has been visited. */
+  public void onChanged(Key account) {
+    if (losses.areFinal()) {
+      visit(account);
+    } else {
+      unvisitedBooks = books.table.size();
+    }
+  }
+
   private void visit(Key account) {
     if (site.topology.stewardOf(account) != site.self) {
       return;

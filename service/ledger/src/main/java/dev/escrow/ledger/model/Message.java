@@ -664,8 +664,26 @@ public sealed interface Message {
     }
   }
 
-  /** An earlier charge of the same ID has paid for so many of this charge's units. */
-  record VoidCharge(ChargeRecord charge, long upTo) implements Message {}
+  /**
+   * An earlier charge of the same ID has paid for so many of this charge's units.
+   *
+   * @param earlierAge by how many generations it precedes this one
+   */
+  record VoidCharge(ChargeRecord charge, long upTo, int earlierPayer, int earlierAge)
+      implements Message {
+    public void encode(Encoder out) {
+      charge.encode(out);
+      out.count(upTo).count(earlierPayer).count(earlierAge);
+    }
+
+    public static VoidCharge decode(Decoder in) {
+      return new VoidCharge(
+          ChargeRecord.decode(in),
+          in.count(),
+          in.below(Topology.MAX_SITES),
+          in.below(ChargeRecord.WINDOW + 1));
+    }
+  }
 
   /** Its {@link Pong} shows that all that the holder did while out of reach has arrived. */
   record Ping() implements Message {}
@@ -847,23 +865,72 @@ public sealed interface Message {
   // From the site that takes a refund or a freeze to every member, and back.
 
   /**
-   * The receiver should have refunded so many units of each of its charges of this own ID.
+   * What the origin knows of who owes this own ID's refund. Every member records it.
+   *
+   * @param number its place among the origin's statements
+   * @param spread every member has those up to this number
+   */
+  record RefundOwed(Key account, Key id, RefundParts parts, int origin, long number, long spread)
+      implements About, Leisurely {
+    public void encode(Encoder out) {
+      id.encode(out);
+      parts.encode(out);
+      out.count(origin).count(number).count(spread);
+    }
+
+    public static RefundOwed decode(Key account, Decoder in) {
+      return new RefundOwed(
+          account,
+          Key.decode(in),
+          RefundParts.decode(in),
+          in.below(Topology.MAX_SITES),
+          in.count(),
+          in.count());
+    }
+  }
+
+  /**
+   * The receiver should have refunded so many units of each of its charges of an own ID.
    *
    * @param generation that of the charge which the sender has found. Only its duplicates are meant
    * @param ticket for the {@link ChargeRefunded}, or {@link #NO_REPLY}
    */
-  record RefundCharge(Key account, Key id, long generation, long totalUnits, long ticket)
+  record RefundCharge(RefundOwed owed, long generation, long totalUnits, long ticket)
       implements About, Leisurely {
     public static final long NO_REPLY = 0;
 
+    @Override
+    public Key account() {
+      return owed.account();
+    }
+
+    public Key id() {
+      return owed.id();
+    }
+
+    public RefundCharge withoutReply() {
+      return new RefundCharge(owed, generation, totalUnits, NO_REPLY);
+    }
+
     public void encode(Encoder out) {
-      id.encode(out);
+      owed.encode(out);
       out.count(generation).count(totalUnits).count(ticket);
     }
 
     public static RefundCharge decode(Key account, Decoder in) {
       return new RefundCharge(
-          account, Key.decode(in), in.count(), Units.decodePositive(in), in.count());
+          RefundOwed.decode(account, in), in.count(), Units.decodePositive(in), in.count());
+    }
+  }
+
+  /** To the steward: these fenced sites together owe so many units of own IDs' refunds. */
+  record LostRefunds(Key account, int fenced, long units) implements About, Leisurely {
+    public void encode(Encoder out) {
+      out.count(fenced).count(units);
+    }
+
+    public static LostRefunds decode(Key account, Decoder in) {
+      return new LostRefunds(account, in.below(1 << Topology.MAX_SITES), in.count());
     }
   }
 
@@ -873,15 +940,18 @@ public sealed interface Message {
    * @param earlierTotal the highest total of the ID's refunds that the sender knew of before
    * @param share how much of the total it has given back, now or before
    * @param isFull whether it has changed nothing, since the account has no room for the units
+   * @param corrections the sender's own parts, unless the order has stated them
    */
-  record ChargeRefunded(long ticket, long earlierTotal, long share, boolean isFull)
+  record ChargeRefunded(
+      long ticket, long earlierTotal, long share, boolean isFull, RefundParts corrections)
       implements Leisurely {
     public void encode(Encoder out) {
-      out.count(ticket).count(earlierTotal).count(share).flag(isFull);
+      corrections.encode(out.count(ticket).count(earlierTotal).count(share).flag(isFull));
     }
 
     public static ChargeRefunded decode(Decoder in) {
-      return new ChargeRefunded(in.count(), in.count(), in.count(), in.flag());
+      return new ChargeRefunded(
+          in.count(), in.count(), in.count(), in.flag(), RefundParts.decode(in));
     }
   }
 

@@ -150,6 +150,15 @@ public record Topology(
     return stewardOfSlot(slotOf(account));
   }
 
+  /**
+   * The member whose record of the account's refunds counts after a fence. It must have been sent
+   * every order, so it is the steward if that is a founder, and otherwise the oldest member.
+   */
+  public int refundRecorderOf(Key account) {
+    int steward = stewardOf(account);
+    return steward < founders() ? steward : Integer.numberOfTrailingZeros(roster().members());
+  }
+
   /** The slots of which the site is the steward, a bit each. */
   public int slotsOf(int steward) {
     return slotsWhere(slot -> stewardOfSlot(slot) == steward);

@@ -17,6 +17,7 @@ import java.util.List;
  *     includes what a {@link Recount} has taken off
  * @param refunded what refunds have given back. It falls only as {@code returned} rises, when a
  *     refunded charge turns out to be a duplicate
+ * @param mintedRefunds the part of {@code refunded} that was charged under minted IDs
  * @param withdrawn the part of {@code spent} less {@code returned} that withdrawals have taken
  * @param position the site's own-ID charges are included up to this {@link Position}
  * @param unsettled the own-ID spending of each generation that may be unsettled, less its returned
@@ -27,6 +28,7 @@ public record Totals(
     long spent,
     long returned,
     long refunded,
+    long mintedRefunds,
     long withdrawn,
     long position,
     List<Long> unsettled) {
@@ -46,7 +48,7 @@ public record Totals(
 
   /** The totals of a site that has made no refund or withdrawal. */
   public Totals(long sold, long spent, long returned, long position, List<Long> unsettled) {
-    this(sold, spent, returned, 0, 0, position, unsettled);
+    this(sold, spent, returned, 0, 0, 0, position, unsettled);
   }
 
   static Totals ofSold(long sold) {
@@ -58,6 +60,10 @@ public record Totals(
     return sold + returned + refunded - spent;
   }
 
+  public long ownIdRefunds() {
+    return refunded - mintedRefunds;
+  }
+
   /** Sales are also told by themselves. The other figures are true only together. */
   public Totals max(Totals other) {
     Totals later = precedes(other) ? other : this;
@@ -66,6 +72,7 @@ public record Totals(
         later.spent,
         later.returned,
         later.refunded,
+        later.mintedRefunds,
         later.withdrawn,
         later.position,
         later.unsettled);
@@ -84,7 +91,14 @@ public record Totals(
     return kept == unsettled.size()
         ? this
         : new Totals(
-            sold, spent, returned, refunded, withdrawn, position, unsettled.subList(0, kept));
+            sold,
+            spent,
+            returned,
+            refunded,
+            mintedRefunds,
+            withdrawn,
+            position,
+            unsettled.subList(0, kept));
   }
 
   /** Adds own-ID charges of one generation, of which the last has that position. */
@@ -96,7 +110,8 @@ public record Totals(
     for (int age = 0; age < unsettled.size(); age++) {
       add(figures, age + shift, unsettled.get(age));
     }
-    return new Totals(sold, spent + units, returned, refunded, withdrawn, last, figures);
+    return new Totals(
+        sold, spent + units, returned, refunded, mintedRefunds, withdrawn, last, figures);
   }
 
   /** Takes back units of an included charge of that generation. */
@@ -105,7 +120,8 @@ public record Totals(
     if (isUnsettled(generation)) {
       add(figures, ageOf(generation), -units);
     }
-    return new Totals(sold, spent, returned + units, refunded, withdrawn, position, figures);
+    return new Totals(
+        sold, spent, returned + units, refunded, mintedRefunds, withdrawn, position, figures);
   }
 
   /** Whether the included charges of that generation are part of {@link #unsettled}. */
@@ -120,7 +136,14 @@ public record Totals(
     }
     long start = Position.of(Position.generation(position) - unsettled.size() + 1, 0);
     return new Totals(
-        sold, spent, returned + unsettledUnits(), refunded, withdrawn, start, List.of());
+        sold,
+        spent,
+        returned + unsettledUnits(),
+        refunded,
+        mintedRefunds,
+        withdrawn,
+        start,
+        List.of());
   }
 
   public long unsettledUnits() {
@@ -148,7 +171,9 @@ public record Totals(
     encodeUnlessZero(sold, out);
     encodeUnlessZero(spent, out);
     encodeUnlessZero(returned, out);
-    encodeUnlessZero(refunded, out);
+    if (refunded != 0) {
+      out.count(refunded).count(mintedRefunds);
+    }
     encodeUnlessZero(withdrawn, out);
     if (position != Position.START) {
       out.count(Position.generation(position)).count(Position.sequence(position));
@@ -170,6 +195,7 @@ public record Totals(
             (present & SPENT) == 0 ? 0 : in.count(),
             (present & RETURNED) == 0 ? 0 : in.count(),
             (present & REFUNDED) == 0 ? 0 : in.count(),
+            (present & REFUNDED) == 0 ? 0 : in.count(),
             (present & WITHDRAWN) == 0 ? 0 : in.count(),
             (present & POSITION) == 0 ? Position.START : Position.of(in.count(), in.count()),
             (present & UNSETTLED) == 0 ? List.of() : in.all(in::count));
@@ -185,6 +211,7 @@ public record Totals(
         .setSpent(spent)
         .setReturned(returned)
         .setRefunded(refunded)
+        .setMintedRefunds(mintedRefunds)
         .setWithdrawn(withdrawn)
         .setPosition(position)
         .addAllUnsettled(unsettled)
@@ -197,6 +224,7 @@ public record Totals(
         saved.getSpent(),
         saved.getReturned(),
         saved.getRefunded(),
+        saved.getMintedRefunds(),
         saved.getWithdrawn(),
         saved.getPosition(),
         List.copyOf(saved.getUnsettledList()));

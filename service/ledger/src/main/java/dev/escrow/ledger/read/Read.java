@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * One balance or lookup at its steward, and the figures that follow from the replies to its poll.
@@ -64,10 +65,15 @@ final class Read {
         || charge.position() <= reply.polled.totals().position();
   }
 
+  List<Cost> charges() {
+    return Stream.concat(
+            Stream.of(indexed), replies.values().stream().map(each -> each.polled.charged()))
+        .filter(charge -> charge.units() > 0)
+        .toList();
+  }
+
   Cost largestCharge() {
-    return replies.values().stream()
-        .map(each -> each.polled.charged())
-        .reduce(indexed, Cost::orLarger);
+    return charges().stream().reduce(Cost.NONE, Cost::orLarger);
   }
 
   /** What was in holds as each site was polled. */

@@ -58,9 +58,9 @@ public final class Reads implements Component {
    */
   private static final long INDEX_WAIT_MILLIS = 1_000;
 
-  /** Takes the largest charge of the ID that a refund names. */
+  /** Takes the charges of the ID that a refund names. */
   public interface RefundTaker {
-    void onFound(long ticket, Request.Refund request, Cost charge);
+    void onFound(long ticket, Request.Refund request, Cost largest, List<Cost> all);
   }
 
   private record AskPlace(int slot, long position) {}
@@ -275,7 +275,7 @@ public final class Reads implements Component {
 
   private void conclude(Read read, Answer answer, RefundTaker refunds) {
     if (read.request instanceof Request.Refund refund && answer instanceof Answer.Yes) {
-      refunds.onFound(read.ticket, refund, read.largestCharge());
+      refunds.onFound(read.ticket, refund, read.largestCharge(), read.charges());
     } else {
       site.answer(read.ticket, answer);
     }

@@ -21,7 +21,10 @@ public enum Spools {
   CHARGES(3),
   /** One for each delay. */
   HOLD_TIMERS(5),
-  FEED(10);
+  FEED(10),
+
+  /** One for each site that takes refunds. */
+  REFUND_COPIES(11);
 
   private static final int PER_NAME = 1000;
 

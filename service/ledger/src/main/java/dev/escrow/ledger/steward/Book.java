@@ -8,6 +8,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Message.Report;
 import dev.escrow.ledger.model.Totals;
+import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.state.UnsettledColumns;
 import dev.escrow.ledger.state.Widths;
@@ -58,7 +59,8 @@ public final class Book {
   private static final int DECLARED = 7;
   private static final int REFUNDED = 8;
   private static final int WITHDRAWN = 9;
-  private static final int UNSETTLED = 10;
+  private static final int MINTED_REFUNDS = 10;
+  private static final int UNSETTLED = 11;
 
   private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
 
@@ -75,6 +77,10 @@ public final class Book {
   private static final int REPLAYED_POSITION = 1;
 
   private static final int RARE_COLUMNS_PER_SITE = 2;
+
+  // The columns of the lost refunds.
+  private static final int OWING_SITES = 0;
+  private static final int OWED_UNITS = 1;
 
   public final Key account;
   public final Table.Row row;
@@ -244,6 +250,7 @@ public final class Book {
             get(SPENT, holder),
             get(RETURNED, holder),
             get(REFUNDED, holder),
+            get(MINTED_REFUNDS, holder),
             get(WITHDRAWN, holder),
             get(POSITION, holder),
             books.unsettled.read(account, wideRow(), UNSETTLED + COLUMNS_PER_SITE * holder))
@@ -272,6 +279,7 @@ public final class Book {
     set(SPENT, holder, totals.spent());
     set(RETURNED, holder, totals.returned());
     set(REFUNDED, holder, totals.refunded());
+    set(MINTED_REFUNDS, holder, totals.mintedRefunds());
     set(WITHDRAWN, holder, totals.withdrawn());
     set(POSITION, holder, totals.position());
     if (!totals.unsettled().isEmpty()) {
@@ -372,7 +380,31 @@ public final class Book {
   }
 
   public long refunded() {
+    return reportedRefunds() + unpaidRefunds();
+  }
+
+  private long reportedRefunds() {
     return sum((1 << sites()) - 1, at -> get(REFUNDED, at));
+  }
+
+  void setLostRefunds(int fenced, long units) {
+    Table.Row owed = books.lostRefunds.findOrAdd(account);
+    owed.set(OWING_SITES, fenced);
+    owed.set(OWED_UNITS, units);
+  }
+
+  /**
+   * What fenced sites owe of own IDs' refunds, less what their totals show them to have paid. It is
+   * negative if they have refunded duplicates. It never takes the purchases past their limit.
+   */
+  private long unpaidRefunds() {
+    if (site.topology.roster().fenced() == 0) {
+      return 0;
+    }
+    Table.Row owed = books.lostRefunds.findOrBlank(account);
+    long paid = sum((int) owed.get(OWING_SITES), at -> totals(at).ownIdRefunds());
+    long room = Units.MAX - sum((1 << sites()) - 1, this::sold) - reportedRefunds();
+    return Math.min(owed.get(OWED_UNITS) - paid, Math.max(0, room));
   }
 
   public long withdrawn() {
@@ -404,7 +436,9 @@ public final class Book {
    * passed on more than they are known to have had.
    */
   public long lost() {
-    return sum(site.topology.roster().fenced(), at -> totals(at).unspent()) - netFromFenced();
+    return sum(site.topology.roster().fenced(), at -> totals(at).unspent())
+        + unpaidRefunds()
+        - netFromFenced();
   }
 
   private long netFromFenced() {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Message.LostRefunds;
 import dev.escrow.ledger.model.Message.Offer;
 import dev.escrow.ledger.model.Message.Release;
 import dev.escrow.ledger.model.Message.Report;
@@ -36,6 +37,9 @@ public final class Books implements Component {
 
   /** The figures that most books never have. */
   final Table rareFigures = new Table();
+
+  /** The latest {@link LostRefunds} of each account. */
+  final Table lostRefunds = new Table();
 
   final UnsettledColumns unsettled = new UnsettledColumns();
   final Notes notes;
@@ -100,6 +104,13 @@ public final class Books implements Component {
     }
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), spent);
+    }
+  }
+
+  /** An earlier recorder's figure may come late, and is ignored. */
+  public void onLostRefunds(int from, LostRefunds figure) {
+    if (from == site.topology.refundRecorderOf(figure.account())) {
+      open(figure.account()).setLostRefunds(figure.fenced(), figure.units());
     }
   }
 
@@ -226,7 +237,8 @@ public final class Books implements Component {
 
   @Override
   public List<Table> tables() {
-    return List.of(table, wideRows, rareFigures, unsettled.older, notes.young, notes.old);
+    return List.of(
+        table, wideRows, rareFigures, unsettled.older, notes.young, notes.old, lostRefunds);
   }
 
   @Override

@@ -59,7 +59,8 @@ public final class Voids implements Component {
 
   public void onMatch(Match match) {
     if (dueOn(match.later()) < unitsOf(match)) {
-      var order = new VoidCharge(match.later(), unitsOf(match));
+      int age = (int) (match.later().generation() - match.earlier().generation());
+      var order = new VoidCharge(match.later(), unitsOf(match), match.earlier().payer(), age);
       add(order);
       site.send(match.later().payer(), order);
     }
@@ -154,7 +155,9 @@ public final class Voids implements Component {
       state.addDue(
           VoidsState.Due.newBuilder()
               .setCharge(ByteString.copyFrom(out.lend()))
-              .setUpTo(order.upTo()));
+              .setUpTo(order.upTo())
+              .setEarlierPayer(order.earlierPayer())
+              .setEarlierAge(order.earlierAge()));
     }
     return state.build();
   }
@@ -163,7 +166,7 @@ public final class Voids implements Component {
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     for (VoidsState.Due each : VoidsState.parseFrom(saved).getDueList()) {
       var charge = ChargeRecord.decode(new Decoder(each.getCharge().toByteArray()));
-      add(new VoidCharge(charge, each.getUpTo()));
+      add(new VoidCharge(charge, each.getUpTo(), each.getEarlierPayer(), each.getEarlierAge()));
     }
   }
 }

@@ -4,7 +4,6 @@ import static dev.escrow.ledger.Sites.own;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.base.Invariants;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a refund gives back, wherever and however often it is sent. */
 class RefundsTest {
@@ -129,12 +127,13 @@ class RefundsTest {
   }
 
   @Test
-  void aRefundAtASiteWhoseChargeWasVoidedIsUndecidedUntilTheOtherHasPaidIt() {
+  void aRefundAtASiteWhoseChargeWasVoidedIsIncompleteUntilTheOtherHasPaidIt() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
     sites.isolate(WEST);
 
-    assertThat(refund(WEST, JOB, 4)).isEqualTo(No.UNDECIDED);
+    assertThat(refund(WEST, JOB, 4)).isEqualTo(new Refunded(4, false, false));
+    assertThat(refund(WEST, JOB, 4)).isEqualTo(new Refunded(4, false, true));
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(90);
 
     sites.heal();
@@ -162,15 +161,27 @@ class RefundsTest {
   }
 
   @Test
-  void aRefundThatHasBeenPaidWaitsOnlyASecondForASiteThatIsBehind() {
+  void aRefundThatHasBeenPaidAndCopiedWaitsOnlyASecondForASiteThatIsBehind() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     Pending refund = sites.send(EAST, new Request.Refund(ACME, JOB, 4));
+    sites.deliver(EAST, STEWARD, Lane.BULK);
     sites.runUntilQuiet(List.of(Lane.URGENT));
     assertThat(refund.answer).isNull();
 
     sites.elapse(1_000);
 
     assertThat(refund.answer).isEqualTo(new Refunded(4, false, false));
+  }
+
+  @Test
+  void aRefundThatNoSiteInReachHasRecordedIsNotAcknowledged() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    Pending refund = sites.send(EAST, new Request.Refund(ACME, JOB, 4));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+
+    sites.elapse(1_000);
+
+    assertThat(refund.answer).isNull();
   }
 
   @Test
@@ -207,80 +218,97 @@ class RefundsTest {
     sites.runUntilSettled();
   }
 
+  private void assertWrittenOff(long units) {
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", units, 0));
+  }
+
   @Test
   void aRefundThatAFencedSiteHadPaidCountsOnce() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     refund(EAST, JOB, 4);
     fenceEast();
 
-    assertThat(refund(STEWARD, JOB, 4)).isEqualTo(No.NOT_REFUNDABLE);
-    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", 40, 0));
+    assertThat(refund(STEWARD, JOB, 4)).isEqualTo(new Refunded(4, true, true));
+
+    assertWrittenOff(40);
     assertBooks(balance(), 50, 4);
   }
 
   @Test
-  void aRefundIsNotAcknowledgedIfAPartOfItIsDueAtAFencedSite() {
-    sites.settle(WEST, new Redeem(ACME, JOB, 10));
-    sites.settle(EAST, new Redeem(ACME, JOB, 30));
+  void aFencedSitesRefundsOfMintedIdsCountBesideThoseOfOwnIds() {
+    for (RequestId id : List.of(JOB, sites.minted("job", EAST))) {
+      sites.settle(EAST, new Redeem(ACME, id, 10));
+      refund(EAST, id, 4);
+    }
+
     fenceEast();
 
-    assertThat(refund(STEWARD, JOB, 30)).isEqualTo(No.NOT_REFUNDABLE);
+    assertWrittenOff(30);
+    assertBooks(balance(), 50, 8);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No member records what a lost payer has yet to refund",
-      withExceptions = AssertionError.class)
+  void aRefundThatRisesAfterItsPayersFenceAddsTheRiseToTheWriteOffAndTheFeed() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    refund(EAST, JOB, 4);
+    fenceEast();
+    sites.reload(STEWARD);
+    long seq = sites.ledger(STEWARD).site.feed.lastSeq();
+
+    assertThat(refund(STEWARD, JOB, 7)).isEqualTo(new Refunded(7, true, false));
+
+    assertWrittenOff(43);
+    assertBooks(balance(), 53, 7);
+    assertThat(sites.ledger(STEWARD).site.feed.eventsAfter(seq))
+        .map(event -> event.type() + " " + event.units())
+        .containsExactly("REFUND 3", "WRITE_OFF 3");
+  }
+
+  @Test
   void aRefundThatIsDueAtAFencedSiteGoesIntoItsWriteOff() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
     sites.isolate(EAST);
-    refund(WEST, JOB, 4);
+    assertThat(refund(WEST, JOB, 4)).isEqualTo(new Refunded(4, false, false));
 
     fenceEast();
 
-    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", 44, 0));
+    assertWrittenOff(44);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The duplicate's void takes its refund back, and the fenced payer never pays it",
-      withExceptions = AssertionError.class)
   void aRefundThatASurvivorPaidOnItsDuplicateOutlivesThePayersFence() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     sites.isolate(EAST);
     sites.stoppedIndexes = ~0;
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
-    Invariants.check(refund(WEST, JOB, 4) instanceof Refunded, "the refund is acknowledged");
+    assertThat(refund(WEST, JOB, 4)).isInstanceOf(Refunded.class);
     sites.stoppedIndexes = 0;
 
     fenceEast();
 
-    long writtenOff = sites.ledger(STEWARD).writtenOff(0).losses().getFirst().units();
-    assertThat(balance().heldBySite().stream().reduce(writtenOff, Long::sum)).isEqualTo(94);
+    assertWrittenOff(44);
+    assertBooks(balance(), 54, 4);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Each member pays its share before it is known that the shares fall short",
-      withExceptions = AssertionError.class)
-  void aRefundThatIsRefusedForAFencedPayerGivesNothingBack() {
-    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void aRefundThatASurvivorAndAFencedSiteShareIsPaidByOneAndWrittenOffForTheOther(
+      int first, int second) {
+    sites.settle(first, new Redeem(ACME, JOB, 10));
     sites.elapse(1_000);
-    sites.settle(WEST, new Redeem(ACME, JOB, 30));
+    sites.settle(second, new Redeem(ACME, JOB, 30));
     fenceEast();
 
-    Invariants.check(refund(WEST, JOB, 30) == No.NOT_REFUNDABLE, "the refund is refused");
+    assertThat(refund(second == WEST ? WEST : STEWARD, JOB, 30))
+        .isEqualTo(new Refunded(30, true, false));
 
-    assertThat(balance().refunded()).isZero();
+    assertWrittenOff(50);
+    assertBooks(balance(), 80, 30);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A recount takes a duplicate off without knowing of its refund",
-      withExceptions = AssertionError.class)
   void aRefundedDuplicateOfAFencedSiteIsWrittenOffLessItsRefund() {
     sites.stoppedIndexes = ~0;
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
@@ -292,7 +320,41 @@ class RefundsTest {
 
     fenceEast();
 
-    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
-        .containsExactly(new Loss("acme", 46, 0));
+    assertWrittenOff(46);
+    assertThat(balance().refunded()).isEqualTo(4);
+  }
+
+  @Test
+  void anOrderThatOnlyOneSurvivorGotFromALostSiteIsPassedOnToItsPayer() {
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    sites.elapse(1_000);
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.send(EAST, new Request.Refund(ACME, JOB, 4));
+    sites.deliver(EAST, STEWARD, Lane.BULK);
+
+    fenceEast();
+
+    assertWrittenOff(50);
+    assertBooks(balance(), 60, 4);
+  }
+
+  @Test
+  void aNewSiteThatOutlivesEveryFounderCountsTheirEarlierAndLaterRefunds() {
+    sites.settle(EAST, new Redeem(ACME, own("earlier"), 10));
+    refund(EAST, own("earlier"), 3);
+    int newcomer = sites.join();
+    sites.runUntilSettled();
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    refund(EAST, JOB, 4);
+
+    for (int founder : List.of(WEST, STEWARD, EAST)) {
+      sites.isolate(founder);
+      sites.settle(newcomer, new Request.Fence(founder, true));
+      sites.runUntilSettled();
+    }
+
+    assertThat(sites.settle(newcomer, new Request.Balance(ACME)))
+        .isInstanceOfSatisfying(
+            Answer.Balance.class, balance -> assertThat(balance.refunded()).isEqualTo(7));
   }
 }

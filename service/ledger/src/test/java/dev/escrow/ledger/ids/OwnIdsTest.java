@@ -59,14 +59,18 @@ class OwnIdsTest {
           () -> accounts);
   private final RequestIds ids = new RequestIds(site, storage, new HoldStore(site, storage));
 
+  private VoidEffect applyVoid(ChargeRecord charge, long upTo) {
+    return ids.applyVoid(new Message.VoidCharge(charge, upTo, 0, 0));
+  }
+
   @Test
   void voidsReturnOnlyTheirRiseAndNeverMoreThanWasCharged() {
     ChargeRecord charge = charge(10);
 
-    assertThat(ids.applyVoid(charge, 4).units()).isEqualTo(4);
-    assertThat(ids.applyVoid(charge, 4).units()).isZero();
-    assertThat(ids.applyVoid(charge, 3).units()).isZero();
-    assertThat(ids.applyVoid(charge, 99).units()).isEqualTo(6);
+    assertThat(applyVoid(charge, 4).units()).isEqualTo(4);
+    assertThat(applyVoid(charge, 4).units()).isZero();
+    assertThat(applyVoid(charge, 3).units()).isZero();
+    assertThat(applyVoid(charge, 99).units()).isEqualTo(6);
     assertThat(ids.settled(JOB, 10)).isEqualTo(new Yes(10, SELF, true));
   }
 
@@ -76,9 +80,9 @@ class OwnIdsTest {
     ChargeRecord second = charge(5);
 
     assertThat(ChargeRecord.ORDER.compare(first, second)).isNegative();
-    assertThat(ids.applyVoid(second, 5).units()).isEqualTo(5);
-    assertThat(ids.applyVoid(first, 2).units()).isEqualTo(2);
-    assertThat(ids.applyVoid(second, 5).units()).isZero();
+    assertThat(applyVoid(second, 5).units()).isEqualTo(5);
+    assertThat(applyVoid(first, 2).units()).isEqualTo(2);
+    assertThat(applyVoid(second, 5).units()).isZero();
   }
 
   @Test
@@ -87,20 +91,20 @@ class OwnIdsTest {
     enter(30);
     charge(7);
 
-    assertThat(ids.applyVoid(old, 5).units()).isEqualTo(5);
+    assertThat(applyVoid(old, 5).units()).isEqualTo(5);
     assertThat(ids.settled(JOB, 5)).isEqualTo(No.ID_REUSED);
   }
 
   @Test
   void aRepeatedVoidReturnsNothingBeforeOrAfterItsChargeIsForgotten() {
     ChargeRecord charge = charge(5);
-    assertThat(ids.applyVoid(charge, 5).units()).isEqualTo(5);
+    assertThat(applyVoid(charge, 5).units()).isEqualTo(5);
 
     for (int generation = 1; generation < 40; generation++) {
       enter(generation);
       settle(0, generation - 1);
       settle(1, generation - 1);
-      assertThat(ids.applyVoid(charge, 5).units()).isZero();
+      assertThat(applyVoid(charge, 5).units()).isZero();
     }
 
     assertThat(storage.charges(IdKind.OWN).get(OwnIds.noteKey(charge))).isNull();
@@ -109,12 +113,12 @@ class OwnIdsTest {
   @Test
   void anotherSlotsSettlingDropsNoNoteOfAVoid() {
     ChargeRecord charge = charge(5);
-    assertThat(ids.applyVoid(charge, 3).units()).isEqualTo(3);
+    assertThat(applyVoid(charge, 3).units()).isEqualTo(3);
     enter(40);
 
     settle(1 - slot, 39);
 
-    assertThat(ids.applyVoid(charge, 5).units()).isEqualTo(2);
+    assertThat(applyVoid(charge, 5).units()).isEqualTo(2);
   }
 
   @Test
@@ -155,7 +159,7 @@ class OwnIdsTest {
   void anEntryThatBringsAVoidPrefetchesItsNote() {
     ChargeRecord charge = charge(5);
     Streams streams = sites.ledger(0).streams();
-    streams.send(SELF, new Message.VoidCharge(charge, 5));
+    streams.send(SELF, new Message.VoidCharge(charge, 5, 0, 0));
     streams.sealAll();
     Frame frame = streams.outbox(SELF, Lane.URGENT).frame(0, Integer.MAX_VALUE);
 

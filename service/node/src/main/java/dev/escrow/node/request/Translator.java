@@ -319,7 +319,7 @@ public final class Translator {
       case NOT_REFUNDABLE ->
           new Reply.Problem(
               Code.EXPIRED,
-              "this charge is too old, was migrated or was made at a site that is lost; some or all of this refund may have been paid, which its events in the feed show");
+              "this charge is too old or was migrated; some or all of this refund may have been paid, which its events in the feed show");
       case NO_SUCH_PURCHASE -> Reply.Problem.NO_SUCH_PURCHASE;
       case STALE, UNDECIDED, FOR_THE_STEWARD ->
           new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");

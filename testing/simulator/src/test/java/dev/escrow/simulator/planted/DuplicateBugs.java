@@ -13,15 +13,15 @@ final class DuplicateBugs {
               "duplicate-kept",
               "An ID charged at two sites is paid for twice",
               "ledger/holder/Holdings",
-              "ids.applyVoid(charge, order.upTo())",
+              "ids.applyVoid(order)",
               "new VoidEffect(0, 0, 0)",
               new Seeds("rights were lost")),
           new Bug(
               "void-adds",
               "A repeated void returns its units again",
               "ledger/ids/OwnIds",
-              "Math.min(upTo, charge.units())",
-              "Math.min(before.voided() + upTo, charge.units())",
+              "Math.min(order.upTo(), charge.units())",
+              "Math.min(before.voided() + order.upTo(), charge.units())",
               ORACLE),
           new Bug(
               "void-in-full",

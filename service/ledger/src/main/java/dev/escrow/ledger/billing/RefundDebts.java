@@ -1,0 +1,178 @@
+package dev.escrow.ledger.billing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.escrow.ledger.context.LazyBroadcast;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.feed.EventType;
+import dev.escrow.ledger.ids.RefundRecords;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Message.BookCopy;
+import dev.escrow.ledger.model.Message.LostRefunds;
+import dev.escrow.ledger.model.Message.RefundCharge;
+import dev.escrow.ledger.model.Message.RefundOwed;
+import dev.escrow.ledger.model.RefundParts;
+import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.state.Restatement;
+import dev.escrow.ledger.state.Table;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Records which site owes each unit of every own ID's refund, whether or not it has paid.
+ *
+ * <p>A lost site's totals cannot say which refunds it had applied. So every member keeps this
+ * record, and after a fence the units that only fenced sites owe take the place of what their
+ * totals show. See journal/refunds-after-a-fence.md.
+ */
+public final class RefundDebts implements Component {
+  // An account's row repeats these columns for each set of payers, and ends at an empty set.
+  private static final int PAYERS = 0;
+  private static final int UNITS = 1;
+  private static final int COLUMNS = 2;
+
+  private final LedgerContext site;
+  private final RefundRecords records;
+  private final LazyBroadcast broadcast;
+  private final Table sums = new Table();
+
+  public RefundDebts(LedgerContext site, RefundRecords records, LazyBroadcast broadcast) {
+    this.site = site;
+    this.records = records;
+    this.broadcast = broadcast;
+  }
+
+  /** A statement of those parts, which must be sent to every member. */
+  RefundOwed state(Key account, Key id, RefundParts parts) {
+    return new RefundOwed(
+        account, id, parts, site.self, broadcast.takeNumber(), broadcast.spread());
+  }
+
+  public void onStatement(int from, RefundOwed owed) {
+    keep(owed, owed);
+    enter(owed.account(), owed.id(), owed.parts(), from == owed.origin());
+  }
+
+  /** Returns what was known of the ID before the order. */
+  RefundParts onOrder(int from, RefundCharge order) {
+    RefundOwed owed = order.owed();
+    keep(owed, order.withoutReply());
+    return enter(owed.account(), owed.id(), owed.parts(), from == owed.origin());
+  }
+
+  /** A reply can overtake its sender's statement, and its caller may read the books at once. */
+  void onReply(Key account, Key id, RefundParts parts) {
+    enter(account, id, parts, /* isFirstHand= */ true);
+  }
+
+  private void keep(RefundOwed owed, Message message) {
+    if (owed.origin() != site.self) {
+      broadcast.keep(owed.origin(), message, owed.number());
+      broadcast.onSpread(owed.origin(), owed.spread());
+    }
+  }
+
+  /**
+   * Merges the news into the ID's record, and returns that as it was. A forgotten charge's part is
+   * ignored, since it may repeat one whose record has gone.
+   *
+   * @param isFirstHand false for a lost site's news, whose event is in that site's own feed
+   */
+  private RefundParts enter(Key account, Key id, RefundParts news, boolean isFirstHand) {
+    long oldest = site.generations.forgotten(site.topology.slotOf(account)) + 1;
+    RefundParts before = records.get(id).between(oldest, Long.MAX_VALUE);
+    RefundParts after = before.with(news.between(oldest, Long.MAX_VALUE));
+    if (after.equals(before)) {
+      return before;
+    }
+    records.put(id, after);
+    before.debts().forEach(debt -> add(account, debt.payers(), -debt.units()));
+    after.debts().forEach(debt -> add(account, debt.payers(), debt.units()));
+    if (speaksForFenced(account)) {
+      long rise = after.owedBy(fenced()) - before.owedBy(fenced());
+      if (rise > 0 && isFirstHand) {
+        site.feed.add(EventType.REFUND, account, id, rise, 0);
+      }
+      if (rise != 0) {
+        tellSteward(account);
+      }
+    }
+    return before;
+  }
+
+  private void add(Key account, int payers, long units) {
+    Table.Row row = sums.findOrAdd(account);
+    int column = 0;
+    while (row.get(column + PAYERS) != 0 && row.get(column + PAYERS) != payers) {
+      column += COLUMNS;
+    }
+    row.set(column + PAYERS, payers);
+    row.add(column + UNITS, units);
+  }
+
+  private long sum(Key account, IntPredicate ofPayers) {
+    Table.Row row = sums.findOrBlank(account);
+    long units = 0;
+    for (int column = 0; row.get(column + PAYERS) != 0; column += COLUMNS) {
+      units += ofPayers.test((int) row.get(column + PAYERS)) ? row.get(column + UNITS) : 0;
+    }
+    return units;
+  }
+
+  /**
+   * A new site has missed the earlier orders, so it starts from the older sites' totals. Those come
+   * with the accounts' names. They matter only once no older site is left to speak for the fenced.
+   */
+  public void onBookCopy(BookCopy copy) {
+    if (site.self < site.topology.founders() || copy.name().isEmpty()) {
+      return;
+    }
+    for (int payer = 0; payer < Math.min(site.self, copy.totals().size()); payer++) {
+      int bit = 1 << payer;
+      long recorded = sum(copy.account(), payers -> (payers & bit) != 0);
+      long missed = copy.totals().get(payer).ownIdRefunds() - recorded;
+      if (missed > 0) {
+        add(copy.account(), bit, missed);
+      }
+    }
+  }
+
+  boolean speaksForFenced(Key account) {
+    return fenced() != 0 && site.topology.refundRecorderOf(account) == site.self;
+  }
+
+  private int fenced() {
+    return site.topology.roster().fenced();
+  }
+
+  private void tellSteward(Key account) {
+    long units = sum(account, payers -> (payers & ~fenced()) == 0);
+    site.send(site.topology.stewardOf(account), new LostRefunds(account, fenced(), units));
+  }
+
+  @Override
+  public List<Restatement> restatements() {
+    return List.of(Restatement.of(sums, this::restate));
+  }
+
+  /** A fenced site's totals may show a refund that has since turned out to be a member's. */
+  private void restate(Key account) {
+    if (speaksForFenced(account)) {
+      tellSteward(account);
+    }
+  }
+
+  @Override
+  public List<Table> tables() {
+    return List.of(sums);
+  }
+
+  @Override
+  public Empty save() {
+    return Empty.getDefaultInstance();
+  }
+
+  @Override
+  public void load(ByteString saved) {}
+}
