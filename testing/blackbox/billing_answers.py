@@ -7,6 +7,7 @@ from typing import Any
 import lateness
 from answers import Total, is_yes
 from hold_answers import STATUSES, may_count
+from loss import UNHEARD_S
 from timeline import Timeline
 from wire import ANSWERS, decider, minted_site
 
@@ -49,6 +50,7 @@ class BillingAccount:
                                    if c["units"] <= part_of(self.spent_sent, c, math.inf))
         self.written_off = timeline.loss["written_off"].get(self.name, 0) if timeline.loss else 0
         self.credited_sent = Total((line["start"], "credit", line["totals"].get(self.name, 0)) for line in timeline.credits)
+        self.credited = Total((line["end"], "credit", line["totals"].get(self.name, 0)) for line in timeline.credits)
 
     def attempts(self, *ops: str) -> list[Call]:
         return [c for c in self.calls if c["op"] in ops and may_count(c)]
@@ -67,6 +69,8 @@ class BillingAccount:
                 yield from self.refund(call)
             elif call["op"] in (*DEBITS, *LOOKUPS):
                 yield from self.debit(call)
+                if call["op"] in ("redeem", "withdraw"):
+                    yield from self.retry(call)
             elif call["op"] == "lookup_purchase" and call["code"] == "not_found" and self.bought.at(call["sent"]):
                 yield "lost", call, "a lookup denies a purchase"
             elif call["op"] == "read" and is_complete(call):
@@ -96,7 +100,8 @@ class BillingAccount:
         """In a partition, a refund that is not complete may have yet to reach its payer."""
         refunded = self.refunded_everywhere if self.may_seem_partitioned(call) else self.refunded
         written_off = self.written_off if self.follows_the_fence(call) else 0
-        return self.bought.at(call["sent"]) + refunded.at(call["sent"]) - self.spent_sent.at(call["got"], request_of(call)) - written_off
+        added = self.bought.at(call["sent"]) + refunded.at(call["sent"]) + self.credited.at(call["sent"])
+        return added - self.spent_sent.at(call["got"], request_of(call)) - written_off
 
     def name_for(self, promise: str, missing: int) -> str:
         """Units that are missing are reported apart if they may be refunds that the lost site made while it was cut off."""
@@ -117,6 +122,8 @@ class BillingAccount:
         charge = self.known_charge(call)
         if call["code"] == "not_found" and charge or call["code"] == "exceeds" and call["units"] <= charge:
             yield "wrong_refund_refusal", call, f"{call['code']} for {call['units']}, though {charge} had been charged"
+        elif call["code"] == "exceeds" and not part_of(self.spent_sent, call, call["got"]):
+            yield "wrong_refund_refusal", call, "exceeds, though nothing had been charged"
         elif call["code"] in ANSWERS and call["code"] not in ("yes", "not_found", "exceeds"):
             yield "wrong_refund_refusal", call, f"a refund is never {call['code']}"
         if not is_yes(call):
@@ -145,13 +152,31 @@ class BillingAccount:
         elif code == "insufficient" and self.least_left(call) >= call["units"]:
             yield self.name_for("wrong_refusal", self.least_left(call) - call["units"] + 1), call, f"at least {self.least_left(call)} units were left throughout"
 
+    def retry(self, call: Call) -> Findings:
+        """A site replays its own yes with the full units, refunded or not. It replays nothing else, and only other units are `id_reused`."""
+        others = [c for c in self.attempts(*DEBITS) if c is not call and request_of(c) == request_of(call) and c["sent"] < call["got"]]
+        was_told_yes = any(is_yes(c) and c["got"] < call["sent"] and (decider(c), c["units"]) == (decider(call), call["units"]) for c in others)
+        replayed = is_yes(call) and call["reply"]["replayed"]
+        if is_yes(call) and call["reply"]["units"] != call["units"]:
+            yield "malformed", call, "a yes for other units than were asked"
+        elif call["code"] == "id_reused":
+            if all(c["units"] == call["units"] for c in others):
+                yield "wrong_refusal", call, "id_reused, though no other amount can have been charged"
+        elif was_told_yes and call["code"] in ANSWERS and not replayed:
+            yield "lost", call, "an earlier yes of its site is refused, or decided afresh"
+        elif replayed and not others:
+            yield "false_replay", call, "replayed, though it was the only attempt"
+
     def refusals_are_final(self) -> Findings:
         """`frozen` counts too, since its caller is told to refuse the job."""
-        refusals = [c for c in self.calls if c["code"] in ("insufficient", "cut_off", "frozen")]
+        refusals = [c for c in self.calls if c["code"] in ("insufficient", "cut_off", "frozen") or c["op"] in LOOKUPS and c["code"] == "not_found"]
+
+        def terms(call: Call) -> tuple[str, int, str]:
+            return call["op"], call["units"], decider(call)
 
         def is_ruled_out(attempt: Call) -> bool:
-            return not is_yes(attempt) and any((c["op"], c["id"], c["units"], decider(c)) == (attempt["op"], attempt["id"], attempt["units"], decider(attempt))
-                                               and attempt["got"] <= c["sent"] for c in refusals)
+            return not is_yes(attempt) and any(request_of(c) == request_of(attempt) and attempt["got"] <= c["sent"] for c in refusals
+                                               if c["op"] in LOOKUPS or terms(c) == terms(attempt))
 
         for lookup in self.yeses(*LOOKUPS):
             if all(is_ruled_out(c) for c in self.attempts(*DEBITS) if request_of(c) == request_of(lookup)):
@@ -163,13 +188,23 @@ class BillingAccount:
         least = self.least_left(call) if call["phase"] == "resolved" else 0
         if not least <= view["remaining"] == view["purchased"] - view["redeemed"] <= most:
             yield self.name_for("wrong_read", least - view["remaining"]), call, f"it says {view}, and callers know that {least} to {most} remain"
-        elif call["phase"] == "resolved" and not self.lost_site:
+        elif self.follows_the_fence(call):
+            if call["phase"] == "resolved" and view["remaining"] + self.written_off > (most := self.most_left_or_written_off(call)):
+                yield "written_off_twice", call, f"{view['remaining']} remain and {self.written_off} were written off, of at most {most}"
+        elif view["redeemed"] < self.spent.at(call["sent"]) or view["refunded"] < self.refunded.at(call["sent"]):
+            yield "wrong_read", call, f"it says {view}, after {self.spent.at(call['sent'])} were redeemed and {self.refunded.at(call['sent'])} refunded"
+        elif call["phase"] == "resolved":
             withdrawn = sum(max((units for time, units in steps if time < call["got"]), default=0)
                             for (kind, _), steps in self.spent.by_key.items() if kind == "withdrawal")
             refunded = self.refunded.at(call["got"])
             books = dict(purchased=self.bought.at(call["got"]) + refunded, redeemed=self.spent.at(call["got"]), refunded=refunded, withdrawn=withdrawn)
             if not books.items() <= view.items():
                 yield "wrong_read", call, f"it says {view}, and callers know {books}"
+
+    def most_left_or_written_off(self, read: Call) -> int:
+        """Only what the lost site charged in its last moments may be both spent and written off."""
+        unheard = [c for c in self.attempts(*DEBITS) if decider(c) == self.lost_site and c["got"] > self.timeline.loss["start"] - UNHEARD_S]
+        return self.most_left(read["sent"], read["got"]) + Total((c["sent"], request_of(c), c["units"]) for c in unheard).at(math.inf)
 
     def surely_in_force(self, op: str, site: str, start: float, end: float) -> bool:
         """Whether the site had applied a `freeze`, or an `unfreeze`, that no opposite call can have undone."""
@@ -192,7 +227,7 @@ class BillingAccount:
                 yield "freeze_ignored", call, f"a freeze's answer had listed {site}"
 
     def settled(self) -> Findings:
-        audit = {(c["phase"], c["op"], c["id"], c["units"]): c for c in self.calls if c["phase"] in ("resolve", "resolved", "drain")}
+        audit = {(c["phase"], c["op"], c["id"], c["units"]): c for c in self.calls if c["phase"] in ("resolve", "resolved", "drain", "replay")}
         for call in audit.values():
             if self.asks_what_only_the_lost_site_knew(call):
                 continue

@@ -176,6 +176,7 @@ class BillingRecorder(Recorder):
             await self.audit_step("resolved", self.await_closing_balance, accounts)
             await self.audit_step("resolved", self.repeat_statement, [c for c in self.statements if c["code"] == "yes"])
         await self.audit_step("drain", self.drain, accounts)
+        await self.audit_step("replay", self.replay_debits, accounts)
 
     async def audit_step(self, phase: str, step: Callable[[Any], Awaitable[None]], items: Iterable[Any]) -> None:
         PHASE.set(phase)
@@ -220,3 +221,8 @@ class BillingRecorder(Recorder):
         for units, expect in [(available, "yes")] * (available > 0) + [(1, "insufficient")]:
             site = self.site()
             await self.insist("withdraw", site, account, self.new_id(site), units, roam=0, expect=expect)
+
+    async def replay_debits(self, account: str) -> None:
+        """The account is empty by now, so a forgotten ID is refused."""
+        yeses = {(c["op"], decider(c), c["id"], c["units"]) for c in self.calls_on(account) if c["op"] in ("redeem", "withdraw") and c["code"] == "yes"}
+        await asyncio.gather(*(self.insist(op, site, account, request_id, units, roam=0) for op, site, request_id, units in yeses if site in self.sites))

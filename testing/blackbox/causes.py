@@ -1,8 +1,5 @@
 """Sorts late answers by cause. It excuses none of them."""
 
-import json
-from collections import defaultdict
-
 from wire import decider, minted_site
 
 NOISE_BEFORE_S = 0.3  # A stall makes a site look silent, and its effects last a little longer than it does.
@@ -45,16 +42,8 @@ def cause(promise, call, timeline, noise):
     return ("forwarded, " if forwarded else "") + ("near " + ", ".join(named) if named else "no fault and no stall seen")
 
 
-def report(found, timeline, noise, folder):
-    groups = defaultdict(list)
-    for promise, cases in found.items():
-        for call, _ in cases if promise.startswith("late_") else []:
-            groups[cause(promise, call, timeline, noise), promise].append(call)
-    if groups:
-        print(f"late answers by cause (the machine stalled {len(noise)} times):")
-    with open(folder / "causes.jsonl", "w") as out:
-        for (why, promise), calls in sorted(groups.items(), key=lambda group: -len(group[1])):
-            waits = sorted(1000 * (c["got"] - c["sent"]) for c in calls)
-            print(f"{len(calls):7} {why}: {promise}, {waits[0]:.0f} to {waits[-1]:.0f} ms")
-            for call in calls:
-                print(json.dumps(dict(cause=why, promise=promise, faults=timeline.describe(call["sent"], call["got"]), call=call)), file=out)
+def report(waits_ms: dict[tuple[str, str], list[float]]) -> None:
+    if waits_ms:
+        print("late answers by cause:")
+    for (why, promise), waits in sorted(waits_ms.items(), key=lambda group: -len(group[1])):
+        print(f"{len(waits):7} {why}: {promise}, {min(waits):.0f} to {max(waits):.0f} ms")

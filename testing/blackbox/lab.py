@@ -122,11 +122,14 @@ def canary(folder, noise_path):
 
 
 class Lab(Demo):
-    def __init__(self, folder, sites, nodes, tls=False, retention_s=None, newcomer=None, before_the_start=None, disks=False):
-        self.folder, self.tls, self.size, self.disks, self.attended = folder, tls, nodes, disks, True
+    def __init__(self, folder, sites, nodes, tls=False, retention_s=None, newcomer=None, before_the_start=None, disks=False, release=ESCROW):
+        """`nodes` is the size of every site, or a list with each site's size. A newcomer gets the last. `release` is the command to run."""
+        self.folder, self.tls, self.disks, self.release, self.attended = folder, tls, disks, release, True
         self.prod, self.names = folder / "prod", sites.split(",") + [newcomer] * bool(newcomer)
+        sizes = nodes if isinstance(nodes, list) else [nodes]
+        self.sizes = dict(itertools.zip_longest(self.names, sizes, fillvalue=sizes[-1]))
         self.spaces, self.processes, self.chains, self.lock = {}, {}, itertools.count(), threading.RLock()
-        self.roster, self.daemons, self.filters = {s: list(range(nodes)) * (s != newcomer) for s in self.names}, [], set()
+        self.roster, self.daemons, self.filters = {s: list(range(self.sizes[s])) * (s != newcomer) for s in self.names}, [], set()
         self.asking, self.named, self.confirming = set(), set(), threading.Lock()
         folder.mkdir()
         wan = json.loads(WAN.read_text())
@@ -138,7 +141,7 @@ class Lab(Demo):
                 self.edit(lambda file: file.update(retention_s=retention_s))
             if tls:
                 os.environ["SSL_CERT_FILE"] = str(self.prod / "tls" / "ca.pem")
-            urls = {s: [f"http{'s' * tls}://{self.address(s, n)}:8100" for n in range(nodes + SPARE_NODES)] for s in self.names}
+            urls = {s: [f"http{'s' * tls}://{self.address(s, n)}:8100" for n in range(self.sizes[s] + SPARE_NODES)] for s in self.names}
             self.cluster = dict(token=(self.prod / "tokens" / "admin").read_text().strip(), sites=urls, rtt_ms=rtt_ms,
                                 retention_s=retention_s)
             everyone = [(s, n) for s in self.names for n in self.roster[s]]
@@ -181,7 +184,7 @@ class Lab(Demo):
         return f"10.{self.names.index(site) + 1}.0.0/16"
 
     def hosts(self, site):
-        return f"{site}={','.join(self.address(site, n) for n in range(self.size))}"
+        return f"{site}={','.join(self.address(site, n) for n in range(self.sizes[site]))}"
 
     def space(self, site, node):
         if (site, node) not in self.spaces:
@@ -215,7 +218,7 @@ class Lab(Demo):
     # The files.
 
     def escrow(self, *words):
-        return subprocess.run([ESCROW, *words], capture_output=True, text=True,
+        return subprocess.run([self.release, *words], capture_output=True, text=True,
                               env={**os.environ, "ESCROW_TOKEN": getattr(self, "cluster", {}).get("token", "")})
 
     def init(self, *words):
@@ -355,7 +358,7 @@ class Lab(Demo):
                "LD_PRELOAD": str(self.folder / "shim.so"), "LAB_KNOBS": str(home / "knobs")}
         with open(home / "node.log", "a") as log:
             self.processes[site, node] = subprocess.Popen(
-                ["nsenter", "-t", str(self.space(site, node)), "-n", ESCROW, "node", "--config", home / "cluster.json",
+                ["nsenter", "-t", str(self.space(site, node)), "-n", self.release, "node", "--config", home / "cluster.json",
                  "--name", f"{site}-{node}", "--data", self.data(site, node), "--runtime", self.runtime(site, node),
                  "--token-keys", home / "token-keys.json", *["--found"] * (not has_run),
                  *(["--tls", home / "tls"] if self.tls else ["--insecure"])], stdout=log, stderr=log, env=env)

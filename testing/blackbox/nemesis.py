@@ -16,6 +16,7 @@ from wire import now
 
 ESCROW = Path(__file__).resolve().parents[2] / "escrow"
 READY_LIMIT_S = 30
+SLICED_FROM = 9  # A site of so many nodes divides its IDs into slices.
 UNDECIDED = 4  # The exit status of a command that is to be run again.
 
 
@@ -282,11 +283,11 @@ class Nemesis:
             shutil.rmtree(data)
             data.with_name("old").rename(data)
 
-    def old_disks(self, site):
-        nodes = self.minority(site)
+    def old_disks(self, site, nodes=None, why="old_disks"):
+        nodes = nodes or self.minority(site)
         self.copy_disks(site, nodes)
         self.hold()
-        with self.down(site, nodes, "kill", "old_disks"):
+        with self.down(site, nodes, "kill", why):
             self.roll_back(site, nodes)
 
     def amnesia(self, site):
@@ -383,14 +384,28 @@ class Nemesis:
         with self.down(site, nodes[:(len(nodes) - 1) // 2], self.random.choice(["kill", "pause"]), "index_nodes_away"):
             self.hold(12, 15)
 
-    def slice_owners_away(self, site: str) -> None:
-        """In a site of 9 to 17 nodes, every third node owns the same slice of the IDs. All of them go, and some lose their disks."""
-        nodes = self.demo.members(site)[self.random.randrange(3)::3][:(self.count(site) - 1) // 2]
-        how = self.random.choice(["pause", "kill", "kill"])
-        with self.down(site, nodes, how, "slice_owners_away"):
+    def slice_owners(self, site: str) -> list[int]:
+        """All owners of one slice of the IDs: every third node from 9 nodes on, and every sixth from 18. A smaller site gives a minority."""
+        slices = 6 if self.count(site) >= 18 else 3
+        return self.demo.members(site)[self.random.randrange(slices)::slices][:(self.count(site) - 1) // 2]
+
+    def kill_slice(self, site: str) -> None:
+        with self.down(site, self.slice_owners(site), "kill", "kill_slice"):
             self.hold(3, 6)
-            for node in nodes[:self.random.randrange(len(nodes) + 1)] * (how == "kill"):
+
+    def pause_slice(self, site: str) -> None:
+        with self.down(site, self.slice_owners(site), "pause", "pause_slice"):
+            self.hold(3, 6)
+
+    def empty_slice(self, site: str) -> None:
+        nodes = self.slice_owners(site)
+        with self.down(site, nodes, "kill", "empty_slice"):
+            self.hold(3, 6)
+            for node in nodes[:self.random.choice([1, len(nodes) - 1, len(nodes), len(nodes)])]:
                 shutil.rmtree(self.demo.data(site, node))
+
+    def roll_back_slice(self, site: str) -> None:
+        self.old_disks(site, self.slice_owners(site), "roll_back_slice")
 
     def is_checkpointing(self, site: str, node: int) -> bool:
         names = os.listdir(folder) if (folder := self.demo.data(site, node) / "state" / "checkpoints").exists() else []
@@ -422,12 +437,13 @@ class Nemesis:
                     self.fell(site, [node], "kill", "after a crash")
 
     def play(self, duration_s, only):
-        """Deals the scenes from a shuffled deck. Half of the node faults meet a cut as well."""
+        """Deals the scenes from a shuffled deck. Node faults go to the large sites if there are any, and half of them meet a cut as well."""
         end, deck = now() + duration_s, []
         self.hold(6, 6)
         while now() < end:
             deck = deck or self.random.sample(only, len(only))
-            scene, site = deck.pop(), self.random.choice(self.sites)
+            scene = deck.pop()
+            site = self.random.choice([s for s in self.sites if self.count(s) >= SLICED_FROM and scene not in CUTS] or self.sites)
             cuts = [s for s in only if s in CUTS]
             beside = [self.random.choice(cuts)] if cuts and scene in self.MEET_A_CUT and self.random.random() < 0.5 else []
             print(f"{end - now():4.0f} s left: {scene} at {site}", *beside, flush=True)
@@ -446,5 +462,6 @@ CUTS = ["isolate", "isolate_one_way", "cut_link", "split", "all_alone", "flap"]
 NODE_FAULTS = ["kill_leader", "pause_leader", "pause_follower", "pause_half", "no_leader", "pause_all", "kill_all",
                "empty_disks", "old_disks", "amnesia", "declare_lost", "corrupt", "rolling_restart"]
 INDEX_FAULTS = ["empty_indexes", "old_indexes", "damaged_indexes", "index_nodes_away"]
-Nemesis.MEET_A_CUT = NODE_FAULTS + INDEX_FAULTS
+SLICE_FAULTS = ["kill_slice", "pause_slice", "empty_slice", "roll_back_slice"]
+Nemesis.MEET_A_CUT = NODE_FAULTS + INDEX_FAULTS + SLICE_FAULTS
 SCENES = CUTS + NODE_FAULTS + ["short_cuts", "long_cut", "failover_in_a_cut"]

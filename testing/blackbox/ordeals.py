@@ -8,7 +8,7 @@ import time
 from contextlib import contextmanager
 
 from lab import SPARE_NODES, WAN
-from nemesis import CUTS, INDEX_FAULTS, NODE_FAULTS, READY_LIMIT_S, SCENES, Nemesis
+from nemesis import CUTS, INDEX_FAULTS, NODE_FAULTS, READY_LIMIT_S, SCENES, SLICE_FAULTS, Nemesis
 from wire import now
 
 EVERYONE = ["10.0.0.0/8"]
@@ -38,7 +38,7 @@ class Ordeals(Nemesis):
         self.writing, self.retired = threading.Lock(), set()
         super().__init__(lab, timeline, seed, omens)
         self.sites = [s for s in self.sites if lab.members(s)]
-        self.unused = {(s, n) for s in lab.names for n in range(lab.size + SPARE_NODES) if n not in lab.members(s)}
+        self.unused = {(s, n) for s in lab.names for n in range(lab.sizes[s] + SPARE_NODES) if n not in lab.members(s)}
 
     def write(self, **line):
         with self.writing:
@@ -323,7 +323,7 @@ class Ordeals(Nemesis):
 
     def outgrown(self, site, staying, add):
         """The node that the guide says to retire as well, since a site can at most double its founders."""
-        founders = set(range(self.demo.size))
+        founders = set(range(self.demo.sizes[site]))
         return [0] * (founders <= staying and len(staying) + add > 2 * len(founders))
 
     def change_members(self, site, meanwhile=None, afterwards=None):
@@ -331,7 +331,7 @@ class Ordeals(Nemesis):
         lab, count = self.demo, self.count(site)
         room = sum(s == site for s, _ in self.unused)
         add, drop = self.random.choice([(a, d) for a in range(min(2, room) + 1) for d in range(afterwards is not None, 3)
-                                        if a + d and 3 <= count + a - d <= lab.size + 2] or [(0, 0)])
+                                        if a + d and 3 <= count + a - d <= lab.sizes[site] + 2] or [(0, 0)])
         leaving = self.pick(site, drop, self.random.random() < 0.6)
         leaving = [*leaving, *self.outgrown(site, set(lab.members(site)) - set(leaving), add)]
         print(f"       {site} has {lab.members(site)}, gains {add} and retires {leaving}", flush=True)
@@ -409,7 +409,7 @@ class Ordeals(Nemesis):
         """The faults go on among the old sites while the new one starts and is counted in."""
         lab, listed = self.demo, now()
         lab.init(f"--add-site={lab.hosts(site)}", f"--wan={WAN}")
-        newcomers = [(site, node) for node in range(lab.size)]
+        newcomers = [(site, node) for node in range(lab.sizes[site])]
         lab.hand_out(self.all_nodes() + newcomers)
 
         def restart_in_turn(old):
@@ -460,5 +460,6 @@ IN_A_SITE = ["unplug_minority", "unplug_from_site", "deaf_leader", "mute_leader"
 LINKS = ["lossy_links", "udp_blocked", "tcp_blocked", "long_packets_dropped", "delay_step", "muddled_datagrams"]
 MEMBERS = ["change_members", "change_members_in_a_storm", "retire_then_kill_all"]
 DURING_A_JOIN = ["isolate", "isolate_one_way", "flap", "kill_leader", "pause_leader", "kill_all", "empty_disks"]
-GROUPS = dict(demo=SCENES, cuts=CUTS, nodes=NODE_FAULTS, inside=IN_A_SITE, links=LINKS, members=MEMBERS, index=INDEX_FAULTS)
-Ordeals.MEET_A_CUT = NODE_FAULTS + INDEX_FAULTS + MEMBERS + ["monkey", "restarts_in_catch_up", "unplug_minority", "unplug_from_site", "power_cut"]
+GROUPS = dict(demo=SCENES, cuts=CUTS, nodes=NODE_FAULTS, inside=IN_A_SITE, links=LINKS, members=MEMBERS, index=INDEX_FAULTS,
+              slices=SLICE_FAULTS)
+Ordeals.MEET_A_CUT = Nemesis.MEET_A_CUT + MEMBERS + ["monkey", "restarts_in_catch_up", "unplug_minority", "unplug_from_site", "power_cut"]

@@ -34,6 +34,7 @@ class Omens:
     def __init__(self, lost_site=None):
         self.lost_site = lost_site
         self.over, self.doomed, self.gone, self.fenced, self.reopened = (multiprocessing.Event() for _ in range(5))
+        self.drained = multiprocessing.Event()  # While it is set, callers keep away.
         self.fault_at, self.fault_site = multiprocessing.Value("d"), multiprocessing.Array("c", 64)
         self.faulty_s = multiprocessing.Value("d")  # For how long, in all, some link was cut or some node down.
         self.listed = multiprocessing.RawArray("Q", 30)
@@ -52,7 +53,7 @@ class Omens:
 class Recorder:
     def __init__(self, cluster, record, name, seed, omens):
         self.omens = omens
-        self.wire = Wire(cluster, record)
+        self.wire = Wire(cluster, record, omens.drained.is_set)
         self.random = random.Random(f"{seed}/{name}")
         self.name = name
         self.serial = itertools.count()
@@ -482,6 +483,8 @@ class Recorder:
             mix = self.stories()
             due += self.random.expovariate(stories_per_s)
             await asyncio.sleep(max(0, due - now()))
+            if self.omens.drained.is_set():
+                continue
             story = asyncio.create_task(self.random.choices(list(mix), mix.values())[0]())
             running.add(story)
             story.add_done_callback(running.discard)

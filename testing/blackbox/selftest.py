@@ -248,6 +248,18 @@ class StrictFindings(unittest.TestCase):
         self.assertEqual(strictly(call(5, "read", "a", code="unavailable", phase="settled")), {"late_audit"})
 
 
+class CutOffOnABusyAccount(unittest.TestCase):
+    CALLS = [call(14, "redeem", "c", "job", 2, "cut_off"), call(14, "redeem", "c", "other", 1), call(15, "local", "c", held=2)]
+
+    def test_rights_that_a_lone_site_holds_afterwards_make_it_wrong(self) -> None:
+        self.assertEqual(strictly(*self.CALLS, faults=CUT), {"wrong_refusal"})
+
+    def test_rights_that_came_by_a_purchase_a_duplicate_or_a_heal_do_not(self) -> None:
+        self.assertEqual(strictly(*self.CALLS, call(14.5, "buy", "c", "more", 1), faults=CUT), set())
+        self.assertEqual(strictly(*self.CALLS, *(call(9, "redeem", site, "twice", 1) for site in "ac"), faults=CUT), set())
+        self.assertEqual(strictly(*self.CALLS[:2], call(21, "local", "c", held=2), faults=CUT), set())
+
+
 class CasesSetApart(unittest.TestCase):
     def found(self, *calls, faults, cluster=FAR_APART):
         return set(examine([call(1, "buy", "a", "p", 10), *calls], Timeline(faults, cluster), strictly=True)[0]) - {"unsettled"}

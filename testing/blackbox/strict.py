@@ -1,8 +1,9 @@
 """Promises that answers.py and lateness.py do not test, or test with an allowance that only a document's Limits make."""
 
 import bisect
+from collections.abc import Iterator
 
-from answers import Total, is_yes, may_charge
+from answers import Account, Total, is_yes, may_charge
 from lateness import CONNECTED_S, GRACE_S
 from wire import ANSWERS, decider
 
@@ -19,6 +20,7 @@ def findings(account):
         yield from final_for_a_caller_who_hung_up(account, attempts)
         yield from lookups_tell_the_cost(account, attempts)
         yield from reused_ids(account, attempts)
+    yield from cut_off_with_rights(account)
     yield from settled_in_ten_seconds(account)
     if account.timeline.loss:
         yield from after_a_fence(account)
@@ -56,9 +58,8 @@ def refusal_at_every_instant(account, call):
         return
     times = account.charged_sent.times
     instants = [call["sent"], *times[bisect.bisect(times, call["sent"]):bisect.bisect(times, call["got"])]]
-    least = min(account.bought.at(t) - account.charged_sent.at(t, call["id"]) for t in instants)
-    if least >= call["units"]:
-        yield "wrong_refusal", call, f"at least {least} units were left at every instant"
+    if all(account.bought.at(t) - account.charged_sent.at(t, call["id"]) >= call["units"] for t in reversed(instants)):
+        yield "wrong_refusal", call, "enough units were left at every instant"
 
 
 def needless_cut_off(account, call):
@@ -74,6 +75,25 @@ def needless_cut_off(account, call):
             and all(other in m.reach[site] and not m.lossy for m in timeline.maybe.during(*span))
             and not timeline.leader_failed(*span, {site, other})):
         yield "needless_cut_off", call, f"{site} and {other} reached each other, and held enough"
+
+
+def cut_off_with_rights(account: Account) -> Iterator[tuple[str, dict, str]]:
+    """A site that is alone gains rights only by a purchase or a returned duplicate. So what it holds later, it held at a `cut_off`."""
+    refusals = [c for c in account.calls if c["code"] == "cut_off" and decider(c) == c["site"]]
+    if not refusals or account.timeline.loss:
+        return
+    reads = {site: [c for c in account.calls if c["op"] == "local" and c["site"] == site and is_yes(c)] for site in account.timeline.sites}
+    charges = ([c for c in attempts if c["op"] == "redeem" and may_charge(c)] for attempts in account.ids.values())
+    at_two_sites = [c for attempts in charges if len(set(map(decider, attempts))) > 1 for c in attempts if account.counted(c, account.acknowledged)]
+    duplicates = {site: Total((c["sent"], c["id"], c["units"]) for c in at_two_sites if decider(c) == site) for site in reads}
+    for call in refusals:
+        site, since = call["site"], call["sent"] - account.timeline.longest_rtt_s
+        later = bisect.bisect(reads[site], call["got"], key=lambda read: read["sent"])
+        for read in reads[site][later:later + 1]:
+            bought = account.bought_sent.at(read["got"]) - account.bought.at(since - GRACE_S)
+            held = read["reply"]["held"] - bought - duplicates[site].at(read["got"])
+            if held >= call["units"] and not any(m.reach[site] for m in account.timeline.surely.during(since, read["got"])):
+                yield "wrong_refusal", call, f"cut_off, though its site was alone and held at least {held}"
 
 
 def decides(later, attempt):

@@ -1,8 +1,16 @@
 """Reads a record, applies every check, and prints what was found."""
 
+import functools
+import gc
 import itertools
 import json
+import math
+import multiprocessing
+import os
+import statistics
 from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
 
 import billing_recorder
 import causes
@@ -18,7 +26,8 @@ from loss import Bereft
 from timeline import Timeline
 
 TIMING = ("late_", "incomplete_", "stuck")
-EXAMPLES = 4
+PRINTED_EXAMPLES = 4
+SAVED_EXAMPLES = 500  # Of each finding, from each part of the record.
 
 
 def read_lines(path):
@@ -74,50 +83,100 @@ def ruled_out(by_id):
                for (_, request_id), calls in by_id.items() if request_id)
 
 
-def judge(folders, timeline_path, skew_s):
-    lines = read_lines(timeline_path) if timeline_path.exists() else []
-    timeline = Timeline(lines, json.loads((folders[0] / "cluster.json").read_text()), skew_s)
-    records = {path: read_lines(path) for folder in folders for path in sorted(folder.rglob("calls-*.jsonl"))}
-    unfinished = [str(path) for path, record in records.items() if record[-1:] != [{"op": "end"}]]
-    if unfinished or not records:
-        raise SystemExit(f"no verdict: the record is missing or unfinished {unfinished}")
-    calls = [line for record in records.values() for line in record if "account" in line]
-    stalls = [line["got"] - line["sent"] for record in records.values() for line in record if line["op"] == "stall"]
+@dataclass
+class Summary:
+    """What some records showed. It is small, so that it can pass between processes, and summaries add up."""
+
+    totals: Counter[str] = field(default_factory=Counter)
+    answers: Counter[str] = field(default_factory=Counter)
+    excused: Counter[str] = field(default_factory=Counter)
+    found: Counter[str] = field(default_factory=Counter)
+    calls_by_second: Counter[int] = field(default_factory=Counter)
+    examples: dict[str, list[dict]] = field(default_factory=dict)
+    waits_ms: dict[tuple[str, str], list[float]] = field(default_factory=dict)
+
+    def add(self, other: "Summary") -> "Summary":
+        for name, mine in vars(self).items():
+            for key, value in getattr(other, name).items():
+                mine[key] = mine[key] + value if key in mine else value
+        return self
+
+
+def read_record(path: Path) -> list[dict]:
+    record = read_lines(path)
+    if record[-1:] != [{"op": "end"}]:
+        raise ValueError(f"no verdict: {path} is unfinished")
+    return record
+
+
+def summarise(timeline: Timeline, noise: list[dict], paths: list[Path]) -> Summary:
+    gc.disable()  # It would take most of the time, and each process judges only one part.
+    calls = [line for path in paths for line in read_record(path) if "account" in line]
     found, excused = examine(calls, timeline, strictly=True)
     by_id = defaultdict(list)
     for call in calls:
         by_id[call["account"], call["id"]].append(call)
+    summary = Summary(Counter(calls=len(calls), accounts=len({c["account"] for c in calls} - {None}), ruled_out=ruled_out(by_id)),
+                      Counter(c["code"] for c in calls), excused, Counter({promise: len(cases) for promise, cases in found.items()}),
+                      Counter(int(c["sent"]) for c in calls if c["phase"] == "load"))
+    for promise, cases in found.items():
+        for n, (call, why) in enumerate(cases):
+            cause = causes.cause(promise, call, timeline, noise) if promise.startswith("late_") else None
+            if cause:
+                summary.waits_ms.setdefault((cause, promise), []).append(1000 * (call["got"] - call["sent"]))
+            if n % math.ceil(len(cases) / SAVED_EXAMPLES) == 0:
+                same_id = by_id[call["account"], call["id"]] if call["id"] and not promise.startswith(TIMING) else []
+                summary.examples.setdefault(promise, []).append(
+                    dict(promise=promise, why=why, cause=cause, faults=timeline.describe(call["sent"], call["got"]), call=call, same_id=same_id))
+    return summary
 
-    print(f"{len(calls)} calls on {len({c['account'] for c in calls} - {None})} accounts, {len(timeline.faults)} faults")
+
+def report(summary: Summary, timeline: Timeline, folder: Path) -> None:
+    print(f"{summary.totals['calls']} calls on {summary.totals['accounts']} accounts, {len(timeline.faults)} faults; "
+          f"{statistics.median(summary.calls_by_second.values() or [0]):.0f} calls in the median second of the load")
     if timeline.loss:
         loss = timeline.loss
         print(f"{loss['site']} was lost, the steward of {len(loss['inherited'])} accounts: "
               f"{sum(loss['written_off'].values())} units of {len(loss['written_off'])} accounts "
               f"were written off, {loss['counted'] - loss['fenced_from']:.1f} s after the order; {len(timeline.blocked)} payments were blocked")
-    print("answers:", dict(Counter(c["code"] for c in calls).most_common()))
-    print(f"the recorders stalled {len(stalls)} times, for at most {1000 * max(stalls, default=0):.0f} ms")
-    print(f"{ruled_out(by_id)} IDs were refused, or not found, after an attempt was told `unavailable`")
-    for excuse, count in excused.most_common():
+    print("answers:", dict(summary.answers.most_common()))
+    print(f"{summary.totals['ruled_out']} IDs were refused, or not found, after an attempt was told `unavailable`")
+    for excuse, count in summary.excused.most_common():
         print(f"{count:7} {excuse}")
-    with open(folders[0] / "findings.jsonl", "w") as out:
-        for promise, cases in sorted(found.items()):
-            print(f"{len(cases):7} {'TIMING' if promise.startswith(TIMING) else 'WRONG'} {promise}")
-            for n, (call, why) in enumerate(cases):
-                faults = timeline.describe(call["sent"], call["got"])
-                same_id = by_id[call["account"], call["id"]] if call["id"] and not promise.startswith(TIMING) else []
-                print(json.dumps(dict(promise=promise, why=why, faults=faults, call=call, same_id=same_id)), file=out)
-                if n % -(-len(cases) // EXAMPLES) == 0:
-                    print(f"          {why}: {call['op']} {call['account']} {call['id']!s:.40} "
-                          f"at {call['site']}-{call['node']} ({faults})")
-    noise = [line | dict(what="a recorder") for record in records.values() for line in record if line["op"] == "stall"]
-    noise += [line for folder in folders for path in folder.glob("noise.jsonl") for line in read_lines(path)]
-    causes.report(found, timeline, noise, folders[0])
+    with open(folder / "findings.jsonl", "w") as out:
+        for promise, examples in sorted(summary.examples.items()):
+            print(f"{summary.found[promise]:7} {'TIMING' if promise.startswith(TIMING) else 'WRONG'} {promise}")
+            out.writelines(json.dumps(example) + "\n" for example in examples)
+            for example in examples[::math.ceil(len(examples) / PRINTED_EXAMPLES)]:
+                call = example["call"]
+                print(f"          {example['why']}: {call['op']} {call['account']} {call['id']!s:.40} "
+                      f"at {call['site']}-{call['node']} ({example['faults']:.200})")
+    causes.report(summary.waits_ms)
+
+
+def judge(folders: list[Path], timeline_path: Path, skew_s: float) -> int:
+    """No account is in two files, so the ballast's files are judged side by side."""
+    lines = read_lines(timeline_path) if timeline_path.exists() else []
+    timeline = Timeline(lines, json.loads((folders[0] / "cluster.json").read_text()), skew_s)
+    records = [path for folder in folders for path in sorted(folder.rglob("calls-*.jsonl"))]
+    parts = [records] * bool(records) + [[path] for folder in folders for path in folder.glob("ballast-*.jsonl")]
+    if not parts:
+        raise SystemExit("no verdict: the record is missing")
+    parts.sort(key=lambda paths: -sum(path.stat().st_size for path in paths))
+    stalls = [line for path in records for line in read_lines(path) if line["op"] == "stall"]
+    noise = stalls + [line for folder in folders for path in folder.glob("noise.jsonl") for line in read_lines(path)]
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+    with multiprocessing.Pool(cores, maxtasksperchild=1) as pool:
+        summary = functools.reduce(Summary.add, pool.imap(functools.partial(summarise, timeline, noise), parts))
+
+    report(summary, timeline, folders[0])
+    print(f"the machine stalled {len(noise)} times, and a recorder for at most {1000 * max((s['got'] - s['sent'] for s in stalls), default=0):.0f} ms")
     for line in (line for line in lines if line["do"] == "alarm"):
         print(f"        at the end, {line['site']}-{line['node']} has the alarm: {line['why']}")
     troubles = [line for line in lines if line["do"] in ("stuck", "crashed", "broken")]
     for line in troubles:
         print(f"        {'TIMING' if line['do'] == 'stuck' else 'WRONG'} {line['site']}-{line['node']} {line['do']}: {line['why']}")
-    broken = [*found, *(line["do"] for line in troubles)]
+    broken = [*summary.found, *(line["do"] for line in troubles)]
     wrong = [promise for promise in broken if not promise.startswith(TIMING)]
     print("WRONG ANSWERS" if wrong else "No wrong answer, but some were late" if broken else "Every promise held")
     return 1 if wrong else 2 if broken else 0

@@ -54,7 +54,8 @@ def decider(call):
 class Wire:
     """One call at a time on a connection, so that no reply waits behind another."""
 
-    def __init__(self, cluster, record):
+    def __init__(self, cluster, record, must_wait=lambda: False):
+        self.must_wait = must_wait
         self.token = cluster.get("token", "")
         self.nodes = {s: [urlsplit(url) for url in urls] for s, urls in cluster["sites"].items()}
         self.archive = cluster.get("archive") and urlsplit(cluster["archive"])
@@ -64,6 +65,8 @@ class Wire:
         self.phase = "opening"
 
     async def call(self, op, site, node, account, request_id=None, units=None, **labels):
+        while self.must_wait():
+            await asyncio.sleep(0.2)
         url = self.archive if op == "statement" else self.nodes[site][node]
         call = dict(op=op, site=site, node=node, account=account, id=request_id, units=units,
                     phase=PHASE.get() or self.phase, sent=now(), **labels)
