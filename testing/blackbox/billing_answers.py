@@ -48,7 +48,7 @@ class BillingAccount:
         self.refunded_everywhere = Total((c["got"], request_of(c), c["units"]) for c in self.yeses("refund") if is_complete(c))
         self.refunded_sent = Total((c["sent"], request_of(c), c["units"]) for c in self.attempts("refund")
                                    if c["units"] <= part_of(self.spent_sent, c, math.inf))
-        self.written_off = timeline.loss["written_off"].get(self.name, 0) if timeline.loss else 0
+        self.written_off = timeline.written_off_at_last.get(self.name, 0)
         self.credited_sent = Total((line["start"], "credit", line["totals"].get(self.name, 0)) for line in timeline.credits)
         self.credited = Total((line["end"], "credit", line["totals"].get(self.name, 0)) for line in timeline.credits)
 
@@ -63,7 +63,7 @@ class BillingAccount:
             if STATUSES.get(call["code"]) != call["status"] or call["code"] == "invalid":
                 yield "malformed", call, f"{call['status']} {call['code']} is not an answer of the contract"
             elif call["code"] == "expired":
-                if not self.concerns_the_lost_site(call):
+                if not (self.follows_the_fence(call) and minted_site(call["id"]) == self.lost_site):
                     yield "wrong_refusal", call, "`expired`, though its ID is neither old nor a fenced site's"
             elif call["op"] == "refund":
                 yield from self.refund(call)
@@ -80,11 +80,6 @@ class BillingAccount:
         yield from self.refusals_are_final()
         yield from self.settled()
         yield from self.in_time()
-
-    def concerns_the_lost_site(self, call: Call) -> bool:
-        """Its ID names that site, or it refunds an ID that the site may have charged."""
-        charged_there = any(request_of(c) == request_of(call) and decider(c) == self.lost_site for c in self.attempts(*DEBITS))
-        return self.follows_the_fence(call) and (minted_site(call["id"]) == self.lost_site or call["op"] == "refund" and charged_there)
 
     def follows_the_fence(self, call: Call) -> bool:
         return bool(self.lost_site) and call["got"] > self.timeline.loss["fenced_from"]
@@ -202,8 +197,9 @@ class BillingAccount:
                 yield "wrong_read", call, f"it says {view}, and callers know {books}"
 
     def most_left_or_written_off(self, read: Call) -> int:
-        """Only what the lost site charged in its last moments may be both spent and written off."""
-        unheard = [c for c in self.attempts(*DEBITS) if decider(c) == self.lost_site and c["got"] > self.timeline.loss["start"] - UNHEARD_S]
+        """What the lost site charged under minted IDs, or in its last moments, may be both spent and written off."""
+        unheard = [c for c in self.attempts(*DEBITS) if decider(c) == self.lost_site
+                   and (minted_site(c["id"]) or c["got"] > self.timeline.loss["start"] - UNHEARD_S)]
         return self.most_left(read["sent"], read["got"]) + Total((c["sent"], request_of(c), c["units"]) for c in unheard).at(math.inf)
 
     def surely_in_force(self, op: str, site: str, start: float, end: float) -> bool:

@@ -139,6 +139,7 @@ def refunds_meet_a_fence(c: Cluster, lost: str) -> None:
     assert c.operate("fence", lost, "--for-ever")
     afterwards = {account: [refund(c, account, "job", here) for _ in range(2)] for account, (here, *_) in cases.items()}
     written_off = losses(c)
+    expect(all(replies[-1]["code"] == "yes" for replies in afterwards.values()), "a survivor's charge is refunded after the fence")
     for account, (here, there, early, alone) in cases.items():
         answers = [in_the_cut[account], *afterwards[account]]
         refunded = max(early, *(reply.get("units", 0) for reply in answers))
@@ -177,7 +178,7 @@ def refund_of_a_fenced_sites_charge(c: Cluster) -> None:
     answers["after"] = refund(c, "after", "job", 30)
     for account, charge in ("before", 800), ("after", 30), ("duplicate", 50):
         due, remaining, written_off = 900 - charge + answers[account].get("units", 0), c.balance(account)["remaining"], losses(c).get(account, 0)
-        expect(remaining + written_off >= due, f"an acknowledged refund is paid or written off ({account})",
+        expect(answers[account]["code"] == "yes" and remaining + written_off == due, f"an acknowledged refund is paid or written off ({account})",
                f"{remaining} remain and {written_off} are written off, of {due}; {answers[account]}")
 
 

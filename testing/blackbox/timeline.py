@@ -9,7 +9,7 @@ it was certainly in force from `sure_start` to `sure_end`, if those are given.
 
 A node is down until it is ready again. `leader` is taken as true if left out. `lossy` only excuses
 lateness. Lines of `stuck`, `crashed` and `broken` are findings of whoever made the faults.
-Those of `lose`, `credit` and `reopen` are undertaker.py's. While a node is `absent` or a site `outside`, it is no member.
+Those of `lose`, `credit`, `reopen` and `written_off` are undertaker.py's. While a node is `absent` or a site `outside`, it is no member.
 A `mark` excuses nothing, and is only named beside the findings near it.
 """
 
@@ -96,6 +96,7 @@ class Timeline:
         strangers = [(f["start"], f["end"], f) for f in lines if f["do"] in ("absent", "outside")]
         sizes = {site: len(urls) for site, urls in cluster["sites"].items()}
         self.loss = next((f for f in lines if f["do"] == "lose"), None)
+        self.written_off_at_last = next((f["units"] for f in lines if f["do"] == "written_off"), {})
         self.credits = [f for f in lines if f["do"] == "credit"]
         self.reopening = next((f for f in lines if f["do"] == "reopen"), dict(blocked=[], start=math.inf, end=math.inf))
         self.blocked = {(account, request_id) for account, request_id in self.reopening["blocked"]}

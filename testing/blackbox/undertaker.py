@@ -6,6 +6,7 @@ import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
+from billing_recorder import ACCOUNT_KIND
 from nemesis import READY_LIMIT_S
 from wire import now
 
@@ -125,11 +126,15 @@ class Undertaker:
                 reports = list(pool.map(lambda _: self.command("credit", *words), range(2)))
             self.expect(all(reports), "a credit was refused")
             self.nemesis.write(do="credit", totals=totals, start=start, end=now())
-        for account in half[:20]:
+        fixed = {account for account in losses if f".{ACCOUNT_KIND}" not in account}  # A later refund can raise a write-off.
+        for account in [account for account in half if account in fixed][:20]:
             code = self.status_code(self.survivors[0], self.demo.members(self.survivors[0])[0], "PUT", f"/v1/accounts/{account}/credit", losses[account] + 1)
             self.expect(code != 200, f"{account} was credited more than was written off")
-        listed = {loss["account"]: (loss["units"], loss["credited"]) for loss in self.command("credit")["accounts"]}
-        self.expect(listed == {a: (losses[a], totals[a]) for a in losses}, "the list of losses and credits changed")
+        listed = {loss["account"]: (loss["units"], loss["credited"]) for loss in self.command("credit")["accounts"] if f".{ACCOUNT_KIND}" not in loss["account"]}
+        self.expect(listed == {a: (losses[a], totals[a]) for a in fixed}, "the list of losses and credits changed")
+
+    def note_the_last_write_offs(self) -> None:
+        self.nemesis.write(do="written_off", units={loss["account"]: loss["units"] for loss in self.command("credit")["accounts"]})
 
     def payments(self, until):
         """The operator's own books: every purchase that was sent before the site stopped, acknowledged or not."""
