@@ -114,7 +114,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "402": {$ref: "#/components/responses/Insufficient"}
         "403": {$ref: "#/components/responses/Forbidden"}
-        "409": {$ref: "#/components/responses/Frozen"}
+        "409": {$ref: "#/components/responses/FrozenOrCancelled"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/IdReused"}
@@ -155,6 +155,27 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
+        "410": {$ref: "#/components/responses/Expired"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/accounts/{account}/redemptions/{id}/cancel:
+    post:
+      operationId: cancel
+      summary: End a redemption that was undecided.
+      description: >-
+        Takes the role `redeem`. It rules out any charge under the ID for the retention period,
+        unless the ID has had a yes. For a caller's own ID, that covers only the site that is asked.
+        An `Idempotency-Key` is optional, and must be the same ID.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/PathId"
+        - $ref: "#/components/parameters/Prefer"
+      responses:
+        "200": {$ref: "#/components/responses/Cancellation"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "410": {$ref: "#/components/responses/Expired"}
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -350,7 +371,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NoSuchHold"}
-        "409": {$ref: "#/components/responses/Closed"}
+        "409": {$ref: "#/components/responses/ClosedOrCancelled"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/WrongUnits"}
@@ -1121,7 +1142,7 @@ components:
         code:
           type: string
           enum: [insufficient, cut_off, unavailable, overloaded, id_reused, expired, not_found,
-                 invalid, unauthenticated, forbidden, too_large, closed, exceeds, frozen]
+                 invalid, unauthenticated, forbidden, too_large, closed, exceeds, frozen, cancelled]
         detail: {type: string}
         state: {type: string, enum: [captured, released, timed_out], description: "Only with `closed`: how the hold was closed."}
         within_s: {type: integer, description: "Only with a lookup's `not_found`: how many seconds back the answer holds for a caller's own ID."}
@@ -1204,6 +1225,24 @@ components:
     Frozen:
       description: "`frozen`: the account takes no new redemptions or holds."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    FrozenOrCancelled:
+      description: "`frozen`: the account takes no new redemptions. `cancelled`: the ID has been cancelled."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    ClosedOrCancelled:
+      description: "`closed`: the hold has closed, and `state` says how. `cancelled`: the ID has been cancelled, and the hold is still open."
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Cancellation:
+      description: The ID's outcome, which is final.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [cancelled, units, site]
+            additionalProperties: false
+            properties:
+              cancelled: {type: boolean, description: "The ID is ruled out. If this is false it has had a yes, which stands."}
+              units: {type: integer, description: "The units of that yes, or 0."}
+              site: {type: string, description: "The site that charged the ID, or that has cancelled it."}
     ExceedsCharge:
       description: "`exceeds`: the ID was charged fewer units."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

@@ -35,6 +35,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Freed units are announced before anything shows them](announcing-freed-units.md) | Stands |
 | [A refund is applied by every payer, and merges with voids by maximum](refunds.md) | Stands |
 | [Every member records who owes each refund](refunds-after-a-fence.md) | Stands |
+| [A cancel is a tombstone under the ID, and waits for parked attempts](cancel.md) | Stands |
 | [A withdrawal is a redemption, and a freeze takes two rounds](withdrawals-and-freezes.md) | Stands |
 | [Gathering rights within 500 ms](gathering-rights.md) | Stands |
 | [Refusing the loser of a race](racers.md) | Partly superseded by [cumulative-totals](cumulative-totals.md) and [read-barriers](read-barriers.md) |

@@ -5,6 +5,7 @@ from .client import Client
 from .results import (
     AccountPage,
     Balance,
+    Cancellation,
     Event,
     EventPage,
     Freeze,
@@ -18,6 +19,6 @@ from .results import (
 )
 
 __all__ = [
-    "AccountPage", "Balance", "Client", "Event", "EventPage", "Freeze", "Hold", "LocalBalance", "PartialBalance",
-    "Problem", "Refund", "Threshold", "Yes", "token_file",
+    "AccountPage", "Balance", "Cancellation", "Client", "Event", "EventPage", "Freeze", "Hold", "LocalBalance",
+    "PartialBalance", "Problem", "Refund", "Threshold", "Yes", "token_file",
 ]

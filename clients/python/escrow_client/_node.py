@@ -31,6 +31,7 @@ class Request:
     """The only site that can decide it, if there is one."""
     wait_s: int = 1
     """For how long a node may work on one attempt."""
+    is_cancel: bool = False
 
 
 class Node:

@@ -14,6 +14,7 @@ from ._tokens import Tokens
 from .results import (
     AccountPage,
     Balance,
+    Cancellation,
     Event,
     EventPage,
     Freeze,
@@ -79,6 +80,11 @@ class Client:
     def lookup(self, account: str, id: str) -> Yes | Problem:
         """Finds a redemption's charge, or says `not_found`."""
         return self._call(Yes, _keyed("GET", _path(account, "redemptions"), id))
+
+    def cancel(self, account: str, id: str) -> Cancellation | Problem:
+        """Ends an undecided redemption, unless it has had a yes. An own ID is cancelled at every listed site."""
+        path = _path(account, "redemptions", id, "cancel")
+        return self._call(Cancellation, Request("POST", path, id, site=_ids.site_of(id), is_cancel=True))
 
     def hold(self, account: str, id: str, units: int, timeout_s: int = 3600) -> Hold | Problem:
         """Reserves units for a job whose cost is not yet known. Start the job only if the state is `open`."""

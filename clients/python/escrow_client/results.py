@@ -51,6 +51,19 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class Cancellation:
+    """If the ID is not `cancelled`, it has had a yes for `units` at `site`, which stands."""
+
+    cancelled: bool
+    units: int
+    site: str
+
+    def __bool__(self) -> bool:
+        """`if client.cancel(...)` is true only if the ID is cancelled."""
+        return self.cancelled
+
+
+@dataclass(frozen=True)
 class Refund:
     """`units` is the highest total known. If it is not `complete`, some sites have yet to apply it."""
 

@@ -4,7 +4,18 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import demo
-from escrow_client import AccountPage, Balance, EventPage, Freeze, Hold, LocalBalance, Problem, Refund, Yes
+from escrow_client import (
+    AccountPage,
+    Balance,
+    Cancellation,
+    EventPage,
+    Freeze,
+    Hold,
+    LocalBalance,
+    Problem,
+    Refund,
+    Yes,
+)
 
 
 class AgainstDemo(unittest.TestCase):
@@ -40,6 +51,16 @@ class AgainstDemo(unittest.TestCase):
             self.check(self.escrow.release(self.account, "fra", job), Problem, code="closed", state="captured")
             self.check(self.escrow.get_hold(self.account, "fra", job), Hold, state="captured")
             self.check(self.escrow.lookup(self.account, job), Yes, units=30)
+
+    def test_a_cancel_rules_out_a_new_id_and_reverses_no_yes(self) -> None:
+        self.check(self.escrow.cancel(self.account, "a/b"), Cancellation, cancelled=True)
+        self.check(self.escrow.redeem(self.account, "a/b", 5), Problem, code="cancelled")
+        self.check(self.escrow.redeem(self.account, "job", 5), Yes)
+        self.check(self.escrow.cancel(self.account, "job"), Cancellation, cancelled=False, units=5)
+        with demo.client("iad", "fra") as both:
+            self.check(both.cancel(self.account, "job"), Cancellation, cancelled=False, site="fra")
+            self.assertTrue(both.cancel(self.account, "next"))
+        self.check(self.escrow.redeem(self.account, "next", 5), Problem, code="cancelled")
 
     def test_a_frozen_account_is_refunded_and_withdrawn_from(self) -> None:
         self.check(self.escrow.purchase(self.account, "top-up", 7), Yes)

@@ -1,6 +1,6 @@
 import { mint, siteOf } from "./ids.js";
 import { Node, type Request } from "./node.js";
-import type { AccountPage, Balance, EventPage, Freeze, Hold, LocalBalance, PartialBalance, Refund, Result, Yes } from "./results.js";
+import type { AccountPage, Balance, Cancellation, EventPage, Freeze, Hold, LocalBalance, PartialBalance, Refund, Result, Yes } from "./results.js";
 import { problem } from "./results.js";
 import { Router } from "./router.js";
 import { Site } from "./site.js";
@@ -89,6 +89,11 @@ export class Client {
 
   getHold(account: string, site: string, id: string): Promise<Result<Hold>> {
     return this.#call({ method: "GET", path: path(account, "holds", site, id), site });
+  }
+
+  /** Ends an undecided redemption, unless it has had a yes. An own ID is cancelled at all of this client's sites. */
+  cancel(account: string, id: string): Promise<Result<Cancellation>> {
+    return this.#call({ ...keyed("POST", path(account, "redemptions", id, "cancel"), id), isCancel: true });
   }
 
   /** Gives back units of a redemption or a capture, until so many have been in all. */

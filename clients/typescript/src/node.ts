@@ -16,6 +16,7 @@ export interface Request {
   site?: string;
   /** For how many seconds a node may work on one attempt; 1 by default. */
   waitS?: number;
+  isCancel?: boolean;
 }
 
 /** What an attempt is allowed beyond the time that its node may take. */

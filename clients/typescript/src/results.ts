@@ -5,7 +5,7 @@ export type Result<T> = (T & { ok: true }) | Problem;
 
 export type Code =
   | "insufficient" | "cut_off" | "unavailable" | "overloaded" | "id_reused" | "expired" | "not_found"
-  | "invalid" | "unauthenticated" | "forbidden" | "too_large" | "closed" | "exceeds" | "frozen";
+  | "invalid" | "unauthenticated" | "forbidden" | "too_large" | "closed" | "exceeds" | "frozen" | "cancelled";
 
 export type HoldState = "open" | "captured" | "released" | "timed_out";
 
@@ -43,6 +43,13 @@ export interface Hold {
   state: HoldState;
   captured: number;
   replayed?: boolean;
+}
+
+/** If the ID is not `cancelled`, it has had a yes for `units` at `site`, which stands. */
+export interface Cancellation {
+  cancelled: boolean;
+  units: number;
+  site: string;
 }
 
 /** `units` is the highest total known. If it is not `complete`, some sites have yet to apply it. */

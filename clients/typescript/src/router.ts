@@ -17,6 +17,7 @@ export class Router {
     if (request.site !== undefined || this.sites.size === 1) {
       return (this.sites.get(request.site ?? "") ?? this.home).call(request, deadline);
     }
+    if (request.isCancel) return this.#cancelEverywhere(request, deadline);
     const order = [...this.sites.values()];
     for (let turn = 0; ; turn++) {
       const site = order[turn % order.length] ?? this.home;
@@ -28,5 +29,16 @@ export class Router {
       }
       if (!answer.undecided || performance.now() >= deadline) return answer;
     }
+  }
+
+  /** An own ID is cancelled only once every site has said so. Any site's yes ends the call. */
+  async #cancelEverywhere(request: Request, deadline: number): Promise<Result<object>> {
+    const left = [...this.sites.values()];
+    for (let site = left.shift(); site !== undefined && performance.now() < deadline; site = left.shift()) {
+      const answer = await site.call(request, Math.min(deadline, performance.now() + this.failoverAfterMs));
+      if (!answer.ok && answer.undecided) left.push(site);
+      else if (!("cancelled" in answer && answer.cancelled === true) || left.length === 0) return answer;
+    }
+    return problem("unavailable", "some site has yet to cancel this ID; send the cancel again");
   }
 }

@@ -75,6 +75,19 @@ test("a hold with any punctuation in its ID is extended, captured and looked up"
   }
 });
 
+test("a cancel rules out a new ID and reverses no yes", async () => {
+  const account = await newAccount();
+  await check(escrow.cancel(account, "a/b"), { cancelled: true });
+  await check(escrow.redeem(account, "a/b", 5), { code: "cancelled" });
+  await check(escrow.redeem(account, "job", 5), { ok: true });
+  await check(escrow.cancel(account, "job"), { cancelled: false, units: 5 });
+  const both = client(["iad", "fra"]);
+  await check(both.cancel(account, "job"), { cancelled: false, site: "fra" });
+  await check(both.cancel(account, "next"), { cancelled: true });
+  both.close();
+  await check(escrow.redeem(account, "next", 5), { code: "cancelled" });
+});
+
 test("a frozen account is refunded and withdrawn from", async () => {
   const account = await newAccount();
   await check(escrow.purchase(account, "top-up", 7), { ok: true });

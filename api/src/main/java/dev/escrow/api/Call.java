@@ -64,7 +64,8 @@ public record Call(
     UNFREEZE(Trait.WRITES),
     LOOKUP_PURCHASE(Trait.ID),
     /** Its units may be 0. */
-    SET_THRESHOLD(Trait.WRITES);
+    SET_THRESHOLD(Trait.WRITES),
+    CANCEL(Trait.WRITES, Trait.ID);
 
     /** A bit for each. */
     private final int traits;
@@ -123,6 +124,11 @@ public record Call(
 
   public static Call lookup(String account, String id) {
     return new Call(Kind.LOOKUP, account, id, 0);
+  }
+
+  /** Rules out any charge under a redemption's ID, unless it has had a yes. */
+  public static Call cancel(String account, String id) {
+    return new Call(Kind.CANCEL, account, id, 0);
   }
 
   public static Call balance(String account) {

@@ -61,6 +61,7 @@ public final class CallBatches {
                             ? Timestamps.toInstant(message.getExpiresAt())
                             : null);
             case KIND_LOOKUP -> Call.lookup(account, message.getId());
+            case KIND_CANCEL -> Call.cancel(account, message.getId());
             case KIND_BALANCE -> Call.balance(account);
             case KIND_LOCAL_BALANCE -> Call.localBalance(account);
             case KIND_HOLD ->
@@ -104,6 +105,7 @@ public final class CallBatches {
       case REDEEM -> TaggedCall.Kind.KIND_REDEEM;
       case PURCHASE -> TaggedCall.Kind.KIND_PURCHASE;
       case LOOKUP -> TaggedCall.Kind.KIND_LOOKUP;
+      case CANCEL -> TaggedCall.Kind.KIND_CANCEL;
       case BALANCE -> TaggedCall.Kind.KIND_BALANCE;
       case LOCAL_BALANCE -> TaggedCall.Kind.KIND_LOCAL_BALANCE;
       case HOLD -> TaggedCall.Kind.KIND_HOLD;

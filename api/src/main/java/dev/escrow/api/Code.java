@@ -17,7 +17,8 @@ public enum Code {
   TOO_LARGE(413),
   CLOSED(409),
   EXCEEDS(422),
-  FROZEN(409);
+  FROZEN(409),
+  CANCELLED(409);
 
   private static final Code[] ALL = values();
 

@@ -1,6 +1,7 @@
 package dev.escrow.api;
 
 import dev.escrow.api.v1.Balance;
+import dev.escrow.api.v1.CancelReceipt;
 import dev.escrow.api.v1.FreezeReceipt;
 import dev.escrow.api.v1.LocalBalance;
 import dev.escrow.api.v1.LookupRequest;
@@ -58,6 +59,14 @@ public final class Messages {
         .build();
   }
 
+  public static CancelReceipt toMessage(Reply.Cancellation outcome) {
+    return CancelReceipt.newBuilder()
+        .setCancelled(outcome.cancelled())
+        .setUnits(outcome.units())
+        .setSite(outcome.site())
+        .build();
+  }
+
   public static FreezeReceipt toMessage(Reply.Freeze freeze) {
     return FreezeReceipt.newBuilder()
         .addAllSites(freeze.sites())
@@ -110,7 +119,8 @@ public final class Messages {
   public static StatusRuntimeException toError(Reply.Problem problem) {
     Status status =
         switch (problem.code()) {
-          case INSUFFICIENT, CUT_OFF, EXPIRED, CLOSED, FROZEN -> Status.FAILED_PRECONDITION;
+          case INSUFFICIENT, CUT_OFF, EXPIRED, CLOSED, FROZEN, CANCELLED ->
+              Status.FAILED_PRECONDITION;
           case EXCEEDS -> Status.OUT_OF_RANGE;
           case ID_REUSED -> Status.ALREADY_EXISTS;
           case NOT_FOUND -> Status.NOT_FOUND;
@@ -134,6 +144,10 @@ public final class Messages {
 
   static Reply toReply(RefundReceipt receipt) {
     return new Reply.Refund(receipt.getUnits(), receipt.getComplete(), receipt.getReplayed());
+  }
+
+  static Reply toReply(CancelReceipt receipt) {
+    return new Reply.Cancellation(receipt.getCancelled(), receipt.getUnits(), receipt.getSite());
   }
 
   static Reply toReply(FreezeReceipt receipt) {

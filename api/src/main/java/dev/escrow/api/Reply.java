@@ -36,6 +36,15 @@ public sealed interface Reply {
   record Refund(long units, boolean complete, boolean replayed) implements Reply {}
 
   /**
+   * The answer to a cancel. It is final either way.
+   *
+   * @param cancelled whether the ID is ruled out. If not, it has had a yes, which stands
+   * @param units the units of that yes, or 0
+   * @param site the site that charged the ID, or that has cancelled it
+   */
+  record Cancellation(boolean cancelled, long units, String site) implements Reply {}
+
+  /**
    * The answer to a freeze, or to its end.
    *
    * @param sites those that have applied it

@@ -126,6 +126,8 @@ public final class ReplyBatches {
       message.setHold(HoldMessages.toMessage(hold));
     } else if (reply instanceof Reply.Refund refund) {
       message.setRefund(Messages.toMessage(refund));
+    } else if (reply instanceof Reply.Cancellation outcome) {
+      message.setCancel(Messages.toMessage(outcome));
     } else if (reply instanceof Reply.Freeze freeze) {
       message.setFreeze(Messages.toMessage(freeze));
     } else if (reply instanceof Reply.Balance balance) {
@@ -148,6 +150,7 @@ public final class ReplyBatches {
               HoldState.ofText(message.getProblem().getHoldState()));
       case HOLD -> HoldMessages.toReply(message.getHold());
       case REFUND -> Messages.toReply(message.getRefund());
+      case CANCEL -> Messages.toReply(message.getCancel());
       case FREEZE -> Messages.toReply(message.getFreeze());
       case BALANCE -> Messages.toReply(message.getBalance());
       case LOCAL_BALANCE -> Messages.toReply(message.getLocalBalance());

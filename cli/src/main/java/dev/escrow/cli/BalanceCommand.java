@@ -49,7 +49,7 @@ final class BalanceCommand implements Callable<Integer> {
                     + inHolds(reserved, held - reserved)
                     + (frozen ? "; frozen" : ""));
         case Reply.Problem problem -> output.printProblem(json, Output.toText(problem));
-        case Reply.Yes _, Reply.Hold _, Reply.Refund _, Reply.Freeze _ ->
+        case Reply.Yes _, Reply.Hold _, Reply.Cancellation _, Reply.Refund _, Reply.Freeze _ ->
             throw new IllegalStateException("a balance was answered " + reply);
       }
       return Exit.of(reply);

@@ -22,7 +22,16 @@ final class Exit {
       return YES;
     }
     return switch (problem.code()) {
-      case INSUFFICIENT, CUT_OFF, ID_REUSED, EXPIRED, NOT_FOUND, CLOSED, EXCEEDS, FROZEN -> NO;
+      case INSUFFICIENT,
+          CUT_OFF,
+          ID_REUSED,
+          EXPIRED,
+          NOT_FOUND,
+          CLOSED,
+          EXCEEDS,
+          FROZEN,
+          CANCELLED ->
+          NO;
       case UNAVAILABLE, OVERLOADED -> UNDECIDED;
       case INVALID, UNAUTHENTICATED, FORBIDDEN, TOO_LARGE -> BAD_INPUT;
     };

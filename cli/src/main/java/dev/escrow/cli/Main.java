@@ -39,6 +39,7 @@ public final class Main {
           HoldCommands.Release.class,
           HoldCommands.Extend.class,
           HoldCommands.Show.class,
+          CancelCommand.class,
           RefundCommand.class,
           WithdrawCommand.class,
           FreezeCommands.Freeze.class,

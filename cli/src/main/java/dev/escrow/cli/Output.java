@@ -21,7 +21,11 @@ final class Output {
   /** The members are those of the HTTP API's bodies. */
   static ObjectNode toJson(Reply reply) {
     return switch (reply) {
-      case Reply.Yes _, Reply.Refund _, Reply.Freeze _, Reply.LocalBalance _ ->
+      case Reply.Yes _,
+          Reply.Cancellation _,
+          Reply.Refund _,
+          Reply.Freeze _,
+          Reply.LocalBalance _ ->
           JSON.valueToTree(reply);
       case Reply.Hold hold -> JSON.<ObjectNode>valueToTree(hold).put("state", hold.state().text());
 

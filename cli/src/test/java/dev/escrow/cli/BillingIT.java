@@ -20,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Refunds, withdrawals and freezes on real processes: over HTTP, through the Java library, and from
- * the command line.
+ * Cancels, refunds, withdrawals and freezes on real processes: over HTTP, through the Java library,
+ * and from the command line.
  */
 @ExtendWith(SharedDemo.Provider.class)
 class BillingIT {
@@ -134,6 +134,65 @@ class BillingIT {
 
     await("the refunds have crossed", () -> demo.balance(account).refunded() == 300 * 7);
     assertThat(demo.balance(account).remaining()).isEqualTo(3_000_000 - 300 * 3);
+  }
+
+  @Test
+  void aCancelOverHttpCoversAMintedIdEverywhereAndAnOwnIdAtOneSite() throws Exception {
+    String account = demo.accountWith(100);
+    String minted = demo.client("fra").newId();
+    assertThat(sin.post(path(account, "/redemptions/" + minted + "/cancel"), minted, "").json())
+        .isEqualTo(json("{'cancelled': true, 'units': 0, 'site': 'fra'}"));
+    assertThat(fra.redeem(account, minted, 5).outcome()).isEqualTo("409 cancelled");
+    assertThat(sin.redeem(account, minted, 6).outcome()).isEqualTo("409 cancelled");
+    assertThat(sin.get(path(account, "/redemptions/" + minted)).outcome())
+        .isEqualTo("404 not_found");
+
+    String cancel = path(account, "/redemptions/queue%2Fjob/cancel");
+    assertThat(sin.post(cancel, "another", "").status()).isEqualTo(400);
+    assertThat(sin.put(cancel, "").status()).isEqualTo(405);
+    assertThat(sin.post(cancel, "queue/job", "").json().path("cancelled").asBoolean()).isTrue();
+    assertThat(sin.redeem(account, "queue/job", 5).outcome()).isEqualTo("409 cancelled");
+    assertThat(fra.redeem(account, "queue/job", 5).outcome()).isEqualTo("200");
+    assertThat(fra.post(cancel, "queue/job", "").json())
+        .isEqualTo(json("{'cancelled': false, 'units': 5, 'site': 'fra'}"));
+
+    assertThat(demo.command(Exit.YES, "cancel " + account + " " + minted).out())
+        .startsWith("cancelled");
+    assertThat(demo.command(Exit.NO, "cancel " + account + " queue/job --site fra").out())
+        .startsWith("not cancelled");
+    assertThat(demo.balance(account).remaining()).isEqualTo(95);
+  }
+
+  @Test
+  void cancelsThatRaceTheirRedemptionsThroughAKilledLeaderStateExactlyWhatWasCharged()
+      throws Exception {
+    String account = demo.accountWith(1_000_000);
+    List<String> ids =
+        IntStream.range(0, 2_000)
+            .mapToObj(job -> job % 2 == 0 ? "job-" + job : demo.client("sin").newId())
+            .toList();
+    List<CompletableFuture<Reply>> redemptions = new ArrayList<>();
+    List<CompletableFuture<Reply>> cancels = new ArrayList<>();
+    for (String id : ids) {
+      Runnable cancel = () -> cancels.add(demo.client("sin").callAsync(Call.cancel(account, id)));
+      Runnable redeem =
+          () -> redemptions.add(demo.client("sin").callAsync(Call.redeem(account, id, 7)));
+      (cancels.size() % 3 == 0 ? List.of(cancel, redeem) : List.of(redeem, cancel))
+          .forEach(Runnable::run);
+      if (cancels.size() == ids.size() / 2) {
+        demo.cluster().leader("sin").orElseThrow().kill();
+      }
+      Thread.sleep(1);
+    }
+
+    long charged = 0;
+    for (int job = 0; job < ids.size(); job++) {
+      var outcome = (Reply.Cancellation) cancels.get(job).join();
+      assertThat(redemptions.get(job).join() instanceof Reply.Yes).isEqualTo(!outcome.cancelled());
+      charged += outcome.units();
+    }
+    demo.mend();
+    assertThat(demo.balance(account).redeemed()).isEqualTo(charged);
   }
 
   private List<CompletableFuture<Reply>> send(

@@ -96,6 +96,8 @@ class OtherClientsIT {
             .timeout(SharedDemo.PATIENCE)
             .token(demo.token())
             .build()) {
+      assertThat(escrow.cancel(account, "dropped"))
+          .isEqualTo(new Reply.Cancellation(true, 0, "fra"));
       demo.fault(new Order.Pause("sin", "all"));
 
       assertThat(escrow.redeem(account, "job", 5))
@@ -105,6 +107,8 @@ class OtherClientsIT {
       assertThat(escrow.capture(account, "fra", "held", 2)).isInstanceOf(Reply.Hold.class);
       assertThat(escrow.redeem(account, demo.client("fra").newId(), 1))
           .isInstanceOf(Reply.Yes.class);
+      assertThat(escrow.cancel(account, "job")).isEqualTo(new Reply.Cancellation(false, 5, "fra"));
+      assertUndecided(escrow.call(Call.cancel(account, "next"), Duration.ofSeconds(2)));
       assertUndecided(escrow.redeem(account, "refused-at-fra", 901));
       assertUndecided(escrow.call(Call.redeem(account, escrow.newId(), 1), Duration.ofSeconds(2)));
       assertUndecided(escrow.call(Call.localBalance(account), Duration.ofSeconds(2)));

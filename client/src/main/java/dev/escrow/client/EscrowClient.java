@@ -153,6 +153,15 @@ public final class EscrowClient implements AutoCloseable {
   }
 
   /**
+   * Ends a redemption that was undecided, and gives a {@link Reply.Cancellation}. Either the ID is
+   * cancelled, or it has had a yes, which stands. An own ID is cancelled at every site that this
+   * client was given, since its attempts may have gone to any of them.
+   */
+  public Reply cancel(String account, String id) {
+    return call(Call.cancel(account, id));
+  }
+
+  /**
    * Reserves units for a job whose cost is known only at its end, and gives a {@link Reply.Hold}.
    * The timeout is rounded up to whole seconds, and may be up to seven days.
    */

@@ -4,6 +4,8 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,6 +25,10 @@ public final class SiteRouter {
 
   private static final Reply TOO_MANY_FAILING =
       new Reply.Problem(Code.OVERLOADED, "this client is retrying too many calls of this account");
+
+  private static final Reply NOT_CANCELLED_EVERYWHERE =
+      new Reply.Problem(
+          Code.UNAVAILABLE, "some site has yet to cancel this ID; send the cancel again");
 
   private final Map<String, Retrier> byName;
   private final List<Retrier> inOrder;
@@ -51,6 +57,8 @@ public final class SiteRouter {
     String decider = inOrder.size() == 1 ? homeName : onlyDecider(call);
     if (isOverItsShare(call.account())) {
       done.accept(TOO_MANY_FAILING);
+    } else if (decider == null && call.kind() == Call.Kind.CANCEL) {
+      cancelAt(new ArrayDeque<>(inOrder), call, deadlineNanos, done);
     } else if (decider == null) {
       takeTurn(0, call, deadlineNanos, done);
     } else {
@@ -92,20 +100,49 @@ public final class SiteRouter {
     return minted == null ? null : minted.site();
   }
 
-  private void takeTurn(int turn, Call call, long deadlineNanos, Consumer<Reply> done) {
+  /** An own ID is cancelled only once every site has said so. Any site's yes ends the call. */
+  private void cancelAt(Deque<Retrier> left, Call call, long deadlineNanos, Consumer<Reply> done) {
+    Retrier site = left.removeFirst();
+    Consumer<Reply> judge =
+        reply -> {
+          boolean isCancelled = reply instanceof Reply.Cancellation outcome && outcome.cancelled();
+          boolean isUndecided =
+              reply instanceof Reply.Problem problem && problem.code().unresolved();
+          if (isUndecided) {
+            left.addLast(site);
+          }
+          if (left.isEmpty() || !(isCancelled || isUndecided)) {
+            done.accept(reply);
+          } else if (hasTimeUntil(deadlineNanos)) {
+            cancelAt(left, call, deadlineNanos, done);
+          } else {
+            done.accept(NOT_CANCELLED_EVERYWHERE);
+          }
+        };
+    site.call(call, endOfTurnNanos(deadlineNanos), judge);
+  }
+
+  private boolean hasTimeUntil(long deadlineNanos) {
+    return !closed && deadlineNanos - timers.nanos() > 0;
+  }
+
+  private long endOfTurnNanos(long deadlineNanos) {
     long nowNanos = timers.nanos();
+    return nowNanos + Math.min(turnNanos, deadlineNanos - nowNanos);
+  }
+
+  private void takeTurn(int turn, Call call, long deadlineNanos, Consumer<Reply> done) {
     Consumer<Reply> judge =
         reply -> {
           if (!(reply instanceof Reply.Problem problem)) {
             done.accept(reply);
-          } else if (problem.code().unresolved() && !closed && deadlineNanos - timers.nanos() > 0) {
+          } else if (problem.code().unresolved() && hasTimeUntil(deadlineNanos)) {
             takeTurn(turn + 1, call, deadlineNanos, done);
           } else {
             done.accept(turn > 0 && call.writes() ? stillUndecided(problem) : problem);
           }
         };
-    long endNanos = nowNanos + Math.min(turnNanos, deadlineNanos - nowNanos);
-    inOrder.get(turn % inOrder.size()).call(call, endNanos, judge);
+    inOrder.get(turn % inOrder.size()).call(call, endOfTurnNanos(deadlineNanos), judge);
   }
 
   /** A refusal covers only its own site's attempts, and an earlier site may have charged the ID. */

@@ -71,6 +71,8 @@ record RequestRouter(
       case Request.Redeem hold when ours && hold.isHold() ->
           holds.reserve(ticket, hold, freezes.isFrozen(hold.account()));
       case Request.Redeem redeem when ours -> redeem(ticket, redeem, disksFull);
+      case Request.Cancel cancel when ours ->
+          site.answer(ticket, redemptions.cancel(cancel, disksFull));
       case Request.HoldCall call -> holds.decide(ticket, call);
       case Request.Refund refund when !refund.id().minted() -> refunds.refundOwn(ticket, refund);
       case Request.Refund refund when ours ->
@@ -93,6 +95,7 @@ record RequestRouter(
       case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
       case Request.Purchase _,
           Request.PurchaseLookup _,
+          Request.Cancel _,
           Request.Refund _,
           Request.Credit _,
           Request.Reconcile _ ->

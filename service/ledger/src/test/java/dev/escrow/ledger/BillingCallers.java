@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * The random refunds, withdrawals and freezes in an {@link OracleGame}, and reads that meet them.
@@ -43,11 +44,20 @@ final class BillingCallers {
     }
   }
 
+  void cancel(int site) {
+    followUp(site, id -> new Request.Cancel(account, id));
+  }
+
   private void refund(int site, long total) {
+    followUp(site, id -> new Request.Refund(account, id, total));
+  }
+
+  /** Makes a call about an earlier job, which is often one of the latest. */
+  private void followUp(int site, Function<RequestId, Request> call) {
     if (!jobs.isEmpty()) {
       int back = random.nextInt(random.nextBoolean() ? jobs.size() : Math.min(3, jobs.size()));
       RequestId id = jobs.get(jobs.size() - 1 - back);
-      send.accept(id.minted() ? id.mintedFor() : site, new Request.Refund(account, id, total));
+      send.accept(id.minted() ? id.mintedFor() : site, call.apply(id));
     }
   }
 }

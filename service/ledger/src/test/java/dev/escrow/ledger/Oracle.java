@@ -88,6 +88,7 @@ final class Oracle {
       this.request = request;
       steward = sites.ledger(site).topology().stewardOf(account);
       billing.onCall(site, request);
+      cancels.onCall(site, request);
       wasFrozen = billing.isFrozen(site);
     }
 
@@ -109,6 +110,7 @@ final class Oracle {
   /** Set whenever a refusal rests on a grant that is on its way. */
   boolean aGrantWasCopied;
 
+  private final TrueCancels cancels;
   private final Sites sites;
   private final Key account;
   private final FaultyIndexes indexes;
@@ -128,6 +130,7 @@ final class Oracle {
     this.account = account;
     this.indexes = indexes;
     this.counts = counts;
+    cancels = new TrueCancels(this::count, this::isFenced, () -> sites.wallMillis);
     for (int site = 0; site < TrueBooks.SITES; site++) {
       open.add(new LinkedHashMap<>());
       pasts.add(new BitSet());
@@ -247,6 +250,7 @@ final class Oracle {
       books.minted[site] += spent;
       if (spent > 0) {
         billing.onMintedCharge(RequestId.holdKeyOf(hold), spent);
+        cancels.onCharge(site, RequestId.holdKeyOf(hold));
       }
     }
 
@@ -332,6 +336,7 @@ final class Oracle {
         StreamBatch batch = ledger().indexInput().ownStreams().read(slot, position, 100);
         for (ChargeRecord charge : batch.records()) {
           expected -= charge.units();
+          cancels.onCharge(site, charge.id());
           count(books.isReuse(charge) ? "IDs used again" : "charges");
           check(
               pasts.get(site).stream()
@@ -352,6 +357,7 @@ final class Oracle {
           expected -= redeem.units();
           books.minted[site] += redeem.units();
           billing.onMintedCharge(call.id(), redeem.units());
+          cancels.onCharge(site, call.id());
         }
         if (call.granter != Topology.NOBODY) {
           expected += redeem.units();
@@ -476,6 +482,7 @@ final class Oracle {
     if (call.request instanceof Request.Redeem redeem) {
       billing.judge(call.site, redeem, answer, call.wasFrozen);
     }
+    cancels.judge(call.site, call.request, answer);
     switch (call.request) {
       case Request.Purchase purchase when isFreshYes(call) -> acknowledged += purchase.units();
       case Request.Redeem redeem when call.answer instanceof Yes yes ->

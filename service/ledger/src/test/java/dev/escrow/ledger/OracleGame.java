@@ -43,7 +43,9 @@ final class OracleGame {
   enum Calls {
     REDEMPTIONS,
     HOLDS,
-    BILLING
+    BILLING,
+    /** Those of {@link #BILLING} too. */
+    CANCELS
   }
 
   private final SplittableRandom random;
@@ -64,6 +66,7 @@ final class OracleGame {
   private final boolean onlyChargesStall;
   private final boolean withHolds;
   private final boolean withBilling;
+  private final boolean withCancels;
 
   /** The fenced sites that have stopped, a bit each. */
   private int destroyed;
@@ -71,7 +74,8 @@ final class OracleGame {
   private int mintedIds;
 
   OracleGame(long seed, Map<String, Integer> counts, Calls calls, boolean sliced) {
-    withBilling = calls == Calls.BILLING;
+    withCancels = calls == Calls.CANCELS;
+    withBilling = calls == Calls.BILLING || withCancels;
     withHolds = calls == Calls.HOLDS || (withBilling && seed % 2 == 0);
     random = new SplittableRandom(seed);
     placement = new Whimsy(random);
@@ -118,6 +122,9 @@ final class OracleGame {
       int site = pick(sites.count());
       if (withBilling && pick(2) == 0) {
         billingCallers.call(site, stewardAt(site), mint(site));
+      }
+      if (withCancels && pick(6) == 0) {
+        billingCallers.cancel(site);
       }
       int dice = pick(112);
       if (dice < time) {
@@ -174,6 +181,9 @@ final class OracleGame {
     oracle.aGrantWasCopied = false;
     for (int steps = pick(80); steps > 0 && !oracle.aGrantWasCopied; steps--) {
       deliver(1);
+      if (withCancels && pick(20) == 0) {
+        billingCallers.cancel(pick(sites.count()));
+      }
     }
     if (oracle.aGrantWasCopied) {
       int steward = stewardAt(anyMember());

@@ -155,6 +155,9 @@ final class TrueHolds {
       fact.closeWasAcknowledged |= isFirstYes;
     } else if (call.action() == Action.CAPTURE && call.amount() > fact.request.units()) {
       check(answer == No.EXCEEDS_HOLD, "overspent: more was captured than was held");
+    } else if (answer == No.CANCELLED) {
+      // TrueCancels judges whether the ID was cancelled.
+      check(call.action() == Action.CAPTURE, "wrong answer: only a capture meets a cancel");
     } else if (answer != No.ID_REUSED || !mayBeRedeemed) {
       boolean leavesItOpen = call.action() == Action.EXTEND || call.action() == Action.READ;
       check(leavesItOpen && answer.equals(fact.yes(false)), "wrong answer: the hold was open");

@@ -123,7 +123,7 @@ class OpenApiTest {
   }
 
   private static String bodyFor(String path) {
-    if (path.endsWith("/release")) {
+    if (path.endsWith("/release") || path.endsWith("/cancel")) {
       return "";
     }
     return path.endsWith("/extend") ? "{\"timeout_s\": 60}" : "{\"units\": 3}";

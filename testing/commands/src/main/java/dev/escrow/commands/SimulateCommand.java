@@ -79,6 +79,9 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Run only the scenarios with refunds, withdrawals and freezes.")
   boolean billing;
 
+  @Option(names = "--cancels", description = "Run only the scenarios with cancels.")
+  boolean cancels;
+
   @Option(names = "--from", paramLabel = "S", description = "The first of those seeds.")
   long firstSeed = 1;
 
@@ -180,8 +183,10 @@ final class SimulateCommand implements Callable<Integer> {
     if (operations) chosen.add(Seeds.Family.OPERATIONS);
     if (holds) chosen.add(Seeds.Family.HOLDS);
     if (billing) chosen.add(Seeds.Family.BILLING);
+    if (cancels) chosen.add(Seeds.Family.CANCELS);
     if (chosen.size() > 1) {
-      throw new IllegalArgumentException("give at most one of --operations, --holds and --billing");
+      throw new IllegalArgumentException(
+          "give at most one of --operations, --holds, --billing and --cancels");
     }
     return chosen.isEmpty() ? List.of(Seeds.Family.values()) : chosen;
   }

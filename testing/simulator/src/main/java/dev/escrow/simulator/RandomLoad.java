@@ -23,6 +23,7 @@ final class RandomLoad {
   final List<Group> groups = new ArrayList<>();
   final List<Stream> streams = new ArrayList<>();
   final double durationS;
+  double cancelShare;
 
   private final Dice dice;
   private final int sites;
@@ -60,6 +61,11 @@ final class RandomLoad {
 
   void addRefunds() {
     streams.replaceAll(stream -> stream.op() == Op.REDEEM ? stream.withRefunds(refunds()) : stream);
+  }
+
+  void addCancels() {
+    if (dice.chance(0.3)) addBilling();
+    cancelShare = dice.scale(0.1, 1);
   }
 
   private Stream.Refunds refunds() {

@@ -79,6 +79,11 @@ public record Scenario(
         : random(seed, network, placement, RandomLoad::addBilling);
   }
 
+  /** The same, with cancels that race their redemptions. */
+  public static Scenario randomWithCancels(long seed, Wan network, Placement placement) {
+    return random(seed, network, placement, RandomLoad::addCancels);
+  }
+
   private static Scenario random(
       long seed, Wan network, Placement placement, Consumer<RandomLoad> amend) {
     var dice = new Dice(new SplittableRandom(seed));
@@ -133,7 +138,12 @@ public record Scenario(
     // A caller that only ever retried at one node would wait for ever once that node is retired.
     if (!operations.isEmpty() && !retryTo.contains(Target.ANY_NODE)) retryTo.add(Target.ANY_NODE);
     var client =
-        new Client(timeoutMs, backoffMs, retryTo, dice.chance(0.4) ? dice.scale(0.05, 1) : 0);
+        new Client(
+            timeoutMs,
+            backoffMs,
+            retryTo,
+            dice.chance(0.4) ? dice.scale(0.05, 1) : 0,
+            load.cancelShare);
     var workload =
         new Workload(
             "seed " + seed,

@@ -33,7 +33,10 @@ public record Seeds(
     HOLDS,
 
     /** Refunds, withdrawals and freezes, and holds in some seeds. */
-    BILLING;
+    BILLING,
+
+    /** Cancels, and the calls of {@link #BILLING} in some seeds. */
+    CANCELS;
 
     public String text() {
       return name().toLowerCase(Locale.ROOT);
@@ -87,6 +90,7 @@ public record Seeds(
           case PLAIN -> Scenario.random(seed, network, placement);
           case OPERATIONS -> Scenario.randomWithOperations(seed, network, placement);
           case BILLING -> Scenario.randomWithBilling(seed, network, placement);
+          case CANCELS -> Scenario.randomWithCancels(seed, network, placement);
           case HOLDS -> Scenario.randomWithHolds(seed, network, placement);
         };
     return scenario.withUdpBlocked(udpBlocked).withMachine(machine);

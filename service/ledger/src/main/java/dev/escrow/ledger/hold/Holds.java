@@ -234,7 +234,7 @@ public final class Holds {
     }
     var charge = new Redeem(call.account(), call.redemption(), call.amount());
     Answer earlier = ids.settled(charge);
-    if (earlier == No.ID_REUSED) {
+    if (earlier == No.ID_REUSED || earlier == No.CANCELLED) {
       return earlier;
     }
     // A minted ID that has expired since its hold was made is charged all the same.

@@ -218,6 +218,30 @@ public final class Redemptions {
     return answer;
   }
 
+  /**
+   * Rules out all later attempts under the ID, unless this site has said yes.
+   *
+   * <p>The cancel is undecided until the ID's parked attempts have their verdicts. Withdrawing one
+   * would leave its grant unspent, and make other requests wait for those rights to come back.
+   */
+  public Answer cancel(Request.Cancel request, boolean disksFull) {
+    RequestId id = request.id();
+    Charge known = ids.recordOf(id);
+    if (known != null) {
+      return new Answer.Cancellation(known.units(), known.site());
+    }
+    if (parked.hasId(id.key())) {
+      return No.UNDECIDED;
+    }
+    Answer objection = disksFull ? No.DISKS_FULL : ids.objectionTo(id);
+    if (objection != null) {
+      return objection;
+    }
+    ids.cancel(request);
+    site.leaveTrace();
+    return new Answer.Cancellation(0, site.self);
+  }
+
   public boolean isParked(long ticket, Request request) {
     Attempt attempt = parked.find(ticket);
     return attempt != null && attempt.request().withAge(0, 0).equals(request);

@@ -11,6 +11,7 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.VoidCharge;
+import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.RefundPart;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
@@ -136,6 +137,16 @@ public final class OwnIds {
     return position;
   }
 
+  /** A charge that has stopped replaying stays behind the tombstone, since it can be refunded. */
+  void cancel(Key account, Key id) {
+    var tombstone = new Charge(0, site.self, second(), Position.of(site.generations.current(), 0));
+    add(id, tombstone, unforgotten(account, id));
+  }
+
+  private List<Charge> unforgotten(Key account, Key id) {
+    return chargesSince(id, site.generations.forgotten(site.topology.slotOf(account)) + 1);
+  }
+
   void noteReplay(ChargeRecord charge) {
     List<Charge> known = chargesOf(charge.id());
     if (known.stream()
@@ -192,7 +203,9 @@ public final class OwnIds {
     return chargesSince(id, 0).stream()
         .filter(
             each ->
-                each.site() == site.self && isRefundable(account, each.generation(), generation))
+                each.site() == site.self
+                    && !each.isTombstone()
+                    && isRefundable(account, each.generation(), generation))
         .toList();
   }
 

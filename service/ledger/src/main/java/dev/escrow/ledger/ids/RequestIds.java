@@ -67,7 +67,27 @@ public final class RequestIds implements Component {
 
   /** The largest of the ID's charges that replay at this site. */
   public @Nullable Charge find(RequestId id) {
+    Charge record = recordOf(id);
+    return record == null || record.isTombstone() ? null : record;
+  }
+
+  /** The same, or the ID's tombstone. */
+  public @Nullable Charge recordOf(RequestId id) {
     return id.minted() ? minted.find(id) : own.find(id.key());
+  }
+
+  /** Why the time in a minted ID rules out its first use, or null if nothing does. */
+  public @Nullable Answer objectionTo(RequestId id) {
+    return minted.objectionTo(id);
+  }
+
+  /** Stores a tombstone for an ID that has no record. It is kept for as long as a charge. */
+  public void cancel(Request.Cancel request) {
+    if (request.id().minted()) {
+      minted.remember(request.id(), 0, site.self);
+    } else {
+      own.cancel(request.account(), request.id().key());
+    }
   }
 
   /** The answer that an earlier yes under the request's ID gives it, or null if there was none. */

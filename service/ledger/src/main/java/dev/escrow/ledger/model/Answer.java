@@ -74,7 +74,9 @@ public sealed interface Answer {
      * steward.
      */
     FOR_THE_STEWARD,
-    NO_SUCH_PURCHASE;
+    NO_SUCH_PURCHASE,
+    /** The deciding site has a tombstone for the ID. */
+    CANCELLED;
 
     static final No[] ALL = values();
   }
@@ -128,8 +130,19 @@ public sealed interface Answer {
    */
   record Applied(int sites, boolean complete) implements Answer {}
 
-  /** The answer to a second attempt at a request that has been charged. */
+  /**
+   * The answer to a {@link Request.Cancel}.
+   *
+   * @param chargedUnits the units of the yes that stands, or 0 if the ID is cancelled
+   * @param site the site that charged the ID, or that has cancelled it
+   */
+  record Cancellation(long chargedUnits, int site) implements Answer {}
+
+  /** The answer to a second attempt at a request that has been charged or cancelled. */
   static Answer replay(Charge charge, long units) {
+    if (charge.isTombstone()) {
+      return No.CANCELLED;
+    }
     return charge.units() == units ? new Yes(units, charge.site(), true) : No.ID_REUSED;
   }
 
@@ -153,6 +166,7 @@ public sealed interface Answer {
               .count(b.withdrawn);
       case Held held -> out.tag(3).count(held.units).count(held.reserved).flag(held.frozen);
       case Refunded r -> out.tag(5).count(r.totalUnits).flag(r.complete).flag(r.replayed);
+      case Cancellation c -> out.tag(7).count(c.chargedUnits).count(c.site);
       case Applied a -> out.tag(6).count(a.sites).flag(a.complete);
     }
   }
@@ -174,6 +188,7 @@ public sealed interface Answer {
       case 4 -> new Yes(in.count(), in.below(Topology.MAX_SITES), in.flag(), HoldStatus.decode(in));
       case 5 -> new Refunded(in.count(), in.flag(), in.flag());
       case 6 -> new Applied(in.below(1 << Topology.MAX_SITES), in.flag());
+      case 7 -> new Cancellation(in.count(), in.below(Topology.MAX_SITES));
       default -> throw new MalformedException("unknown kind of answer");
     };
   }

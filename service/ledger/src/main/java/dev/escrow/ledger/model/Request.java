@@ -122,6 +122,9 @@ public sealed interface Request {
     }
   }
 
+  /** Rules out any charge of the ID at the site that decides it, unless that has said yes. */
+  record Cancel(Key account, RequestId id) implements Request {}
+
   /** Gives back units of a redemption, until so many have been in all. */
   record Refund(Key account, RequestId id, long totalUnits) implements Request {}
 
@@ -192,8 +195,8 @@ public sealed interface Request {
 
   /**
    * Whether a caller asks for a change, so that an attempt without an answer may have counted. A
-   * refund, a freeze or an operator's order is no such write, since it is in no hurry and can be
-   * repeated freely.
+   * refund, a cancel, a freeze or an operator's order is no such write, since it is in no hurry and
+   * can be repeated freely.
    */
   default boolean writes() {
     return this instanceof Redeem
@@ -213,7 +216,8 @@ public sealed interface Request {
       return topology.roster().isFenced(id.mintedFor()) ? here : id.mintedFor();
     }
     return switch (this) {
-      case Redeem _, Refund _, Threshold _, Freeze _, LocalBalance _, Fence _, Reopen _ -> here;
+      case Redeem _, Cancel _, Refund _, Threshold _, Freeze _, LocalBalance _, Fence _, Reopen _ ->
+          here;
       case HoldCall call -> topology.roster().isFenced(call.site) ? here : call.site;
       case Purchase _, PurchaseLookup _, Lookup _, Balance _, Credit _, Reconcile _ ->
           topology.stewardOf(account());
@@ -242,6 +246,7 @@ public sealed interface Request {
           Reconcile _,
           Reopen _,
           HoldCall _,
+          Cancel _,
           Refund _,
           Threshold _,
           Freeze _,
@@ -279,6 +284,7 @@ public sealed interface Request {
       case Threshold t -> t.label.encode(out.tag(20).count(t.units));
       case Freeze f -> out.tag(14).flag(f.frozen).count(f.ageMillis);
       case PurchaseLookup l -> l.id.encode(out.tag(15));
+      case Cancel c -> c.id.encode(out.tag(16));
       case Balance _ -> out.tag(3);
       case LocalBalance _ -> out.tag(4);
       case Fence f -> out.tag(6).count(f.site).flag(f.asMinority);
@@ -348,6 +354,7 @@ public sealed interface Request {
       }
       case 14 -> new Freeze(account, in.flag(), in.count());
       case 15 -> new PurchaseLookup(account, RequestId.decode(in));
+      case 16 -> new Cancel(account, RequestId.decode(in));
       default -> throw new MalformedException("unknown kind of request");
     };
   }

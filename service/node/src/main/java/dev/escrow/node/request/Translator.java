@@ -54,6 +54,7 @@ public final class Translator {
   public boolean canName(Answer answer, Roster roster) {
     return switch (answer) {
       case Answer.Yes yes -> yes.site() < sites.size();
+      case Answer.Cancellation outcome -> outcome.site() < sites.size();
       case Answer.Balance balance ->
           IntStream.range(sites.size(), balance.heldBySite().size())
               .noneMatch(site -> lists(balance, site, roster));
@@ -110,6 +111,7 @@ public final class Translator {
           case EXTEND ->
               holdCall(account, call, minted, HoldCall.Action.EXTEND, call.timeoutSeconds());
           case GET_HOLD -> holdCall(account, call, minted, HoldCall.Action.READ, 0);
+          case CANCEL -> new Request.Cancel(account, id(account, call, minted));
           case REFUND -> new Request.Refund(account, id(account, call, minted), call.units());
           case WITHDRAW ->
               Request.Redeem.ofWithdrawal(account, id(account, call, minted), call.units());
@@ -185,6 +187,8 @@ public final class Translator {
           new Reply.LocalBalance(sites.get(here), held.units(), held.reserved(), held.frozen());
       case Answer.Refunded refund ->
           new Reply.Refund(refund.totalUnits(), refund.complete(), refund.replayed());
+      case Answer.Cancellation(long units, int site) ->
+          new Reply.Cancellation(units == 0, units, name(site));
       case Answer.Applied applied -> new Reply.Freeze(names(applied.sites()), applied.complete());
       case Answer.Balance balance -> balance(balance, roster);
     };
@@ -312,6 +316,8 @@ public final class Translator {
               Code.EXPIRED, "this hold's site is lost, and its units have been written off");
       case FROZEN ->
           new Reply.Problem(Code.FROZEN, "the account takes no new redemptions or holds");
+      case CANCELLED ->
+          new Reply.Problem(Code.CANCELLED, "this ID has been cancelled; use a new one");
       case EXCEEDS_CHARGE ->
           new Reply.Problem(
               Code.EXCEEDS,

@@ -11,6 +11,8 @@ import dev.escrow.api.Reply;
 import dev.escrow.api.v1.Balance;
 import dev.escrow.api.v1.BalanceRequest;
 import dev.escrow.api.v1.CallBatch;
+import dev.escrow.api.v1.CancelReceipt;
+import dev.escrow.api.v1.CancelRequest;
 import dev.escrow.api.v1.CaptureRequest;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.ExtendRequest;
@@ -71,6 +73,16 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   @Override
   public void lookup(LookupRequest request, StreamObserver<Receipt> out) {
     answer(Messages.toCall(request), request.getWaitSeconds(), out, EscrowService::receipt);
+  }
+
+  @Override
+  public void cancel(CancelRequest request, StreamObserver<CancelReceipt> out) {
+    Call call = Call.cancel(request.getAccount(), request.getId());
+    answer(
+        call,
+        request.getWaitSeconds(),
+        out,
+        reply -> Messages.toMessage((Reply.Cancellation) reply));
   }
 
   @Override

@@ -106,6 +106,7 @@ public final class Problems {
       case CLOSED -> "The hold is closed";
       case EXCEEDS -> "The hold or the charge has fewer units";
       case FROZEN -> "The account is frozen";
+      case CANCELLED -> "The ID has been cancelled";
     };
   }
 

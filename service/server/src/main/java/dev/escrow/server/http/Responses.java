@@ -80,6 +80,13 @@ public final class Responses {
                 out.writeBooleanField("complete", refund.complete());
                 out.writeBooleanField("replayed", refund.replayed());
               });
+      case Reply.Cancellation outcome ->
+          json(
+              out -> {
+                out.writeBooleanField("cancelled", outcome.cancelled());
+                out.writeNumberField("units", outcome.units());
+                out.writeStringField("site", outcome.site());
+              });
       case Reply.Freeze freeze ->
           json(
               out -> {

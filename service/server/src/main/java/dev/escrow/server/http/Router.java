@@ -198,10 +198,7 @@ final class Router {
     }
     boolean endsHere = request.depth() == 2;
     return switch (request.action()) {
-      case "redemptions" ->
-          namesRefund(request)
-              ? refund(request)
-              : writeOrLookUp(Call.Kind.REDEEM, Call.Kind.LOOKUP, request);
+      case "redemptions" -> redemptions(request);
       case "purchases" -> writeOrLookUp(Call.Kind.PURCHASE, Call.Kind.LOOKUP_PURCHASE, request);
       case "withdrawals" -> writeOrLookUp(Call.Kind.WITHDRAW, Call.Kind.LOOKUP_WITHDRAWAL, request);
       case "holds" -> holds(request);
@@ -228,11 +225,45 @@ final class Router {
     };
   }
 
-  /** A GET of such a path may be the lookup of an ID whose slash a proxy has decoded. */
-  private static boolean namesRefund(Request request) {
-    return request.depth() > 3
-        && !reads(request.head)
-        && request.target.segments().getLast().equals("refund");
+  /** A GET that seems to name an action may be the lookup of an ID whose slash was decoded. */
+  private Route redemptions(Request request) {
+    boolean mayNameAction = request.depth() > 3 && !reads(request.head);
+    return switch (mayNameAction ? request.target.segments().getLast() : "") {
+      case "refund" -> refund(request);
+      case "cancel" -> cancel(request);
+      default -> writeOrLookUp(Call.Kind.REDEEM, Call.Kind.LOOKUP, request);
+    };
+  }
+
+  private Route cancel(Request request) {
+    if (!request.is(HttpMethod.POST)) {
+      return wrongMethod("POST");
+    }
+    return call(
+        Call.Kind.CANCEL,
+        request,
+        () -> {
+          RequestBodies.requireEmpty(request.body);
+          String id = idBeforeAction(request);
+          // A proxy that rewrites paths could otherwise have another ID cancelled in this one's
+          // place.
+          if (!request.head.headers().contains(IDEMPOTENCY_KEY)
+              || id.equals(RequestHeaders.onlyId(request.head.headers().getAll(IDEMPOTENCY_KEY)))) {
+            return new ToNode(Call.cancel(request.name(), id));
+          }
+          throw new InvalidRequestException(
+              "the ID in the path is not the one in Idempotency-Key; a proxy may have altered it");
+        });
+  }
+
+  /** The ID in a path that ends with {@code redemptions/ID/ACTION}. */
+  private static String idBeforeAction(Request request) throws InvalidRequestException {
+    Target target = request.target;
+    if (request.depth() > 4 || target.query() != null || target.path().contains("#")) {
+      throw new InvalidRequestException(
+          "this call takes no query parameters; percent-encode any '/', '?' or '#' in its ID");
+    }
+    return target.segment(4);
   }
 
   private Route refund(Request request) {
@@ -242,15 +273,10 @@ final class Router {
     return call(
         Call.Kind.REFUND,
         request,
-        () -> {
-          Target target = request.target;
-          if (request.depth() > 4 || target.query() != null || target.path().contains("#")) {
-            throw new InvalidRequestException(
-                "a refund takes no query parameters; percent-encode any '/', '?' or '#' in its ID");
-          }
-          return new ToNode(
-              Call.refund(request.name(), target.segment(4), RequestBodies.units(request.body)));
-        });
+        () ->
+            new ToNode(
+                Call.refund(
+                    request.name(), idBeforeAction(request), RequestBodies.units(request.body))));
   }
 
   private Route threshold(Request request) {

@@ -11,9 +11,18 @@ import java.util.Set;
  * all but {@link #ADMIN} until it is listed.
  */
 public enum Role {
-  /** Includes lookups, which a redeemer needs to settle an attempt that got no answer. */
+  /**
+   * Includes lookups and cancels, which a redeemer needs to settle an attempt that got no answer.
+   */
   REDEEM(
-      Kind.REDEEM, Kind.LOOKUP, Kind.HOLD, Kind.CAPTURE, Kind.RELEASE, Kind.EXTEND, Kind.GET_HOLD),
+      Kind.REDEEM,
+      Kind.LOOKUP,
+      Kind.CANCEL,
+      Kind.HOLD,
+      Kind.CAPTURE,
+      Kind.RELEASE,
+      Kind.EXTEND,
+      Kind.GET_HOLD),
   PURCHASE(Kind.PURCHASE, Kind.SET_THRESHOLD, Kind.LOOKUP_PURCHASE),
 
   /** Includes lookups, which tell how much can be refunded. */

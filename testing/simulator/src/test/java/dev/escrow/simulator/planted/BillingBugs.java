@@ -2,14 +2,36 @@ package dev.escrow.simulator.planted;
 
 import java.util.List;
 
-/** Mistakes in refunds, withdrawals and freezes. */
+/** Mistakes in cancels, refunds, withdrawals and freezes. */
 final class BillingBugs {
   private static final TestClass BILLING_ORACLE = new TestClass("ledger/BillingOracleTest");
+  private static final TestClass CANCEL_ORACLE = new TestClass("ledger/CancelOracleTest");
   private static final TestClass REFUNDS = new TestClass("ledger/billing/RefundsTest");
   private static final TestClass FREEZES = new TestClass("ledger/billing/FreezesTest");
 
   static final List<Bug> ALL =
       List.of(
+          new Bug(
+              "cancel-ignores-parked",
+              "A cancel does not wait for an ask on which a refusal may rest",
+              "ledger/holder/Redemptions",
+              "parked.hasId(id.key())",
+              "false",
+              CANCEL_ORACLE),
+          new Bug(
+              "cancel-without-tombstone",
+              "A cancel ends only the attempts that have arrived",
+              "ledger/holder/Redemptions",
+              "ids.cancel(request);",
+              "",
+              CANCEL_ORACLE),
+          new Bug(
+              "capture-ignores-cancel",
+              "A capture charges an ID that was cancelled",
+              "ledger/hold/Holds",
+              " || earlier == No.CANCELLED",
+              "",
+              CANCEL_ORACLE),
           new Bug(
               "refund-adds",
               "A repeated refund is added to the last",

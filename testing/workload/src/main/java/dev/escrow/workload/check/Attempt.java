@@ -119,7 +119,8 @@ public class Attempt {
         || got(Code.CUT_OFF)
         || got(Code.ID_REUSED)
         || got(Code.CLOSED)
-        || got(Code.FROZEN);
+        || got(Code.FROZEN)
+        || got(Code.CANCELLED);
   }
 
   /** Whether it ended in a yes or a refusal. */
@@ -150,11 +151,23 @@ public class Attempt {
   /**
    * Whether it was told {@code unavailable} or timed out, and a call sent after that has ruled out
    * its charge. A lookup's 404 does so for every earlier attempt. A refusal does so for those that
-   * asked for the same units and, if the ID is the caller's own, asked at the same site.
+   * asked for the same units and, if the ID is the caller's own, asked at the same site. A cancel
+   * covers every attempt that its site decides, whenever that was sent.
    */
   final boolean isRuledOut() {
-    return (reply == null || got(Code.UNAVAILABLE))
-        && request.earliest(later -> endedBefore(later) && later.rulesOut(this)) != null;
+    return isCancelled()
+        || ((reply == null || got(Code.UNAVAILABLE))
+            && request.earliest(later -> endedBefore(later) && later.rulesOut(this)) != null);
+  }
+
+  /** Whether the site that decides it has said that its ID is cancelled. */
+  final boolean isCancelled() {
+    return request.earliest(
+            other ->
+                other.reply instanceof Reply.Cancellation outcome
+                    && outcome.cancelled()
+                    && sharesDecider(other))
+        != null;
   }
 
   private boolean rulesOut(Attempt earlier) {

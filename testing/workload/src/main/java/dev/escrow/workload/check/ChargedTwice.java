@@ -25,6 +25,8 @@ final class ChargedTwice {
     } else if (attempt.hasSiblings()
         && attempt.request.earliest(y -> doubles(attempt, y)) != null) {
       verdicts.violation(Check.CHARGED_TWICE, attempt, "one site accepted an ID twice");
+    } else if (attempt.hasSiblings() && attempt.isCancelled()) {
+      verdicts.violation(Check.CHARGED_TWICE, attempt, "a cancelled ID had a yes");
     } else if (yes.replayed() && isChargeRuledOut(attempt, yes.units())) {
       verdicts.violation(Check.CHARGED_TWICE, attempt, AFTER_REFUSAL);
     }

@@ -95,6 +95,10 @@ public final class Checker {
       RepeatedRetries.shorten(attempt);
     } else if (attempt.isLookup()) {
       lookedUp(attempt);
+    } else if (reply instanceof Reply.Cancellation outcome && outcome.cancelled()) {
+      lost.cancelled(attempt);
+    } else if (reply instanceof Reply.Cancellation outcome) {
+      found(attempt, outcome.units());
     } else if (reply instanceof Reply.LocalBalance balance) {
       enoughRights.read(attempt, balance);
     }
@@ -215,11 +219,15 @@ public final class Checker {
 
   private void lookedUp(Attempt lookup) {
     if (lookup.reply instanceof Reply.Yes yes) {
-      chargedTwice.found(lookup, yes.units());
-      count(lookup, yes.units());
+      found(lookup, yes.units());
     } else if (lookup.foundNoCharge()) {
       lost.notFound(lookup);
     }
+  }
+
+  private void found(Attempt witness, long units) {
+    chargedTwice.found(witness, units);
+    count(witness, units);
   }
 
   private void count(Attempt attempt, long units) {

@@ -31,6 +31,13 @@ final class Lost {
     }
   }
 
+  void cancelled(Attempt cancel) {
+    if (cancel.request.earliest(yes -> yes.isYes() && yes.isWrite() && yes.sharesDecider(cancel))
+        != null) {
+      verdicts.violation(Check.LOST, cancel, "an ID that had a yes was cancelled");
+    }
+  }
+
   /** Until it has settled, an own ID that two sites accepted may show the smaller charge. */
   void settled(Attempt lookup, Reply.Yes found) {
     if (found.units() < lookup.request.countedUnits) {

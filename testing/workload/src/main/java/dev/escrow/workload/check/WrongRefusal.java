@@ -1,5 +1,6 @@
 package dev.escrow.workload.check;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 
 /**
@@ -27,8 +28,18 @@ final class WrongRefusal {
       wrong(attempt, "a purchase needs no balance");
     } else if (attempt.got(Code.INSUFFICIENT)) {
       insufficient(attempt);
+    } else if (attempt.got(Code.CANCELLED)) {
+      cancelled(attempt);
     } else if (!attempt.got(Code.FROZEN)) {
       cutOff(attempt);
+    }
+  }
+
+  private void cancelled(Attempt attempt) {
+    if (attempt.request.earliest(
+            a -> a.call().kind() == Call.Kind.CANCEL && a.sharesDecider(attempt))
+        == null) {
+      wrong(attempt, "nobody has cancelled the ID at that site");
     }
   }
 

@@ -32,6 +32,7 @@ final class Load {
   private static final int HOLD_DRAWS = 13;
 
   private static final int REFUND_DRAWS = 14;
+  private static final int CANCEL_DRAWS = 15;
 
   private final Workload workload;
   private final Accounts accounts;
@@ -105,6 +106,7 @@ final class Load {
               holdOr(call, arrival, place));
       if (!job.isAboutHold() && !job.isCorrection()) {
         planRepeats(job);
+        planCancel(job);
       }
       start(job);
     }
@@ -237,6 +239,23 @@ final class Load {
             dueNanos - dispatcher.loadTime(),
             () -> resend(job, call, repeat.to(), uniform(draws, 2), onRepeatEnd));
       }
+    }
+  }
+
+  /** Sends a cancel between 0.1 ms and a second after the job, to any site. It is not retried. */
+  private void planCancel(Job job) {
+    double share = workload.client().cancelShare();
+    if (share == 0 || job.call().kind() != Call.Kind.REDEEM) {
+      return;
+    }
+    long draws = job.place.hash(workload.seed(), CANCEL_DRAWS);
+    long afterNanos = (long) (1e5 * StrictMath.pow(1e4, uniform(draws, 1)));
+    if (uniform(draws, 0) < share && job.dueNanos + afterNanos < durationNanos) {
+      Call cancel = Call.cancel(job.call().account(), job.call().id());
+      Target target = uniform(draws, 2) < 0.75 ? Target.ANY_NODE : Target.OTHER_SITE;
+      job.unfinished++;
+      dispatcher.after(
+          afterNanos, () -> resend(job, cancel, target, uniform(draws, 3), ended -> finish(job)));
     }
   }
 

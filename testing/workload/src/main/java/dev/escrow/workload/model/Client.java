@@ -11,8 +11,15 @@ import java.util.List;
  * @param lookupShare how often a caller whose redemption was told {@code unavailable} looks its ID
  *     up in place of the next retry, and stops at a yes or a 404. Workload files have no such
  *     callers.
+ * @param cancelShare the share of redemptions whose callers also send a cancel, at a random moment.
+ *     Workload files have none of those either.
  */
-public record Client(double timeoutMs, double backoffMs, List<Target> retryTo, double lookupShare) {
+public record Client(
+    double timeoutMs,
+    double backoffMs,
+    List<Target> retryTo,
+    double lookupShare,
+    double cancelShare) {
   private static final double LONGEST_BACKOFF_MS = 4000;
   private static final long LEAST_READ_TIMEOUT_NANOS = 1_000_000_000;
 
@@ -23,7 +30,7 @@ public record Client(double timeoutMs, double backoffMs, List<Target> retryTo, d
   }
 
   public Client(double timeoutMs, double backoffMs, List<Target> retryTo) {
-    this(timeoutMs, backoffMs, retryTo, 0);
+    this(timeoutMs, backoffMs, retryTo, 0, 0);
   }
 
   public long timeoutNanos() {
