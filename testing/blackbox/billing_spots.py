@@ -183,6 +183,29 @@ def refund_of_a_fenced_sites_charge(c: Cluster) -> None:
 
 
 @spot()
+def refund_races_its_payers_return(c: Cluster) -> None:
+    """sin acknowledges refunds that iad must pay, while iad is cut off. Callers ask for those units as the cut heals."""
+    accounts = [f"a{n}" for n in range(30)]
+    c.open(*accounts)
+
+    def first_verdicts(account: str) -> tuple[int, str]:
+        time.sleep(0.02 * accounts.index(account))
+        if accounts.index(account) % 2:
+            return until(lambda: (view := c.balance(account, "sin")).get("complete") and view)["refunded"], "yes"
+        return 5, until(lambda: (code := c.redeem(account, "next", 5, "sin")["code"]) in ("yes", "insufficient") and code)
+
+    with ThreadPoolExecutor(len(accounts)) as pool:
+        for site in "iad", "sin":
+            list(pool.map(lambda account: c.surely(c.redeem, account, "job", 900, site), accounts))
+        with c.cut("iad"):
+            time.sleep(1.5)
+            told = list(pool.map(lambda account: refund(c, account, "job", 5, "sin")["code"], accounts))
+        verdicts = list(pool.map(first_verdicts, [account for account, code in zip(accounts, told) if code == "yes"]))
+    expect(all(units == 5 for units, _ in verdicts), "a complete balance has every acknowledged refund", verdicts[1::2])
+    expect(all(code == "yes" for _, code in verdicts), "its units are not refused as insufficient", verdicts[::2])
+
+
+@spot()
 def frozen_overtakes_an_attempt(c: Cluster) -> None:
     """A redemption waits for rights over a slow link, and is told `unavailable`. Its retry meets a freeze, so the job is refused."""
     c.open("acme")

@@ -145,6 +145,6 @@ def billing_after_a_migration(c: Cluster) -> None:
     expect(until(lambda: c.balance("acme").get("remaining") == left, 10), f"the balance is {left}, as those answers say", c.balance("acme"))
     assert c.operate("export", str(c.folder / "export.jsonl")) is not None
     exported = {row.get("account"): row for row in map(json.loads, (c.folder / "export.jsonl").read_text().splitlines())}
-    expect([exported.get(name, {}).get("remaining") for name in ("acme", "idle")] == [left, 900], "an export has the old accounts", exported)
+    expect([exported.get(name, {}).get("units") for name in ("acme", "idle")] == [left, 900], "an export has the old accounts", exported)
     events = [event for site in c.names for event in c.call("GET", "/v1/events?after=0", site)["events"]]
     expect(sum(map(change, events)) == left + 900, "all sites' events add up to what remains", [(e["type"], e["units"]) for e in events])
