@@ -206,6 +206,16 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
+  public byte[] takePiggyback(int to) {
+    return node.outboxes().takePiggyback(to);
+  }
+
+  @Override
+  public void receivePiggyback(int from, byte[] bytes) {
+    node.packetRouter().receivePiggyback(from, bytes);
+  }
+
+  @Override
   public void leadershipChanged() {
     news.leadershipChanged();
   }

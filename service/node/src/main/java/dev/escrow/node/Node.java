@@ -42,6 +42,7 @@ import dev.escrow.node.status.Ticker;
 import dev.escrow.node.wan.Couriers;
 import dev.escrow.node.wan.ElectionKeepalive;
 import dev.escrow.node.wire.HandoverState;
+import dev.escrow.node.wire.Outboxes;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.store.Store;
@@ -74,6 +75,7 @@ public final class Node {
   private final RecentCharges recent;
   private final Attempts attempts;
   private final IdLookups lookups;
+  private final Outboxes outboxes;
   private final Forwarding forwarding;
   private final LinkStateTable linkStates;
   private final Couriers couriers;
@@ -143,11 +145,13 @@ public final class Node {
     log =
         new RaftLog(
             host, new LinkedHashSet<>(cluster.listed(site)), machine, neighbours, logSettings);
+    outboxes = new Outboxes(host, log::leaderIsBusy);
     attempts = new Attempts(loop, this::admit);
     lookups =
         new IdLookups(host, log, store, () -> ledger().entries(), counters, attempts.nextNumber());
     forwarding =
-        new Forwarding(host, log, attempts, lookups, ledgerClock, seen, this::admit, this::leader);
+        new Forwarding(
+            host, log, outboxes, attempts, lookups, ledgerClock, seen, this::admit, this::leader);
     linkStates = new LinkStateTable(cluster.topology(), site, loop.random(), loop.nanos());
     couriers = new Couriers(host, this::cluster, other -> ledger().departedFrom(other));
     keepalive = new ElectionKeepalive(host, linkStates, couriers, log::members);
@@ -175,6 +179,7 @@ public final class Node {
         new IndexHost(
             host,
             log,
+            outboxes,
             this::ledger,
             slot -> store.index(slot, () -> bytesKeptFromIndex(slot)),
             () -> counters.malformedMessages++);
@@ -348,6 +353,14 @@ public final class Node {
     return log;
   }
 
+  Outboxes outboxes() {
+    return outboxes;
+  }
+
+  PacketRouter packetRouter() {
+    return packetRouter;
+  }
+
   IdLookups lookups() {
     return lookups;
   }
@@ -454,6 +467,7 @@ public final class Node {
         leader.depose();
         leader = null;
       }
+      outboxes.flushAll();
       if (log.leads()) {
         leader = takeLead(interregnum.takeBriefing());
       }

@@ -19,9 +19,12 @@ import dev.escrow.node.wan.Couriers;
 import dev.escrow.node.wan.ElectionKeepalive;
 import dev.escrow.node.wan.Pieces;
 import dev.escrow.node.wire.Beacon;
+import dev.escrow.node.wire.Outboxes;
 import dev.escrow.node.wire.Packet.Envelope;
 import dev.escrow.node.wire.Parcel;
 import dev.escrow.raft.model.ReplicatedLog;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +53,7 @@ final class PacketRouter {
   private final Counters counters;
   private final Alarm alarm;
   private final Authenticator authenticator;
+  private final Map<Channel, Network.Receiver> receivers = new EnumMap<>(Channel.class);
   private final Pieces pieces = new Pieces();
 
   PacketRouter(
@@ -86,14 +90,28 @@ final class PacketRouter {
   }
 
   void listen(Channel channel, Network.Receiver receiver) {
-    host.network()
-        .listen(
-            channel,
-            (from, message) -> {
-              if (!refuses(from)) {
-                guarded(from, () -> receiver.receive(from, message));
-              }
-            });
+    Network.Receiver guarded =
+        (from, message) -> {
+          if (!refuses(from)) {
+            guarded(from, () -> receiver.receive(from, message));
+          }
+        };
+    receivers.put(channel, guarded);
+    host.network().listen(channel, guarded);
+  }
+
+  /**
+   * Takes messages that the log has carried from a node of this site, as if they had come alone.
+   */
+  void receivePiggyback(int sender, byte[] piggyback) {
+    var from = new NodeId(site, sender);
+    guarded(
+        from,
+        () ->
+            Outboxes.unpack(
+                piggyback,
+                (channel, message) ->
+                    receivers.getOrDefault(channel, (_, _) -> {}).receive(from, message)));
   }
 
   /**

@@ -156,7 +156,6 @@ public final class RaftLog implements ReplicatedLog {
 
   private long ticks;
   private long heardNanos;
-  private Members fronts = Members.NONE;
 
   /**
    * The founders are the members of a site whose log is still empty. Name every node that it has
@@ -273,7 +272,13 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public long fronts() {
-    return Departures.bitsOf((leadership == null ? fronts : leadership.fronts()).nodes());
+    return Departures.bitsOf(
+        (leadership == null ? following.fronts() : leadership.fronts()).nodes());
+  }
+
+  @Override
+  public boolean leaderIsBusy() {
+    return leadership == null ? following.leaderIsBusy() : leadership.isBusy();
   }
 
   @Override
@@ -476,8 +481,8 @@ public final class RaftLog implements ReplicatedLog {
     if (hasLeft(from) && !(message instanceof Message.RollCall)) {
       return; // A node that has left may ask how the site stands, but has no say in it.
     }
-    if (message instanceof Message.Relayed relayed && relayed.append().term() >= replica.term()) {
-      fronts = relayed.fronts();
+    if (message instanceof Message.Relayed relayed) {
+      following.heed(relayed);
     }
     switch (message) {
       case Append append -> follow(from, from, append);
@@ -487,8 +492,14 @@ public final class RaftLog implements ReplicatedLog {
         host.loop().execute(() -> followAsRelay(relayed));
       }
       case Message.Relayed relayed -> follow(relayed.leader(), from, relayed.append());
-      case Message.ForRelay report -> relay.gather(from, report.response());
-      case Message.Reports reports -> reports.gathered().forEach(r -> hear(r.node(), r.response()));
+      case Message.ForRelay report -> relay.gather(from, report.response(), report.piggyback());
+      case Message.FromLeader passed ->
+          machine.receivePiggyback(passed.leader(), passed.piggyback());
+      case Message.Reports reports -> {
+        reports.gathered().forEach(r -> hear(r.node(), r.response()));
+        settle();
+        reports.piggybacks().forEach(p -> machine.receivePiggyback(p.follower(), p.bytes()));
+      }
       case AppendResponse response -> hear(from, response);
       case Message.Probe _ -> {
         if (leadership != null) {
@@ -570,6 +581,11 @@ public final class RaftLog implements ReplicatedLog {
   private void followAsRelay(Message.Relayed relayed) {
     if (!loading) {
       follow(relayed.leader(), peers.self(), relayed.append());
+      for (Message.Piggyback piggyback : relayed.piggybacks()) {
+        if (piggyback.follower() == peers.self()) {
+          machine.receivePiggyback(relayed.leader(), piggyback.bytes());
+        }
+      }
     }
   }
 
@@ -698,7 +714,8 @@ public final class RaftLog implements ReplicatedLog {
               vouching,
               host.loop(),
               ownMachine,
-              fronts,
+              machine,
+              following.fronts(),
               afterOutage);
       LOG.info("{} leads in term {}", host.self(), replica.term());
     }

@@ -3,11 +3,13 @@ package dev.escrow.node.dedup;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.base.Decoder;
+import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.model.Configuration;
+import dev.escrow.node.wire.Outboxes;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,8 @@ public final class IndexHost {
   private final ReplicatedLog log;
   private final Supplier<Ledger> ledger;
   private final List<IndexReplica> replicas = new ArrayList<>();
+  private final Hops hops;
+  private final Runnable onMalformed;
   private final RecentEnds recentEnds = new RecentEnds();
   private @Nullable IndexRouter router;
 
@@ -37,7 +41,7 @@ public final class IndexHost {
   private List<Integer> homeMembers = List.of();
 
   // The leader that has last written to this node, and how many hops each has had from the other.
-  private @Nullable Outbox toLeader;
+  private int leader = ReplicatedLog.NOBODY;
   private long term = -1;
   private long sent;
   private long received;
@@ -47,17 +51,20 @@ public final class IndexHost {
 
   /**
    * @param storage opens a slot's records
-   * @param onMalformed told of each batch that cannot be read
+   * @param onMalformed told of each letter that cannot be read
    */
   public IndexHost(
       Host host,
       ReplicatedLog log,
+      Outboxes outboxes,
       Supplier<Ledger> ledger,
       IntFunction<IndexStorage> storage,
       Runnable onMalformed) {
     this.host = host;
     this.log = log;
     this.ledger = ledger;
+    this.onMalformed = onMalformed;
+    hops = new Hops(host, outboxes, this::receiveInOrder);
     roomyNanos = host.loop().nanos();
     var pace = new IntakePace(host.loop());
     for (int slot = 0; slot < ledger.get().topology().slots(); slot++) {
@@ -73,8 +80,7 @@ public final class IndexHost {
    */
   public IndexRouter lead(Pipes pipes, Runnable onReport) {
     recentEnds.note(ledger.get().indexInput(), host.loop().nanos());
-    router =
-        new IndexRouter(host, log, ledger.get(), pipes, recentEnds, this::receiveLocally, onReport);
+    router = new IndexRouter(host, log, ledger.get(), pipes, recentEnds, hops, onReport);
     return router;
   }
 
@@ -136,8 +142,17 @@ public final class IndexHost {
   }
 
   public void receive(NodeId from, byte[] message) {
-    for (var in = new Decoder(message); in.hasMore(); ) {
-      receive(from.number(), Hop.decode(in, replicas.size()));
+    Hop hop = Hop.decode(new Decoder(message), replicas.size());
+    if (hop.term() == log.term()) {
+      hops.receive(from.number(), hop, /* hasRelays= */ log.fronts() != 0);
+    }
+  }
+
+  private void receiveInOrder(Hop hop, int from) {
+    try {
+      receive(from, hop);
+    } catch (MalformedException _) {
+      onMalformed.run();
     }
   }
 
@@ -152,15 +167,11 @@ public final class IndexHost {
     }
   }
 
-  private void receiveLocally(Hop hop) {
-    receive(host.self().number(), hop);
-  }
-
   private void receiveFromLeader(int from, Hop hop) {
     boolean missedSome = hop.term() != term || hop.number() != received;
     if (hop.term() != term) {
       term = hop.term();
-      toLeader = new Outbox(host, from, this::receiveLocally);
+      leader = from;
       sent = 0;
     }
     received = hop.number() + 1;
@@ -171,8 +182,9 @@ public final class IndexHost {
   }
 
   private void send(Letter letter, int site) {
-    if (toLeader != null) {
-      toLeader.send(
+    if (leader != ReplicatedLog.NOBODY) {
+      hops.send(
+          leader,
           new Hop(/* toLeader= */ true, term, sent++, site, letter),
           replicas.get(letter.slot()).spacingNanos());
     }

@@ -23,7 +23,7 @@ sealed interface IndexMessage {
    * From the leader, at each poll: the node is one of the slot's replicas.
    *
    * @param ranges those that it is to hold, or none if it is to keep those that it has
-   * @param spacingNanos how long its letters may wait in its {@link Outbox}
+   * @param spacingNanos how long its letters may wait for a packet to share
    */
   record Poll(int ranges, long spacingNanos) implements IndexMessage {}
 

@@ -122,7 +122,7 @@ final class IndexReplica {
     index.shed();
   }
 
-  /** How long its letters may wait in the {@link Outbox}. */
+  /** How long its letters may wait for a packet to share. */
   long spacingNanos() {
     return spacingNanos;
   }

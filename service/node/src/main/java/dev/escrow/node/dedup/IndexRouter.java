@@ -22,7 +22,6 @@ import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -35,13 +34,22 @@ public final class IndexRouter {
   /** One slice's report waits this long for the others', so that one entry takes them all. */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
 
+  /** The spacing of packets between a sliced site's leader and the first replica of each slice. */
+  private static final long FIRST_SPACING_NANOS = MILLISECONDS.toNanos(10);
+
+  /** The same for the other replicas, for which callers wait only while the first is stalled. */
+  private static final long BACKUP_SPACING_NANOS = MILLISECONDS.toNanos(40);
+
+  /** The same for records that a site only stores. */
+  private static final long COPIES_SPACING_NANOS = MILLISECONDS.toNanos(100);
+
   private final Host host;
   private final int self;
   private final long term;
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Pipes pipes;
-  private final Outbox[] outboxes = new Outbox[Long.SIZE];
+  private final Hops hops;
   private final Runnable onReport;
   private final int slots;
   private final ReplicaChoice choice;
@@ -72,9 +80,9 @@ public final class IndexRouter {
       Ledger ledger,
       Pipes pipes,
       RecentEnds recentEnds,
-      Consumer<Hop> toOwnReplicas,
+      Hops hops,
       Runnable onReport) {
-    Arrays.setAll(outboxes, node -> new Outbox(host, node, toOwnReplicas));
+    this.hops = hops;
     this.host = host;
     this.log = log;
     this.ledger = ledger;
@@ -200,7 +208,7 @@ public final class IndexRouter {
     for (int node : Bits.of(nodes)) {
       var hop = new Hop(/* toLeader= */ false, term, sent[node]++, fromSite, letter);
       if (Bits.has(choice.heard(), node)) {
-        outboxes[node].send(hop, spacingNanos(letter.slot(), node));
+        hops.send(node, hop, spacingNanos(letter.slot(), node));
       }
     }
   }
@@ -210,9 +218,9 @@ public final class IndexRouter {
       return 0;
     }
     if (ledger.topology().stewardOfSlot(slot) != self) {
-      return Outbox.COPIES_NANOS;
+      return COPIES_SPACING_NANOS;
     }
-    return choice.isBackup(slot, node) ? Outbox.BACKUP_NANOS : Outbox.FIRST_NANOS;
+    return choice.isBackup(slot, node) ? BACKUP_SPACING_NANOS : FIRST_SPACING_NANOS;
   }
 
   private void open(NodeId author, Letter letter) {

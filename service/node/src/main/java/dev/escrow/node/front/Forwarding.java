@@ -28,6 +28,7 @@ import dev.escrow.node.request.Questions;
 import dev.escrow.node.request.SeenEntries;
 import dev.escrow.node.request.Slots;
 import dev.escrow.node.request.Throttle;
+import dev.escrow.node.wire.Outboxes;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.store.IdFindings;
 import java.util.ArrayList;
@@ -81,12 +82,18 @@ public final class Forwarding {
   private static final long SWEEP_EVERY_NANOS = Millis.toNanos(1_000);
 
   /** See {@link Leader#ledgerMillis} and {@link Leader#electedMillis}. */
-  private record LedgerTime(long millis, long electedMillis) {
-    static final LedgerTime UNKNOWN = new LedgerTime(0, 0);
+  private record LedgerTime(long leaderNanos, long millis, long electedMillis) {
+    static final LedgerTime UNKNOWN = new LedgerTime(0, 0, 0);
+
+    /** Within a term, the ledger's clock runs with the leader's. */
+    long millisAt(long laterLeaderNanos) {
+      return millis + Math.floorDiv(laterLeaderNanos - leaderNanos, Millis.toNanos(1));
+    }
   }
 
   private final Host host;
   private final ReplicatedLog log;
+  private final Outboxes outboxes;
   private final Attempts attempts;
   private final IdLookups lookups;
   private final OtherClock ledgerClock;
@@ -137,6 +144,7 @@ public final class Forwarding {
   public Forwarding(
       Host host,
       ReplicatedLog log,
+      Outboxes outboxes,
       Attempts attempts,
       IdLookups lookups,
       OtherClock ledgerClock,
@@ -145,6 +153,7 @@ public final class Forwarding {
       Supplier<@Nullable Leader> currentLeader) {
     this.host = host;
     this.log = log;
+    this.outboxes = outboxes;
     this.attempts = attempts;
     this.lookups = lookups;
     this.ledgerClock = ledgerClock;
@@ -179,10 +188,31 @@ public final class Forwarding {
   }
 
   public void heardLeader(long term, long leaderNanos) {
+    noteReading(term, leaderNanos);
+    if (term == clockTerm && isPiggybacked(host.self().number())) {
+      refreshClock(leaderNanos, host.loop().nanos());
+    }
+  }
+
+  private void noteReading(long term, long leaderNanos) {
     if (term != readings.term) {
       readings = new LeaderReadings(term);
     }
     readings.note(host.loop().nanos(), leaderNanos);
+  }
+
+  /**
+   * Lets the log's messages keep an answer's reading fresh, so that a rare call need not first ask
+   * for the leader's clock. Once the reading has gone stale, they may have lain in a socket, and
+   * would cut deadlines short.
+   */
+  private void refreshClock(long leaderNanos, long nowNanos) {
+    if (nowNanos - clockReadNanos < NodeClock.FRESH_NANOS
+        && leaderClock.read(leaderNanos, nowNanos)) {
+      lastReading = new NodeClock(leaderNanos, nowNanos);
+      clockReadNanos = nowNanos;
+      ledgerReadNanos = nowNanos;
+    }
   }
 
   public Behind behind() {
@@ -260,8 +290,8 @@ public final class Forwarding {
     flushedNanos = now;
     List<Attempt> released = new ArrayList<>();
     List<Forwarded> copies = new ArrayList<>();
-    var latest = new OtherClock.Reading(ledgerReadNanos, ledgerTime.millis);
     long leaderNanos = leaderClock.atLeast(ledgerReadNanos);
+    var latest = new OtherClock.Reading(ledgerReadNanos, ledgerTime.millisAt(leaderNanos));
     unsent.release(
         now,
         attempt -> {
@@ -327,7 +357,10 @@ public final class Forwarding {
       untilNanos =
           Reachability.later(untilNanos, copy.deadlineNanos() - leaderAheadNanos(nowNanos));
     }
-    toCurrentLeader.send(out.take(), untilNanos);
+    byte[] message = toCurrentLeader.keep(out.take(), untilNanos);
+    if (hasOtherLeader()) {
+      send(log.leader(), message, !batch.isEmpty() && isPiggybacked(host.self().number()));
+    }
   }
 
   public void receive(NodeId from, byte[] message) {
@@ -344,7 +377,7 @@ public final class Forwarding {
         boolean ofThisSession = in.count() == session;
         Resending.Header header = Resending.Header.decode(in);
         long leaderNanos = in.word();
-        var time = new LedgerTime(in.count(), in.count());
+        var time = new LedgerTime(leaderNanos, in.count(), in.count());
         Behind behind = Throttle.decodeBehind(in);
         long nextGapNanos = in.count();
         long nextSlotNanos = in.word();
@@ -387,9 +420,9 @@ public final class Forwarding {
       return;
     }
     follower.transitNanos += (now - sentNanos - follower.transitNanos) / SMOOTHED_BATCHES;
-    sendersThisTick.set(from);
+    sendersThisTick.set(from, !isPiggybacked(from));
     if (batch.isEmpty() || follower.resending.hasGap()) {
-      follower.flush();
+      follower.sendAnswers(/* mayWait= */ false);
     }
     for (int i = 0; i < batch.size(); i++) {
       Forwarded f = batch.get(i);
@@ -439,7 +472,7 @@ public final class Forwarding {
   }
 
   private void readClock(long leaderNanos, LedgerTime time, long nowNanos) {
-    heardLeader(log.term(), leaderNanos);
+    noteReading(log.term(), leaderNanos);
     boolean first = clockTerm != log.term();
     if (first) {
       clockTerm = log.term();
@@ -473,11 +506,25 @@ public final class Forwarding {
     }
   }
 
+  /** Whether that follower's calls and answers travel with the log's messages. */
+  private boolean isPiggybacked(int follower) {
+    return log.leaderIsBusy() && (log.fronts() >>> follower & 1) == 0;
+  }
+
   private void send(int node, byte[] message) {
-    host.network().send(new NodeId(host.self().site(), node), Channel.CALLS, message);
+    outboxes.sendNow(node, Channel.CALLS, message);
+  }
+
+  private void send(int node, byte[] message, boolean mayWait) {
+    if (mayWait) {
+      outboxes.sendSoon(node, Channel.CALLS, message, 0);
+    } else {
+      send(node, message);
+    }
   }
 
   private final class Follower implements Attempt.Origin {
+    private final int number;
     private final long session;
     private final Resending resending;
     private final long term = log.term();
@@ -490,6 +537,7 @@ public final class Forwarding {
     private long awaitedUntilNanos = host.loop().nanos();
 
     Follower(int number, long session, long transitNanos) {
+      this.number = number;
       this.session = session;
       resending = new Resending(message -> send(number, message), host.loop().nanos());
       this.transitNanos = transitNanos;
@@ -515,8 +563,16 @@ public final class Forwarding {
       answers.add(new Held(tag));
     }
 
+    /** Other news than an answer is wanted within a short time, so it never waits. */
     @Override
     public void flush() {
+      sendAnswers(
+          isPiggybacked(number)
+              && answers.stream()
+                  .allMatch(news -> news instanceof Answered || news instanceof Parked));
+    }
+
+    void sendAnswers(boolean mayWait) {
       long now = host.loop().nanos();
       resending.begin(out.tag(ANSWERS).count(term).count(session), now).word(now);
       Leader leader = currentLeader.get();
@@ -530,9 +586,9 @@ public final class Forwarding {
       Throttle.encode(behind, out)
           .count(gapNanos * Math.max(1, senders / SENDERS_PER_ENTRY) + extraNanos);
       out.word(dueNanos - transitNanos - gapNanos / GAP_PER_MARGIN);
-      resending.send(
-          out.all(answers, answered -> answered.encode(out)).take(),
-          answers.isEmpty() ? now : awaitedUntilNanos);
+      out.all(answers, answered -> answered.encode(out));
+      send(
+          number, resending.keep(out.take(), answers.isEmpty() ? now : awaitedUntilNanos), mayWait);
       answers.clear();
     }
   }

@@ -64,11 +64,13 @@ final class Resending {
   }
 
   /**
+   * Keeps and returns a message that the caller is about to send.
+   *
    * @param untilNanos after then nobody waits for what it says
    */
-  void send(byte[] message, long untilNanos) {
+  byte[] keep(byte[] message, long untilNanos) {
     kept.add(new Kept(next++, message, untilNanos));
-    wire.accept(message);
+    return message;
   }
 
   /** Sends what the other end has missed, and returns whether its message is new. */

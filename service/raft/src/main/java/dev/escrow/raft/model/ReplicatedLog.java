@@ -61,6 +61,9 @@ public interface ReplicatedLog {
 
   long term();
 
+  /** Whether a large site's leader is so busy that only relays and fronts should send to it. */
+  boolean leaderIsBusy();
+
   /** How long a follower has heard nothing from a leader; a healthy one speaks every 25 ms. */
   long leaderSilenceNanos();
 

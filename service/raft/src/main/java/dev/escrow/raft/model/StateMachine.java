@@ -54,6 +54,17 @@ public interface StateMachine {
     return false;
   }
 
+  /**
+   * Takes bytes, perhaps none, for the log to carry with a message that goes through a relay. It
+   * asks a leader about each follower, and a follower about its leader. The bytes may be lost.
+   */
+  default byte[] takePiggyback(int to) {
+    return new byte[0];
+  }
+
+  /** Receives what {@link #takePiggyback} gave on that node. */
+  default void receivePiggyback(int from, byte[] bytes) {}
+
   /** About how much a checkpoint in full would have to write, however little had changed. */
   long imageBytes();
 

@@ -6,9 +6,11 @@ import dev.escrow.raft.model.EntryBatch;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.model.Replica;
+import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.replication.Followers.Follower;
 import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Message.Append;
+import dev.escrow.raft.wire.Message.Piggyback;
 import dev.escrow.raft.wire.Peers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +30,9 @@ final class FanOut {
   /** Up to this many followers, the extra hop costs more than it saves. */
   private static final int MAX_DIRECT = 6;
 
+  /** The most slices into which a site divides its request IDs. */
+  private static final int SLICES = 6;
+
   private static final int SILENT_TICKS = 3;
 
   /** To a leader that is behind with its reading all seem silent, and asking all would sink it. */
@@ -45,6 +50,8 @@ final class FanOut {
   private final Replica replica;
   private final Followers followers;
   private final Roles roles;
+  private final OwnMachine own;
+  private final StateMachine machine;
 
   private final ArrayDeque<Passage> passages = new ArrayDeque<>();
 
@@ -55,8 +62,17 @@ final class FanOut {
   private long delayTicks;
 
   private int askedSoFar;
+  private boolean leaderIsBusy;
 
-  FanOut(Peers peers, Replica replica, Followers followers, Roles roles) {
+  FanOut(
+      Peers peers,
+      Replica replica,
+      Followers followers,
+      Roles roles,
+      OwnMachine own,
+      StateMachine machine) {
+    this.own = own;
+    this.machine = machine;
     this.peers = peers;
     this.replica = replica;
     this.followers = followers;
@@ -81,6 +97,7 @@ final class FanOut {
   }
 
   private void sendThroughRelays(List<Integer> streaming, Append append, long staleIndex) {
+    leaderIsBusy = streaming.size() > MAX_DIRECT && own.isBusy();
     if (streaming.size() <= MAX_DIRECT) {
       roles.dismissRelays();
       peers.sendAll(streaming, append);
@@ -92,14 +109,42 @@ final class FanOut {
     Map<Integer, List<Integer>> nodesByRelay = new TreeMap<>();
     relayByGroup.values().forEach(relay -> nodesByRelay.put(relay, new ArrayList<>()));
     for (int node : streaming) {
-      int relay = roles.relays(node) ? node : requireNonNull(relayByGroup.get(node % groups));
+      int relay =
+          roles.relays(node) ? node : requireNonNull(relayByGroup.get(groupOf(node, groups)));
       requireNonNull(nodesByRelay.get(relay)).add(node);
     }
     nodesByRelay.forEach(
         (relay, nodes) ->
             peers.send(
                 relay,
-                new Message.Relayed(peers.self(), Members.of(nodes), roles.fronts(), append)));
+                new Message.Relayed(
+                    peers.self(),
+                    Members.of(nodes),
+                    roles.fronts(),
+                    leaderIsBusy,
+                    takePiggybacks(nodes),
+                    append)));
+  }
+
+  /** Nodes whose numbers are six apart own the same slice, so they must not share one relay. */
+  static int groupOf(int node, int groups) {
+    return (node + node / SLICES) % groups;
+  }
+
+  private List<Piggyback> takePiggybacks(List<Integer> nodes) {
+    List<Piggyback> taken = new ArrayList<>();
+    for (int node : nodes) {
+      byte[] bytes = machine.takePiggyback(node);
+      if (bytes.length > 0) {
+        taken.add(new Piggyback(node, bytes));
+      }
+    }
+    return taken;
+  }
+
+  /** What the followers were last told. */
+  boolean leaderIsBusy() {
+    return leaderIsBusy;
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.escrow.raft.election.Elections;
 import dev.escrow.raft.model.CrashVector;
 import dev.escrow.raft.model.EntryBatch;
 import dev.escrow.raft.model.MachineReport;
+import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.recovery.Recovery;
@@ -22,6 +23,11 @@ import dev.escrow.raft.wire.Peers;
 public final class Following {
   /** Hearing the leader does not show that it can be reached, so any doubt is tested this often. */
   static final int PROBE_EVERY_TICKS = 15;
+
+  /**
+   * So a busy leader gets about 20 probes a second from all but its fronts, in a site of any size.
+   */
+  private static final long REST_TICKS_PER_MEMBER = 2;
 
   private static final int UNREACHABLE_TICKS = 4 * PROBE_EVERY_TICKS;
 
@@ -53,6 +59,14 @@ public final class Following {
 
   /** For how long it has heard this term's leader with that doubt. */
   private long unansweredTicks;
+
+  /** How long it leaves a busy leader alone before it counts those. */
+  private long restTicks;
+
+  private Members fronts = Members.NONE;
+
+  /** The term whose leader has said that it is busy, or 0. */
+  private int busyTerm;
 
   /** For how long it has been short of disk, since it last sought room. */
   private long fullTicks;
@@ -93,8 +107,23 @@ public final class Following {
     return leaderTerm == replica.term() && unansweredTicks >= UNREACHABLE_TICKS;
   }
 
+  /** Those that a leader has last named. */
+  public Members fronts() {
+    return fronts;
+  }
+
+  /**
+   * It is false while the leader speaks to this node directly, since no relay would carry a reply.
+   */
+  public boolean leaderIsBusy() {
+    return leader() != NOBODY && busyTerm == leaderTerm && courier != leader;
+  }
+
   public void tick() {
-    if (leader() != NOBODY && linkInDoubt && ++unansweredTicks % PROBE_EVERY_TICKS == 0) {
+    if (leader() != NOBODY
+        && linkInDoubt
+        && --restTicks < 0
+        && ++unansweredTicks % PROBE_EVERY_TICKS == 0) {
       peers.send(leader, new Message.Probe());
     }
     fullTicks = syncer.shortOfDisk() ? fullTicks + 1 : 0;
@@ -141,7 +170,10 @@ public final class Following {
             sender, new Append(append.term(), append.commitIndex(), append.leaderNanos(), news));
     matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
     adrift = matched == Consensus.MISMATCH;
-    unansweredTicks = append.term() == leaderTerm ? unansweredTicks : 0;
+    if (append.term() != leaderTerm) {
+      unansweredTicks = 0;
+      restTicks = 0;
+    }
     linkInDoubt |= broughtBy != sender && broughtBy != peers.self();
     leader = sender;
     courier = broughtBy;
@@ -182,6 +214,14 @@ public final class Following {
   /** The sender has not heard from this node lately. */
   public void missedBy(int sender) {
     linkInDoubt |= sender == leader();
+    restTicks = 0;
+  }
+
+  public void heed(Message.Relayed relayed) {
+    if (relayed.append().term() >= replica.term()) {
+      fronts = relayed.fronts();
+      busyTerm = relayed.leaderIsBusy() ? relayed.append().term() : 0;
+    }
   }
 
   public void heed(Message.Known news) {
@@ -189,6 +229,8 @@ public final class Following {
       known = news;
       linkInDoubt = false;
       unansweredTicks = 0;
+      boolean rests = leaderIsBusy() && !fronts.contains(peers.self());
+      restTicks = rests ? REST_TICKS_PER_MEMBER * replica.members().size() : 0;
     }
   }
 
@@ -220,9 +262,9 @@ public final class Following {
     if (courier == leader) {
       peers.send(leader, response);
     } else if (courier == peers.self()) {
-      relay.gather(courier, response);
+      relay.gather(courier, response, machine.takePiggyback(leader));
     } else {
-      peers.send(courier, new Message.ForRelay(response));
+      peers.send(courier, new Message.ForRelay(response, machine.takePiggyback(leader)));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.escrow.raft.model.Membership;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.recovery.Vouching;
 import dev.escrow.raft.replication.Followers.Follower;
 import dev.escrow.raft.wal.Syncer;
@@ -110,6 +111,7 @@ public final class Leadership {
       Vouching vouching,
       Loop loop,
       OwnMachine own,
+      StateMachine machine,
       Members earlierFronts,
       boolean afterOutage) {
     this.peers = peers;
@@ -124,7 +126,7 @@ public final class Leadership {
     wokeNanos = tickedNanos - ABSENT_NANOS;
     followers = new Followers(peers.self(), replica);
     roles = new Roles(replica, followers, own, earlierFronts);
-    fanOut = new FanOut(peers, replica, followers, roles);
+    fanOut = new FanOut(peers, replica, followers, roles, own, machine);
     opening = replica.last();
     goalIndex = opening.index();
     Arrays.fill(recentCommits, replica.committed().index());
@@ -324,6 +326,11 @@ public final class Leadership {
       changeMembers();
       handOverToFasterMachine();
     }
+  }
+
+  /** See {@link ReplicatedLog#leaderIsBusy}. */
+  public boolean isBusy() {
+    return fanOut.leaderIsBusy();
   }
 
   public Members fronts() {

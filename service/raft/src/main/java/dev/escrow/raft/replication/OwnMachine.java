@@ -24,6 +24,8 @@ public final class OwnMachine {
   /** The loop works on during a slow sync, so only this share of its time counts as lost. */
   private static final double SLOW_SYNC_SHARE = 0.4;
 
+  private static final double BUSY_IDLE_PROCESSORS = 0.5;
+
   private final Strain processor = new Strain();
   private final Strain disk = new Strain();
   private final Loop loop;
@@ -74,6 +76,13 @@ public final class OwnMachine {
   /** Nodes that start together are equally cold, so only this makes one rank below the others. */
   public void joinedWorkingSite() {
     joinedNanos = loop.nanos();
+  }
+
+  /**
+   * Whether saving packets is worth more to this machine's site than the few milliseconds it costs.
+   */
+  boolean isBusy() {
+    return !loop.hasSpareProcessors() && loop.idleProcessors() < BUSY_IDLE_PROCESSORS;
   }
 
   public void stoppedLeading() {

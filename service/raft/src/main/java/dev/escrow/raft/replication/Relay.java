@@ -5,9 +5,11 @@ import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Message.AppendResponse;
+import dev.escrow.raft.wire.Message.Piggyback;
 import dev.escrow.raft.wire.Message.Relayed;
 import dev.escrow.raft.wire.Message.Report;
 import dev.escrow.raft.wire.Peers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +28,7 @@ public final class Relay {
   private final Peers peers;
   private final Loop loop;
   private final Map<Integer, Report> gathered = new TreeMap<>();
+  private final List<Piggyback> piggybacks = new ArrayList<>();
   private int leader = ReplicatedLog.NOBODY;
   private int groupSize;
   private long round;
@@ -40,10 +43,22 @@ public final class Relay {
     groupSize = relayed.group().size();
     peers.sendAll(
         relayed.group().nodes(),
-        new Relayed(leader, Members.NONE, relayed.fronts(), relayed.append()));
+        new Relayed(
+            leader,
+            Members.NONE,
+            relayed.fronts(),
+            relayed.leaderIsBusy(),
+            List.of(),
+            relayed.append()));
+    for (Piggyback piggyback : relayed.piggybacks()) {
+      peers.send(piggyback.follower(), new Message.FromLeader(leader, piggyback.bytes()));
+    }
   }
 
-  public void gather(int node, AppendResponse response) {
+  public void gather(int node, AppendResponse response, byte[] piggyback) {
+    if (piggyback.length > 0) {
+      piggybacks.add(new Piggyback(node, piggyback));
+    }
     boolean another = gathered.put(node, new Report(node, response)) == null;
     long thisRound = round;
     if (gathered.size() >= groupSize) {
@@ -59,9 +74,11 @@ public final class Relay {
     if (dueRound == round) {
       round++;
       if (leader != ReplicatedLog.NOBODY) {
-        peers.send(leader, new Message.Reports(List.copyOf(gathered.values())));
+        peers.send(
+            leader, new Message.Reports(List.copyOf(gathered.values()), List.copyOf(piggybacks)));
       }
       gathered.clear();
+      piggybacks.clear();
     }
   }
 }

@@ -160,7 +160,7 @@ final class Roles {
                 .thenComparingLong(this::rank)
                 .thenComparing(node -> node >= endOfHalf)
                 .thenComparing(node -> node != current)
-                .thenComparing(node -> node % groups() != group)
+                .thenComparing(node -> FanOut.groupOf(node, groups()) != group)
                 .thenComparingInt(node -> Math.abs(node - middle)))
         .orElseThrow();
   }

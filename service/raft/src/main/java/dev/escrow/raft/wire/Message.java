@@ -62,16 +62,30 @@ public sealed interface Message {
    * The leader's entries by way of a relay. The relay's own copy names the group to pass it on to.
    *
    * @param fronts the nodes that clients should call
+   * @param leaderIsBusy see {@link dev.escrow.raft.model.ReplicatedLog#leaderIsBusy}
    */
-  record Relayed(int leader, Members group, Members fronts, Append append) implements Message {}
+  record Relayed(
+      int leader,
+      Members group,
+      Members fronts,
+      boolean leaderIsBusy,
+      List<Piggyback> piggybacks,
+      Append append)
+      implements Message {}
 
   /** What a relay has gathered from its group. */
-  record Reports(List<Report> gathered) implements Message {}
+  record Reports(List<Report> gathered, List<Piggyback> piggybacks) implements Message {}
 
   record Report(int node, AppendResponse response) {}
 
-  /** A standing for the relay that brought the entries to pass back. */
-  record ForRelay(AppendResponse response) implements Message {}
+  /** Bytes between the leader and that follower. See {@link StateMachine#takePiggyback}. */
+  record Piggyback(int follower, byte[] bytes) {}
+
+  /** A {@link Piggyback} from a relay to its follower. It shares the packet of the entries. */
+  record FromLeader(int leader, byte[] piggyback) implements Message {}
+
+  /** A report for the relay that brought the entries to pass back. */
+  record ForRelay(AppendResponse response, byte[] piggyback) implements Message {}
 
   enum Footing {
     FOLLOWING,

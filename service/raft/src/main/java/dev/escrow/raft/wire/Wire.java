@@ -21,6 +21,7 @@ import dev.escrow.raft.wire.Message.Footing;
 import dev.escrow.raft.wire.Message.ForRelay;
 import dev.escrow.raft.wire.Message.Nothing;
 import dev.escrow.raft.wire.Message.Offer;
+import dev.escrow.raft.wire.Message.Piggyback;
 import dev.escrow.raft.wire.Message.Poll;
 import dev.escrow.raft.wire.Message.Present;
 import dev.escrow.raft.wire.Message.Relayed;
@@ -32,6 +33,7 @@ import dev.escrow.raft.wire.Message.TimeoutNow;
 import dev.escrow.raft.wire.Message.Vote;
 import dev.escrow.raft.wire.Message.WantChunk;
 import dev.escrow.raft.wire.Message.WantEntries;
+import java.util.List;
 import java.util.Optional;
 
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
@@ -95,6 +97,7 @@ public final class Wire {
       case Relayed m -> {
         m.group().write(out.tag(15).count(m.leader()));
         m.fronts().write(out);
+        write(m.piggybacks(), out.flag(m.leaderIsBusy()));
         write(m.append(), out);
       }
       case Message.Deposed _ -> out.tag(18);
@@ -102,9 +105,12 @@ public final class Wire {
       case Message.Probe _ -> out.tag(20);
       case Message.WantLeave _ -> out.tag(21);
       case Message.Leave _ -> out.tag(22);
-      case ForRelay m -> write(m.response(), out.tag(16));
-      case Reports m ->
-          out.tag(17).all(m.gathered(), r -> write(r.response(), out.count(r.node())));
+      case Message.FromLeader m -> out.tag(23).count(m.leader()).blob(m.piggyback());
+      case ForRelay m -> write(m.response(), out.tag(16).blob(m.piggyback()));
+      case Reports m -> {
+        out.tag(17).all(m.gathered(), r -> write(r.response(), out.count(r.node())));
+        write(m.piggybacks(), out);
+      }
     }
     return out.take();
   }
@@ -123,6 +129,14 @@ public final class Wire {
         .count(response.space().ordinal())
         .blob(response.summary());
     response.machine().write(out);
+  }
+
+  private static void write(List<Piggyback> piggybacks, Encoder out) {
+    out.all(piggybacks, each -> out.count(each.follower()).blob(each.bytes()));
+  }
+
+  private static List<Piggyback> readPiggybacks(Decoder in) {
+    return in.all(() -> new Piggyback(Members.readNode(in), in.blob()));
   }
 
   private static Append readAppend(Decoder in) {
@@ -201,14 +215,26 @@ public final class Wire {
       case 13 -> new Chunk(in.word(), in.blob());
       case 14 -> new Nothing(in.word());
       case 15 ->
-          new Relayed(Members.readNode(in), Members.read(in), Members.read(in), readAppend(in));
-      case 16 -> new ForRelay(readStanding(in));
-      case 17 -> new Reports(in.all(() -> new Report(Members.readNode(in), readStanding(in))));
+          new Relayed(
+              Members.readNode(in),
+              Members.read(in),
+              Members.read(in),
+              in.flag(),
+              readPiggybacks(in),
+              readAppend(in));
+      case 16 -> {
+        byte[] piggyback = in.blob();
+        yield new ForRelay(readStanding(in), piggyback);
+      }
+      case 17 ->
+          new Reports(
+              in.all(() -> new Report(Members.readNode(in), readStanding(in))), readPiggybacks(in));
       case 18 -> new Message.Deposed();
       case 19 -> new Message.Known(Position.readTerm(in), CrashVector.read(in));
       case 20 -> new Message.Probe();
       case 21 -> new Message.WantLeave();
       case 22 -> new Message.Leave();
+      case 23 -> new Message.FromLeader(Members.readNode(in), in.blob());
       default -> throw new MalformedException("unknown kind of message");
     };
   }
