@@ -100,7 +100,11 @@ public final class EntryIds {
   /** A steward's own duplicates and asks are answered in the entry that reports their matches. */
   private void add(IndexReport report) {
     report.matches().forEach(match -> own.add(OwnIds.noteKey(match.later())));
-    report.askMatches().forEach(match -> own.add(match.charge().id()));
+    for (IndexReport.AskMatch match : report.askMatches()) {
+      if (match.awaitedHere()) {
+        own.add(match.charge().id());
+      }
+    }
   }
 
   public void addAll(EntryIds more) {

@@ -15,6 +15,7 @@ import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Recount;
 import dev.escrow.ledger.membership.Settlement;
+import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.steward.Claims;
@@ -131,6 +132,11 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   @Override
   public List<OpenAsk> openAsks(int slot, long after) {
     return List.copyOf(claims.openAsks.of(slot).tailMap(after, false).values());
+  }
+
+  @Override
+  public boolean isAwaitedHere(Key id) {
+    return claims.awaitsVerdict(site.self, id);
   }
 
   @Override

@@ -51,7 +51,7 @@ class TwinAsksTest {
             .read(0, Position.START, 1)
             .records()
             .getFirst();
-    var match = new AskMatch(firstAsk, charge);
+    var match = new AskMatch(firstAsk, false, charge);
     sites.log(
         STEWARD, List.of(new IndexReport(0, 0, 0, 0, Watermarks.NONE, List.of(), List.of(match))));
     logThatAllAsksAreCompared();

@@ -1,5 +1,6 @@
 package dev.escrow.ledger.dedup;
 
+import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,4 +44,7 @@ public interface IndexInput {
   int openAskCount(int slot);
 
   boolean isOpenAsk(int slot, long position);
+
+  /** Whether this site has asked itself about the ID, and has no verdict yet. */
+  boolean isAwaitedHere(Key id);
 }

@@ -82,13 +82,18 @@ public record IndexReport(
     }
   }
 
-  /** A charge of the ID of the {@link OpenAsk} at that position. */
-  public record AskMatch(long ask, ChargeRecord charge) {}
+  /**
+   * A charge of the ID of the {@link OpenAsk} at that position.
+   *
+   * @param awaitedHere whether a caller of this very site may get it as a replay. That only tells
+   *     which IDs are worth looking up ahead, since most matches are of a grant's own charge
+   */
+  public record AskMatch(long ask, boolean awaitedHere, ChargeRecord charge) {}
 
   public Encoder encode(Encoder out) {
     watermarks.encode(out.count(slot).count(ranges).count(generation).count(tick));
     out.all(matches, match -> match.encode(out));
-    out.all(askMatches, match -> match.charge.encode(out.count(match.ask)));
+    out.all(askMatches, match -> match.charge.encode(out.count(match.ask).flag(match.awaitedHere)));
     out.flag(recount != null);
     return recount == null ? out : recount.encode(out);
   }
@@ -101,7 +106,7 @@ public record IndexReport(
         in.count(),
         Watermarks.decode(in),
         in.all(() -> Match.decode(in)),
-        in.all(() -> new AskMatch(in.count(), ChargeRecord.decode(in))),
+        in.all(() -> new AskMatch(in.count(), in.flag(), ChargeRecord.decode(in))),
         in.flag() ? RecountPage.decode(in) : null);
   }
 }

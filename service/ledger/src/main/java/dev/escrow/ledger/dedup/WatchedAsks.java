@@ -85,7 +85,8 @@ final class WatchedAsks {
     while (all.hasNext() && found.size() < most) {
       Map.Entry<Long, ChargeRecord> match = all.next();
       if (input.isOpenAsk(slot, match.getKey())) {
-        found.add(new AskMatch(match.getKey(), match.getValue()));
+        ChargeRecord charge = match.getValue();
+        found.add(new AskMatch(match.getKey(), input.isAwaitedHere(charge.id()), charge));
       } else {
         all.remove();
       }

@@ -280,6 +280,11 @@ public final class Claims implements Component {
     }
   }
 
+  /** Whether a match of the ID would be replayed to that site. */
+  public boolean awaitsVerdict(int asker, Key id) {
+    return twins.of(id).stream().anyMatch(claim -> claim.site() == asker);
+  }
+
   private void matchGrant(Claim claim, ChargeRecord charge) {
     if (site.generations.current() - charge.generation() > ChargeRecord.WINDOW) {
       uncount(claim);

@@ -181,6 +181,11 @@ final class FakeLog implements IndexInput, ChargeSource {
   }
 
   @Override
+  public boolean isAwaitedHere(Key id) {
+    return false;
+  }
+
+  @Override
   public boolean isOpenAsk(int slot, long position) {
     asksRead++;
     return asks.containsKey(position);
