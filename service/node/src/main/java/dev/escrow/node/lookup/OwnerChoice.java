@@ -35,6 +35,14 @@ final class OwnerChoice {
   /** An owner that is passed over seems quicker by this part, so that each is tried in the end. */
   private static final int FORGIVEN_PART = 32;
 
+  /**
+   * One owner is asked so often in a row, unless it becomes slow. Each question then carries TCP's
+   * acknowledgement of the last reply, which would otherwise be a packet of its own.
+   */
+  private static final int QUESTIONS_IN_A_ROW = 16;
+
+  private static final int ROUND_TRIPS_OF_A_SLOW_OWNER = 2;
+
   private static final class Avoided {
     long probedNanos;
 
@@ -51,6 +59,8 @@ final class OwnerChoice {
   private final Map<Integer, Avoided> avoided = new HashMap<>();
   private final long[] roundTripNanosByNode = new long[Cluster.MAX_NODES_PER_SITE];
   private final int[] standInBySlice = new int[Ownership.MOST_SLICES];
+  private final int[] lastBySlice = new int[Ownership.MOST_SLICES];
+  private final int[] questionsLeftBySlice = new int[Ownership.MOST_SLICES];
   private Ownership ownership;
   private long roundTripNanos;
 
@@ -93,6 +103,19 @@ final class OwnerChoice {
     List<Integer> owners =
         ownership.sliceCount() == 1 ? List.of(self) : ownership.ownersBySlice().get(slice);
     probeAvoided(owners, nowNanos, probe);
+    int last = lastBySlice[slice];
+    if (questionsLeftBySlice[slice]-- > 0
+        && owners.contains(last)
+        && !avoided.containsKey(last)
+        && costOf(last, leader) <= ROUND_TRIPS_OF_A_SLOW_OWNER * roundTripNanos) {
+      return last;
+    }
+    questionsLeftBySlice[slice] = QUESTIONS_IN_A_ROW - 1;
+    lastBySlice[slice] = quickest(slice, owners, leader);
+    return lastBySlice[slice];
+  }
+
+  private int quickest(int slice, List<Integer> owners, int leader) {
     int chosen = NOBODY;
     for (int owner : owners) {
       roundTripNanosByNode[owner] -= roundTripNanosByNode[owner] / FORGIVEN_PART;
