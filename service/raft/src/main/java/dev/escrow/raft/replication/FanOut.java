@@ -30,8 +30,7 @@ final class FanOut {
   /** Up to this many followers, the extra hop costs more than it saves. */
   private static final int MAX_DIRECT = 6;
 
-  /** The most slices into which a site divides its request IDs. */
-  private static final int SLICES = 6;
+  private static final int NODES_PER_SHIFT = 8;
 
   private static final int SILENT_TICKS = 3;
 
@@ -126,9 +125,12 @@ final class FanOut {
                     append)));
   }
 
-  /** Nodes whose numbers are six apart own the same slice, so they must not share one relay. */
+  /**
+   * A slice's owners have evenly spaced numbers. The shift keeps them from all depending on one
+   * relay.
+   */
   static int groupOf(int node, int groups) {
-    return (node + node / SLICES) % groups;
+    return (node + node / NODES_PER_SHIFT) % groups;
   }
 
   private List<Piggyback> takePiggybacks(List<Integer> nodes) {
