@@ -3,6 +3,7 @@
 import { Books } from "./books.js";
 import { sleep } from "./cluster.js";
 import { History, bar, byId, html, show, siteColor, whole } from "./draw.js";
+import { Events } from "./events.js";
 
 const PERIOD_MS = 500;
 const LISTED_ARRIVALS = 4;
@@ -17,12 +18,14 @@ export class Account {
   #holdings = [];
   #cluster;
   #books;
+  #events;
 
-  /** Totals are read only if asked for, since a global read crosses the wide area and may move rights. */
+  /** Totals and events are read only if asked for, since a global read crosses the wide area and may move rights. */
   constructor(cluster, name, withTotals) {
     this.name = name;
     this.#books = new Books(cluster, name);
-    if (withTotals) this.#books.follow(() => this.#watching);
+    this.#events = new Events(cluster, name);
+    if (withTotals) [this.#books, this.#events].forEach((part) => part.follow(() => this.#watching));
     this.#cluster = cluster;
   }
 
@@ -37,6 +40,7 @@ export class Account {
     const most = Math.max(...held.map((units) => units ?? 0));
     show(byId("holdings"), sites.map((site) => this.#row(site, most)));
     this.#books.draw();
+    this.#events.draw();
     show(byId("arrivals"), this.#arrivals.map((text) => html("li", {}, text)));
     this.#history.add(held);
     this.#history.draw(byId("held"));

@@ -31,6 +31,7 @@ public final class FeedMessages {
             .setAccount(requireNonNullElse(query.account(), ""))
             .setWaitSeconds(query.waitSeconds());
     query.after().ifPresent(request::setAfter);
+    query.last().ifPresent(request::setLast);
     return request.build();
   }
 
@@ -67,6 +68,7 @@ public final class FeedMessages {
   public static EventQuery toQuery(ListEventsRequest request) {
     return new EventQuery(
         request.hasAfter() ? OptionalLong.of(request.getAfter()) : OptionalLong.empty(),
+        request.hasLast() ? OptionalLong.of(request.getLast()) : OptionalLong.empty(),
         request.getLimit() == 0 ? EventQuery.DEFAULT_LIMIT : request.getLimit(),
         request.getAccount().isEmpty() ? null : request.getAccount(),
         Duration.ofSeconds(Integer.toUnsignedLong(request.getWaitSeconds())));

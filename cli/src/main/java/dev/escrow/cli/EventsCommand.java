@@ -34,6 +34,12 @@ final class EventsCommand implements Callable<Integer> {
       description = "Start after this event (default: at the oldest that is kept).")
   @Nullable Long after;
 
+  @Option(
+      names = "--last",
+      paramLabel = "N",
+      description = "Start with the site's last N events, of all accounts.")
+  @Nullable Long last;
+
   @Option(names = "--account", paramLabel = "ACCOUNT", description = "Only this account's events.")
   @Nullable String account;
 
@@ -48,6 +54,7 @@ final class EventsCommand implements Callable<Integer> {
     var query =
         new EventQuery(
             after == null ? OptionalLong.empty() : OptionalLong.of(after),
+            last == null ? OptionalLong.empty() : OptionalLong.of(last),
             EventQuery.MAX_LIMIT,
             account,
             follow ? FOLLOWING_PATIENCE : Duration.ZERO);

@@ -124,6 +124,18 @@ final class ConsoleIT {
   }
 
   @Test
+  void anAccountsEventsAtAllSitesAreListedNewestFirstAndAsText() throws Exception {
+    String account = demo.accountSpreadWith(900);
+    watch(account);
+    browser.await("#events li", ".*purchase900.*");
+
+    assertThat(demo.client("sin").redeem(account, "<b>job</b>", 7)).isInstanceOf(Reply.Yes.class);
+
+    browser.await("#events li", ".*sinredemption7<b>job</b>");
+    browser.await("#events li:last-child", ".*purchase900.*");
+  }
+
+  @Test
   void aCutLinkThatAThirdSiteBridgesIsDrawnAsRelayed() throws Exception {
     openWell();
     demo.fault(new Order.Cut("iad", "sin", false));

@@ -92,6 +92,21 @@ class FeedIT {
   }
 
   @Test
+  void aReaderCanStartWithTheLastEventsOrAtTheEnd() throws Exception {
+    String account = demo.accountWith(100);
+    for (String id : List.of("first", "second", "third")) {
+      fra.redeem(account, id, 1);
+    }
+
+    var page = (FeedReply.Events) demo.client("fra").events(EventQuery.fromOldest().withLast(2));
+
+    assertThat(page.events()).extracting(Event::id).containsExactly("second", "third");
+    assertThat(fra.get("/v1/events?last=0").json().path("events")).isEmpty();
+    assertThat(fra.get("/v1/events?last=9999999999").json().at("/events/0/seq").asLong()).isOne();
+    assertThat(fra.get("/v1/events?last=1&after=1").outcome()).isEqualTo("400 invalid");
+  }
+
+  @Test
   void aReaderThatWaitsIsToldOfAHoldThatTimesOut() {
     String account = demo.accountWith(10);
     EscrowClient client = demo.client("sin");

@@ -163,7 +163,8 @@ public final class FeedReader {
     }
 
     private long after() {
-      return query.after().orElse(feed.get().lastTrimmedSeq());
+      long beforeLast = feed.get().lastSeq() - query.last().orElse(Long.MAX_VALUE);
+      return query.after().orElse(Math.max(beforeLast, feed.get().lastTrimmedSeq()));
     }
 
     private long eventsPerTurn() {

@@ -41,6 +41,7 @@ final class Console {
               "console.css",
               "account.js",
               "books.js",
+              "events.js",
               "cluster.js",
               "demo.js",
               "draw.js",

@@ -21,10 +21,11 @@ final class FeedRoutes {
 
   static Router.Errand events(String queryText, HttpHeaders headers)
       throws InvalidRequestException {
-    var parameters = new Parameters(queryText, "after", "limit", "account");
+    var parameters = new Parameters(queryText, "after", "last", "limit", "account");
     var query =
         new EventQuery(
             parameters.number("after"),
+            parameters.number("last"),
             parameters.number("limit").orElse(EventQuery.DEFAULT_LIMIT),
             parameters.text("account"),
             Duration.ofNanos(RequestHeaders.waitNanos(headers.getAll("prefer"))));
