@@ -656,6 +656,7 @@ paths:
         for an event. docs/billing.md says what each type of event changes.
       parameters:
         - {name: after, in: query, description: Only later events are read. By default reading starts at the oldest that is kept., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: last, in: query, description: "In place of `after`, reading starts with the site's last so many events, of all accounts.", schema: {type: integer, format: int64, minimum: 0}}
         - {name: limit, in: query, description: The most events to return., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: account, in: query, description: Only this account's events are returned., schema: {type: string}}
       responses:
@@ -833,6 +834,36 @@ paths:
                 additionalProperties: false
                 properties:
                   replayed: {type: boolean, description: They were open already.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/protocol/{version}:
+    put:
+      operationId: acceptVersion
+      summary: Make an upgrade final, so that no node can go back to an older release.
+      description: >-
+        Takes the role `admin`, for all accounts. Only a site's leader takes it, and only if all of
+        that site's nodes know the version. The other sites follow by themselves. Prefer
+        `escrow upgrade --finalize`, which first checks the nodes of every site.
+      parameters:
+        - name: version
+          in: path
+          required: true
+          description: The version after the site's `protocol.active`.
+          schema: {type: integer, examples: [12]}
+      responses:
+        "200":
+          description: The site has durably accepted the version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [replayed]
+                additionalProperties: false
+                properties:
+                  replayed: {type: boolean, description: It had accepted the version already.}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -1095,7 +1126,7 @@ components:
       examples: [req_iad_01h455vb4pex5vsknk084sn02q, req_us-east-1_01h455vb4pex5vsknk084sn02q]
     Status:
       type: object
-      required: [site, name, number, ready, version, leads, leader, term, applied_index, members,
+      required: [site, name, number, ready, version, protocol, leads, leader, term, applied_index, members,
                  lag, reach, relayed, fenced, counting, alarms, counters]
       additionalProperties: false
       properties:
@@ -1103,6 +1134,14 @@ components:
         name: {type: string}
         number: {type: integer, description: "Its position in its site, from 0."}
         version: {type: string, description: "The release that the node runs."}
+        protocol:
+          type: object
+          required: [active, accepted, newest]
+          additionalProperties: false
+          properties:
+            active: {type: integer, description: The version whose rules and formats the site follows.}
+            accepted: {type: integer, description: The version that all of the site's nodes must know.}
+            newest: {type: integer, description: The newest version that this node's release knows.}
         ready: {type: boolean}
         why_unready: {type: string, description: "The cause, if the node is not ready."}
         leads: {type: boolean}

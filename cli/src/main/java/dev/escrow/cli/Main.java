@@ -62,6 +62,7 @@ public final class Main {
           SizeCommand.class,
           InitCommand.class,
           NodeCommand.class,
+          UpgradeCommand.class,
           MigrateCommand.class,
           TrainCommand.class,
           TokenCommand.class);

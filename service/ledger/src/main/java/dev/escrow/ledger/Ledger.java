@@ -17,6 +17,7 @@ import dev.escrow.ledger.context.LazyBroadcast;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Objections;
 import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.context.Upgrade;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.feed.AccountNames;
 import dev.escrow.ledger.feed.EventFeed;
@@ -107,7 +108,7 @@ public final class Ledger {
   final Claims claims;
   final Components components = new Components();
 
-  private final Snapshots snapshots = new Snapshots(components);
+  private final Snapshots snapshots = new Snapshots(components, this::activeVersion);
   private final RequestIds redemptionIds;
   private final PurchaseIds purchaseIds;
   private final Deferrals deferrals;
@@ -179,6 +180,7 @@ public final class Ledger {
         new LedgerContext(
             topology, self, streams, observer, digest, storage, feed, () -> holdings().table);
     components.add("site", new OwnState());
+    components.add("upgrade", site.upgrade);
     components.add("streams", streams);
     components.add("feed", feed);
     components.add("reconfiguration", site.reconfiguration);
@@ -368,6 +370,9 @@ public final class Ledger {
 
   private void take(Entry entry) {
     site.streams.beginEntry();
+    if (entries == 1) {
+      site.upgrade.beginAt(entry.version());
+    }
     boolean wasAway = entry.wasAway() || stopped();
     takeObjections(entry);
     entry.departures().forEach((other, nodes) -> departedBySite[other] = nodes);
@@ -378,6 +383,7 @@ public final class Ledger {
       entry.requests().forEach(_ -> site.answer(nextTicket++, Answer.No.UNDECIDED));
       return;
     }
+    site.upgrade.beginEntry(entry.version());
     site.nowMillis += entry.elapsedMillis();
     if (entries > 1 && (wasAway || entry.timing() != null)) {
       site.wallClock.mayHaveLostTime(entry.wallMillis() - entry.elapsedMillis());
@@ -572,6 +578,11 @@ public final class Ledger {
       site.streams.receive(
           frame, messages::expect, message -> messages.receive(frame.from(), message));
     }
+  }
+
+  /** See {@link Upgrade#active}. */
+  public int activeVersion() {
+    return site.upgrade.active();
   }
 
   public boolean hasEntries() {

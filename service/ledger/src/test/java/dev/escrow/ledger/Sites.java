@@ -22,6 +22,7 @@ import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Receipt;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
@@ -594,7 +595,8 @@ public final class Sites {
             Map.of(),
             reports,
             confirmations,
-            Entry.WHOLE_FEED);
+            Entry.WHOLE_FEED,
+            ProtocolVersion.OLDEST);
     ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
   }
 }

@@ -49,6 +49,12 @@ public interface AdminApi {
   void reopen(String firstSteward, Consumer<Reply> done);
 
   /**
+   * Has the site accept the next version of the protocol, which the other sites then do too. Only
+   * the leader takes this order, and only if every member knows the version.
+   */
+  void acceptVersion(int version, Consumer<Reply> done);
+
+  /**
    * Lets this node start its site without another of the site's nodes. It needs no leader.
    *
    * @return the reason if that is refused

@@ -8,6 +8,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.ledger.EntryIds;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.node.leader.EntryBatcher;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
@@ -22,6 +23,7 @@ import dev.escrow.store.Store;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,8 @@ final class LedgerMachine implements StateMachine {
   private final Supplier<Ledger> emptyLedger;
   private final LeaderNews news;
   private Ledger ledger;
+  private IntConsumer onVersion = _ -> {};
+  private int announcedVersion;
 
   /**
    * How much of the feed the latest checkpoint no longer holds. The rest takes room on the disk.
@@ -89,12 +93,25 @@ final class LedgerMachine implements StateMachine {
     } else {
       follow(new Decoder(entry));
     }
+    announceVersion();
     seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
     if (node.log().ready()) {
       ledgerClock.note(loop.nanos(), ledger.nowMillis());
     }
     translator.learnSites(ledger.topology().sites());
     node.indexes().advance();
+  }
+
+  /** See {@link Node#onVersion}. */
+  void onVersion(IntConsumer listener) {
+    onVersion = listener;
+  }
+
+  private void announceVersion() {
+    if (ledger.activeVersion() > announcedVersion) {
+      announcedVersion = ledger.activeVersion();
+      onVersion.accept(announcedVersion);
+    }
   }
 
   private void follow(Decoder in) {
@@ -134,7 +151,8 @@ final class LedgerMachine implements StateMachine {
   public byte[] summary() {
     long retentionSeconds = node.cluster().topology().retentionSeconds();
     long feedBytes = Math.clamp(roomForFeedBytes(), 0, node.cluster().feedBytes());
-    return new ReplicaSummary(ledger.digest(), retentionSeconds, feedBytes).encode();
+    return new ReplicaSummary(ledger.digest(), retentionSeconds, feedBytes, ProtocolVersion.NEWEST)
+        .encode();
   }
 
   /**
@@ -193,6 +211,7 @@ final class LedgerMachine implements StateMachine {
     Iterator<byte[]> image = store.restore(folder);
     ledger = emptyLedger.get();
     ledger.load(image);
+    announceVersion();
     freedFeedBytes = ledger.site.feed.trimmedBytes();
     seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
     translator.learnSites(ledger.topology().sites());

@@ -50,6 +50,7 @@ import dev.escrow.store.ids.ChargesObserver;
 import dev.escrow.store.lsm.WorkListener;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -235,6 +236,13 @@ public final class Node {
   /** Has the task run soon after each change of the site's leader. */
   public void onNewLeader(Runnable task) {
     onNewLeader = task;
+  }
+
+  /**
+   * Tells the listener each new {@link Ledger#activeVersion}, before a checkpoint is saved in it.
+   */
+  public void onVersion(IntConsumer listener) {
+    machine.onVersion(listener);
   }
 
   /** Takes up new lists of members. The site follows its leader's, a node at a time. */

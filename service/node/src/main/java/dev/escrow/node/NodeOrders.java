@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
@@ -10,6 +11,7 @@ import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.feed.FeedReader;
+import dev.escrow.node.leader.Leader;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
@@ -63,6 +65,29 @@ record NodeOrders(
             ? new Submission.Invalid(problem)
             : new Submission.Valid(new Request.Credit(translator.account(account), totalUnits)),
         done);
+  }
+
+  @Override
+  public void acceptVersion(int version, Consumer<Reply> done) {
+    Leader leader = node.leader();
+    String site = translator.name(node.ledger().site.self);
+    if (hasAccepted(version)) {
+      done.accept(new Reply.Yes(0, site, true));
+    } else if (leader == null) {
+      done.accept(new Reply.Problem(Code.UNAVAILABLE, "only the site's leader takes this order"));
+    } else if (!leader.acceptance().tryToAccept(version)) {
+      String detail =
+          "%s can accept only version %d next, and only once all of its nodes run a release that knows it"
+              .formatted(site, node.ledger().activeVersion() + 1);
+      done.accept(new Reply.Problem(Code.INVALID, detail));
+    } else {
+      var undecided = new Reply.Problem(Code.UNAVAILABLE, "the site may yet accept it; ask again");
+      catchUp(_ -> done.accept(hasAccepted(version) ? new Reply.Yes(0, site, false) : undecided));
+    }
+  }
+
+  private boolean hasAccepted(int version) {
+    return version <= node.ledger().site.upgrade.accepted();
   }
 
   @Override

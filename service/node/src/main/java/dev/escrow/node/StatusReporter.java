@@ -90,6 +90,7 @@ final class StatusReporter {
       alarms.addAll(leader.links().alarms());
       alarms.addAll(leader.router().alarms());
       leader.replicas().alarm().ifPresent(alarms::add);
+      leader.acceptance().alarm().ifPresent(alarms::add);
     }
     Store.Usage usage = store.usage(ledger.nowSecond(), host.disk().freeBytes());
     if (usage.lacksMemory()) {
@@ -108,6 +109,7 @@ final class StatusReporter {
         node.addedDelayNanos(),
         fenced,
         ledger.isCounting(),
+        ledger.site.upgrade.versions(),
         log.obstacle(),
         alarms,
         usage,

@@ -34,7 +34,6 @@ import dev.escrow.raft.snapshot.CatchUp;
 import dev.escrow.raft.snapshot.CatchUpSource;
 import dev.escrow.raft.snapshot.Checkpoints;
 import dev.escrow.raft.wal.Replay;
-import dev.escrow.raft.wal.Seal;
 import dev.escrow.raft.wal.Segments;
 import dev.escrow.raft.wal.Syncer;
 import dev.escrow.raft.wire.Message;
@@ -69,9 +68,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   public static final long TICK_NANOS = 25_000_000;
-
-  /** The version of the log's files. */
-  public static final int FORMAT = Seal.VERSION;
 
   /** The version of what it sends to the other nodes of its site. */
   public static final int MESSAGE_FORMAT = Wire.VERSION;

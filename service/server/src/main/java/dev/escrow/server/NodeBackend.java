@@ -12,6 +12,7 @@ import dev.escrow.node.status.NodeStatus;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.server.ingress.Backend;
 import java.time.Instant;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The real node. The doors' tests put one in its place whose replies they can hold back. */
@@ -20,6 +21,11 @@ public record NodeBackend(Node node) implements Backend {
   public void start(Runnable onNewLeader) {
     node.onNewLeader(onNewLeader);
     node.start();
+  }
+
+  @Override
+  public void onVersion(IntConsumer listener) {
+    node.onVersion(listener);
   }
 
   @Override

@@ -181,6 +181,8 @@ public final class Server {
 
   private View begin() {
     node.restrict(fileCheck.restriction());
+    network.setVersion(folder.version());
+    node.onVersion(this::takeUpVersion);
     node.start(watch::refresh);
     watch.start();
     if (settings.tokenKeys() != null) {
@@ -190,6 +192,15 @@ public final class Server {
       reloadCertificates(tls);
     }
     return watch.view();
+  }
+
+  /** A replay of the log may pass through versions that the folder has left behind. */
+  private void takeUpVersion(int version) {
+    if (version > folder.version()) {
+      folder.raiseVersion(version);
+      network.setVersion(version);
+      LOG.info("This node now follows version {} of the protocol", version);
+    }
   }
 
   private void checkFile() {

@@ -100,6 +100,17 @@ class AccessTest {
     assertThat(server.node.ordered).isEmpty();
   }
 
+  @Test
+  void onlyAnAdminMayMakeAnUpgradeFinal() {
+    http.token = server.token(Role.PURCHASE);
+    assertThat(http.put("/v1/protocol/12", "").status()).isEqualTo(403);
+
+    http.token = server.admin;
+    assertThat(http.put("/v1/protocol/next", "").status()).isEqualTo(400);
+    assertThat(http.put("/v1/protocol/12", "").status()).isEqualTo(200);
+    assertThat(server.node.ordered).containsExactly("accept 12");
+  }
+
   private List<Integer> reopening(String token) {
     http.token = token;
     return List.of(

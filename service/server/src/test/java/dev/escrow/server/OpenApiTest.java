@@ -96,6 +96,9 @@ class OpenApiTest {
         && (!path.contains("{account}") || method.equals("put") || path.contains("blocked"))) {
       http.token = server.token(Role.REDEEM);
     }
+    if (path.startsWith("/v1/protocol/")) {
+      return http.put(path.replace("{version}", status == 400 ? "next" : "" + status), "");
+    }
     if (path.matches("/v1/(events|accounts)")) {
       return http.get(path + (path.endsWith("events") ? "?after=" : "?from=") + status);
     }

@@ -12,6 +12,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Reach;
+import dev.escrow.ledger.model.SiteVersions;
 import dev.escrow.node.AdminApi;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,6 +187,12 @@ public final class ScriptedNode implements Backend, AdminApi {
   }
 
   @Override
+  public void acceptVersion(int version, Consumer<Reply> done) {
+    ordered.add("accept " + version);
+    done.accept(reply(Call.purchase(version == 503 ? "unavailable" : "any", "upgrade", 1)));
+  }
+
+  @Override
   public Optional<String> declareLost(int node) {
     ordered.add("lost " + node);
     return Optional.empty();
@@ -237,6 +245,9 @@ public final class ScriptedNode implements Backend, AdminApi {
   public void start(Runnable onNewLeader) {}
 
   @Override
+  public void onVersion(IntConsumer listener) {}
+
+  @Override
   public void reconfigure(Cluster cluster) {}
 
   @Override
@@ -266,6 +277,7 @@ public final class ScriptedNode implements Backend, AdminApi {
         0,
         List.of(),
         false,
+        SiteVersions.FIRST,
         Optional.empty(),
         List.of(),
         Store.Usage.NONE,

@@ -7,6 +7,7 @@ import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.LaneHeader;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.SiteVersions;
 import dev.escrow.ledger.model.Topology;
 import java.util.List;
 
@@ -22,7 +23,7 @@ public final class ForgedFrames {
   public static Frame fencing(int to, int from, Ledger receiver) {
     Topology topology = receiver.topology();
     Configuration fenced = topology.configuration().with(topology.roster().fencing(to));
-    var header = new LaneHeader(0, 0, topology.founders(), fenced);
+    var header = new LaneHeader(0, 0, topology.founders(), fenced, SiteVersions.FIRST);
     byte[] record = MessageCodec.recordOf(new Message.Ping());
     Streams streams = receiver.streams();
     int checksum = Frame.extend(streams.checksum(from, Lane.URGENT), record);

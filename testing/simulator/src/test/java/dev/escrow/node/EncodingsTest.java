@@ -43,21 +43,21 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.NEWEST, 13d4127d",
+    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.NEWEST, 4b7dd0d7",
     "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.NEWEST, 5a6fd341",
     "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.NEWEST, 4e8b430f",
     "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.NEWEST, fab3dd8a",
     "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.NEWEST, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, a88b2409",
     "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",
-    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, bca1e29d",
+    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, 2015616a",
     "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
     "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
     "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, 980ba9b5",
     "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, fab895c",
     "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 228807ab",
     "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",
-    "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, Formats.VERSION, 92126a99",
+    "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, Formats.VERSION, d95e8a2a",
   })
   @Tag("long")
   void anEncodingChangesOnlyWithItsVersion(
@@ -100,7 +100,7 @@ class EncodingsTest {
       bytes[at] = (byte) random.nextInt(bounds[random.nextInt(bounds.length)]);
     }
     switch (owner) {
-      case "ledger.context.Entry", "node.wire.Packet$Envelope" -> bytes[0] = ProtocolVersion.NEWEST;
+      case "ledger.context.Entry", "node.wire.Packet$Envelope" -> bytes[0] = ProtocolVersion.FIRST;
       case "raft.wire.Wire" -> {
         bytes[0] = (byte) RaftLog.MESSAGE_FORMAT;
         bytes[1] = (byte) random.nextInt(32);

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexReports what this site's duplicate indexes have found
  * @param confirmations whether the callers of stale redemptions still wait
  * @param feedBytes how much of its feed the site is to keep
+ * @param version the {@link ProtocolVersion} that the site accepts: see {@link Upgrade}
  */
 public record Entry(
     long elapsedMillis,
@@ -51,7 +52,8 @@ public record Entry(
     Map<Integer, Long> departures,
     List<IndexReport> indexReports,
     List<Confirmation> confirmations,
-    long feedBytes) {
+    long feedBytes,
+    int version) {
   /** The {@link #feedBytes} of an entry that trims nothing. */
   public static final long WHOLE_FEED = Long.MAX_VALUE;
 
@@ -66,7 +68,7 @@ public record Entry(
     private static final Disks[] ALL = values();
   }
 
-  /** An entry that has no confirmations, and leaves the feed whole. */
+  /** An entry that has no confirmations, leaves the feed whole and accepts no new version. */
   public Entry(
       long elapsedMillis,
       long wallMillis,
@@ -96,7 +98,8 @@ public record Entry(
         departures,
         indexReports,
         List.of(),
-        WHOLE_FEED);
+        WHOLE_FEED,
+        ProtocolVersion.OLDEST);
   }
 
   /**
@@ -133,7 +136,7 @@ public record Entry(
   }
 
   public Encoder encode(Encoder out) {
-    view.encode(ProtocolVersion.stamp(out).count(elapsedMillis).signed(wallMillis));
+    view.encode(out.tag(version).count(elapsedMillis).signed(wallMillis));
     objections.encode(out.flag(wasAway)).flag(timing != null);
     if (timing != null) {
       timing.encode(out);
@@ -150,7 +153,7 @@ public record Entry(
   }
 
   public static Entry decode(Decoder in) {
-    ProtocolVersion.check(in, "an entry of this site's log");
+    int version = ProtocolVersion.check(in.tag(), "an entry of this site's log");
     return new Entry(
         in.count(),
         in.signed(),
@@ -166,7 +169,8 @@ public record Entry(
         decodeDepartures(in),
         in.all(() -> IndexReport.decode(in)),
         in.all(() -> Confirmation.decode(in)),
-        in.count());
+        in.count(),
+        version);
   }
 
   /** Consecutive requests for one account, such as a job array's, name it only once. */

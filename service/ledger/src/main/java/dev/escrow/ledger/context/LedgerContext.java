@@ -36,6 +36,7 @@ public final class LedgerContext {
   public final ChargeStreams chargeStreams;
   public final RunningDigest digest;
   public final EventFeed feed;
+  public final Upgrade upgrade;
 
   /** The sum of the entries' elapsed times. It may run slow, but never fast or backwards. */
   public long nowMillis;
@@ -73,6 +74,7 @@ public final class LedgerContext {
     reconfiguration = new Reconfiguration(this);
     comparisons = new Comparisons(this, topology.slots());
     wallClock = new WallClock(this);
+    upgrade = new Upgrade(this);
     generations = new Generations(this);
     chargeStreams = new ChargeStreams(this, storage, accounts);
   }

@@ -103,7 +103,8 @@ public final class Membership {
         site.generations.current(),
         site.generations.tick(),
         site.topology.founders(),
-        quorum.hasAdopted(receiver) ? null : site.topology.configuration());
+        quorum.hasAdopted(receiver) ? null : site.topology.configuration(),
+        site.upgrade.versions());
   }
 
   /** Whether the site is a member, or is new and may join. Frames from any other are dropped. */
@@ -115,6 +116,7 @@ public final class Membership {
   public boolean isReadyFor(Frame frame) {
     return takesFramesFrom(frame.from())
         && site.reconfiguration.isActive()
+        && site.upgrade.canRead(frame.header().versions())
         && !showsThisSiteToBeNew(frame.header());
   }
 
@@ -128,6 +130,7 @@ public final class Membership {
     boolean isNews =
         !site.reconfiguration.hasHeardFrom(frame.from())
             || showsThisSiteToBeNew(frame.header())
+            || site.upgrade.isNews(frame.from(), frame.header().versions())
             || (theirs != null && !ours.merge(theirs).equals(ours));
     return isNews ? frame.headerOnly() : null;
   }
@@ -155,7 +158,8 @@ public final class Membership {
       adopt(new Roster(from + 1, 0));
     }
     site.generations.observe(header.generation(), header.tick());
+    site.upgrade.observe(from, header.versions());
     site.reconfiguration.onHeader(from);
-    return site.reconfiguration.isActive();
+    return site.reconfiguration.isActive() && site.upgrade.canRead(header.versions());
   }
 }

@@ -1,7 +1,5 @@
 package dev.escrow.ledger.model;
 
-import dev.escrow.base.Decoder;
-import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 
 /**
@@ -30,26 +28,22 @@ public final class ProtocolVersion {
     return oldest == newest ? "version " + oldest : "versions " + oldest + " to " + newest;
   }
 
-  public static Encoder stamp(Encoder out) {
-    return out.tag(OLDEST);
-  }
-
-  /** Reads the stamp, and refuses what this release could misread. */
-  public static void check(Decoder in, String what) {
-    int version = in.tag();
+  /** Returns the version, unless this release could misread what follows it. */
+  public static int check(int version, String what) {
     if (!isKnown(version)) {
-      throw new UnknownException(
-          "%s follows version %d of the protocol, and this release knows only %s; run a release that knows both"
-              .formatted(what, version, inWords(OLDEST, NEWEST)));
+      throw new UnknownException(what, version);
     }
+    return version;
   }
 
   /** It is no {@link MalformedException}, since a checkpoint that causes it is not damaged. */
   public static final class UnknownException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    UnknownException(String message) {
-      super(message);
+    public UnknownException(String what, int version) {
+      super(
+          "%s follows version %d of the protocol, and this release knows only %s; run a release that knows both"
+              .formatted(what, version, inWords(OLDEST, NEWEST)));
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +49,18 @@ public final class Snapshots {
   private record Unwritten(Place place, TableSnapshot rows) {}
 
   private final Components components;
+  private final IntSupplier version;
   private final Map<Place, Table> tablesInChain = new HashMap<>();
   private final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
   private int chainLength;
   private long chainBytes;
   private long headerBytes;
 
-  public Snapshots(Components components) {
+  /**
+   * @param version gives the {@link ProtocolVersion} in whose format to write
+   */
+  public Snapshots(Components components, IntSupplier version) {
+    this.version = version;
     this.components = components;
   }
 
@@ -82,7 +88,8 @@ public final class Snapshots {
   @SuppressWarnings("ReferenceEquality")
   private Snapshot take() {
     check(unwritten.isEmpty(), "one snapshot is taken at a time");
-    Encoder header = ProtocolVersion.stamp(new Encoder()).count(chainLength).blob(saveMessages());
+    int format = version.getAsInt();
+    Encoder header = new Encoder().tag(format).count(chainLength).blob(saveMessages());
     tablesByPlace()
         .forEach(
             (place, table) -> {
@@ -174,7 +181,7 @@ public final class Snapshots {
   /** Returns the components' messages, which count only if no later header follows. */
   private byte[] loadHeader(byte[] block) {
     var in = new Decoder(block);
-    ProtocolVersion.check(in, "a checkpoint");
+    ProtocolVersion.check(in.tag(), "a checkpoint");
     if (in.count() != chainLength++) {
       throw new MalformedException("a checkpoint's snapshots do not follow one another");
     }

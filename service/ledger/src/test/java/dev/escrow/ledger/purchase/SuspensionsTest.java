@@ -16,6 +16,7 @@ import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.LaneHeader;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.model.SiteVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -136,7 +137,9 @@ class SuspensionsTest {
     four.send(STEWARD, purchase("order", 40));
     four.runUntilQuiet(List.of(Lane.URGENT));
     var moved = new Configuration(four.topology.roster(), 1, List.of(List.of(next)));
-    var news = new Frame(HEIR, Lane.URGENT, 0, List.of(), 0, new LaneHeader(0, 0, 4, moved));
+    var news =
+        new Frame(
+            HEIR, Lane.URGENT, 0, List.of(), 0, new LaneHeader(0, 0, 4, moved, SiteVersions.FIRST));
     four.apply(STEWARD, 0, List.of(), List.of(news), List.of());
     four.runUntilQuiet(List.of(Lane.URGENT));
     four.reload(STEWARD);

@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.proto.DigestState;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ class SnapshotsTest {
     State() {
       var components = new Components();
       components.add("state", this);
-      snapshots = new Snapshots(components);
+      snapshots = new Snapshots(components, () -> ProtocolVersion.OLDEST);
     }
 
     static State of(List<byte[]> blocks) {

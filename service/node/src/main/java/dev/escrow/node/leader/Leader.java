@@ -80,6 +80,7 @@ public final class Leader {
   private final LinkTrouble trouble;
   private final LeaderFitness fitness;
   private final ReplicaComparison replicas;
+  private final VersionAcceptance acceptance;
   private final EntryGap entryGap;
   private final EntrySize entrySize = new EntrySize();
   private final Encoder out = new Encoder();
@@ -132,6 +133,7 @@ public final class Leader {
     this.indexes = indexes;
     loop = host.loop();
     replicas = new ReplicaComparison(log, ledger, cluster.topology(), loop.nanos());
+    acceptance = new VersionAcceptance(log, ledger);
     self = host.self().site();
     sites = cluster.topology().size();
     term = log.term();
@@ -226,6 +228,10 @@ public final class Leader {
 
   public ReplicaComparison replicas() {
     return replicas;
+  }
+
+  public VersionAcceptance acceptance() {
+    return acceptance;
   }
 
   public View view() {
@@ -376,6 +382,7 @@ public final class Leader {
     }
     batcher.watchSpace(log.majoritySpace(), log.marginBytes(), log.isTrimmed());
     replicas.tick(now);
+    acceptance.tick();
     if (batcher.lookupsAreSlow(now)) {
       fitness.onSlowLookups(now);
     }
@@ -388,6 +395,7 @@ public final class Leader {
     long idleNanos = now - proposedNanos;
     if (pressing()
         || replicas.needsAnEntry()
+        || acceptance.needsAnEntry()
         || inbox.isDueAtTick()
         || (idleNanos >= LEISURE_NANOS
             && (!inbox.isEmpty() || !links.departuresUnknownTo(ledger).isEmpty()))
@@ -494,7 +502,8 @@ public final class Leader {
             links.departuresUnknownTo(ledger),
             ready.reports(),
             stale.takeConfirmations(now),
-            replicas.feedBytes());
+            replicas.feedBytes(),
+            acceptance.propose());
     proposedView = view();
     wasAway = false;
     ledgerClockNanos += Millis.toNanos(elapsedMillis);

@@ -4,6 +4,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.model.Digest;
+import dev.escrow.ledger.model.ProtocolVersion;
 import java.util.Optional;
 
 /**
@@ -11,12 +12,16 @@ import java.util.Optional;
  *
  * @param retentionSeconds according to the node's own cluster file
  * @param feedBytes how much of the feed that file and the node's disk allow
+ * @param newestVersion the newest {@link ProtocolVersion} that it knows. It is left out if it is
+ *     the first
  */
-public record ReplicaSummary(Digest digest, long retentionSeconds, long feedBytes) {
+public record ReplicaSummary(
+    Digest digest, long retentionSeconds, long feedBytes, int newestVersion) {
   public byte[] encode() {
     var out = new Encoder();
     digest.encode(out);
-    return out.count(retentionSeconds).count(feedBytes).take();
+    out.count(retentionSeconds).count(feedBytes);
+    return (newestVersion == ProtocolVersion.FIRST ? out : out.tag(newestVersion)).take();
   }
 
   /** A node that has said nothing, or nothing readable, has no summary. */
@@ -26,7 +31,12 @@ public record ReplicaSummary(Digest digest, long retentionSeconds, long feedByte
     }
     try {
       var in = new Decoder(bytes);
-      return Optional.of(new ReplicaSummary(Digest.decode(in), in.count(), in.count()));
+      return Optional.of(
+          new ReplicaSummary(
+              Digest.decode(in),
+              in.count(),
+              in.count(),
+              in.hasMore() ? in.tag() : ProtocolVersion.FIRST));
     } catch (MalformedException _) {
       return Optional.empty();
     }

@@ -1,6 +1,7 @@
 package dev.escrow.node.status;
 
 import dev.escrow.ledger.model.Reach;
+import dev.escrow.ledger.model.SiteVersions;
 import dev.escrow.node.Node;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.store.Store;
@@ -19,6 +20,7 @@ import java.util.Optional;
  * @param addedDelayNanos see {@link Node#addedDelayNanos}
  * @param fenced the sites that are fenced
  * @param counting whether a fence or a new site is still being settled
+ * @param versions where the site stands in an upgrade
  * @param obstacle what has kept this node from voting for some seconds
  * @param alarms what needs an operator, each saying what to do
  * @param store what the request IDs take up and cost
@@ -36,6 +38,7 @@ public record NodeStatus(
     long addedDelayNanos,
     List<String> fenced,
     boolean counting,
+    SiteVersions versions,
     Optional<ReplicatedLog.Obstacle> obstacle,
     List<String> alarms,
     Store.Usage store,

@@ -212,12 +212,18 @@ public record Packet(
       PIECE
     }
 
+    /** The {@link ProtocolVersion} that last changed how packets are written. */
+    private static final int FORMAT = ProtocolVersion.FIRST;
+
     public Encoder encode(Encoder out) {
-      return ProtocolVersion.stamp(out).count(kind.ordinal()).count(from).count(to);
+      return out.tag(FORMAT).count(kind.ordinal()).count(from).count(to);
     }
 
     public static Envelope decode(Decoder in, int sites) {
-      ProtocolVersion.check(in, "a packet");
+      int format = in.tag();
+      if (format != FORMAT) {
+        throw new ProtocolVersion.UnknownException("a packet", format);
+      }
       return new Envelope(in.oneOf(KINDS), in.below(sites), in.below(sites));
     }
   }

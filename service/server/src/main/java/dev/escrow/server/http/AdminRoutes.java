@@ -63,6 +63,17 @@ final class AdminRoutes {
                 respond.accept(logged(reply, deed, yes -> Responses.of(yes, Call.Kind.PURCHASE))));
   }
 
+  static Errand acceptVersion(String version) throws InvalidRequestException {
+    if (!version.matches("[0-9]{1,3}")) {
+      throw new InvalidRequestException("a version of the protocol is a whole number, such as 12");
+    }
+    String deed = "had this site accept version " + version + " of the protocol";
+    return (orders, respond) ->
+        orders.acceptVersion(
+            Integer.parseInt(version),
+            reply -> respond.accept(logged(reply, deed, Responses::done)));
+  }
+
   static Errand declareLost(String name, View view) {
     int number = view.ownSite().nodeNames().indexOf(name);
     return (orders, respond) -> {

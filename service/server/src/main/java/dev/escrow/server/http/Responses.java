@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.AdminApi;
 import dev.escrow.server.config.ClusterFile;
@@ -210,6 +211,11 @@ public final class Responses {
     out.writeStringField("name", view.name());
     out.writeNumberField("number", view.number());
     out.writeStringField("version", Release.VERSION);
+    out.writeObjectFieldStart("protocol");
+    out.writeNumberField("active", view.status().versions().active());
+    out.writeNumberField("accepted", view.status().versions().accepted());
+    out.writeNumberField("newest", ProtocolVersion.NEWEST);
+    out.writeEndObject();
     out.writeBooleanField("ready", view.ready());
     if (!view.ready()) {
       out.writeStringField("why_unready", view.whyUnready());

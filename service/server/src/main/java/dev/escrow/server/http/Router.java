@@ -110,6 +110,10 @@ final class Router {
       return switch (collection) {
         case "accounts" -> account(request);
         case "sites" -> site(request);
+        case "protocol" ->
+            request.depth() == 1
+                ? order(request, () -> AdminRoutes.acceptVersion(request.name()))
+                : noSuchPath();
         case "nodes" ->
             request.depth() == 2 && request.action().equals("lost")
                 ? order(request, () -> AdminRoutes.declareLost(request.name(), ingress.view()))

@@ -8,12 +8,16 @@ import dev.escrow.node.request.Intake;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.time.Instant;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a server needs of the node inside it. All but {@link #intake} runs on the node's loop. */
 public interface Backend {
   /** The task is to run soon after each change of the site's leader. */
   void start(Runnable onNewLeader);
+
+  /** Has the listener told of each version of the protocol that the site activates. */
+  void onVersion(IntConsumer listener);
 
   Intake intake(Caller caller);
 

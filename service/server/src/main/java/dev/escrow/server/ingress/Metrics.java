@@ -249,6 +249,10 @@ public final class Metrics {
     return List.of(
         identity.build(),
         build.build(),
+        gauge(
+            "escrow_protocol_version",
+            "The version of the protocol that this node follows.",
+            status.versions().active()),
         awaited.build(),
         lag.build(),
         reach.build(),

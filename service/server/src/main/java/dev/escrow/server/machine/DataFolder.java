@@ -3,16 +3,15 @@ package dev.escrow.server.machine;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.ProtocolVersion;
-import dev.escrow.raft.RaftLog;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.JsonFiles;
 import dev.escrow.server.config.OwnerOnly;
 import dev.escrow.server.config.SetupException;
-import dev.escrow.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -20,10 +19,12 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +35,13 @@ import org.jspecify.annotations.Nullable;
 public final class DataFolder implements AutoCloseable {
   private static final String STATE = "state";
 
-  public static final String FORMAT =
-      "rules %d, log %d, store %d".formatted(ProtocolVersion.NEWEST, RaftLog.FORMAT, Store.FORMAT);
+  /** The format of a new folder. */
+  public static final String FORMAT = formatOf(ProtocolVersion.OLDEST);
 
   private final Path folder;
   private final FileChannel lock;
+  private int version = ProtocolVersion.OLDEST;
+  private @Nullable Owner owner;
 
   private DataFolder(Path folder, FileChannel lock) {
     this.folder = folder;
@@ -65,6 +68,10 @@ public final class DataFolder implements AutoCloseable {
           file.member(self).name(), self, sites, stewards, file.identityUpTo(0), FORMAT);
     }
 
+    Owner inFormat(String other) {
+      return new Owner(node, position, sites, stewards, digest, other);
+    }
+
     /** Sites may have been added since. */
     boolean succeeds(Owner saved) {
       List<String> older = sites.subList(0, Math.min(sites.size(), saved.sites.size()));
@@ -76,9 +83,11 @@ public final class DataFolder implements AutoCloseable {
         return "the previous release; nothing in it has been changed, so start that release, or stop the whole cluster and convert it with: escrow migrate (see docs/migrating.md)";
       } else if (MigratingFolder.SEALED.equals(saved.format)) {
         return "a migration that is not finished; go on with: escrow migrate (see docs/migrating.md)";
-      } else if (!FORMAT.equals(saved.format)) {
-        return "another release, whose format (%s) is not this one's (%s); nothing in it has been changed, so start the release that wrote it"
-            .formatted(requireNonNullElse(saved.format, "not stated"), FORMAT);
+      } else if (!Objects.equals(format, saved.format)) {
+        return "another release, whose format (%s) this one cannot read, since it knows only %s of the protocol; nothing in it has been changed, so start the release that wrote it"
+            .formatted(
+                requireNonNullElse(saved.format, "not stated"),
+                ProtocolVersion.inWords(ProtocolVersion.OLDEST, ProtocolVersion.NEWEST));
       } else if (!node.equals(saved.node)) {
         return "node " + saved.node + ", not " + node;
       } else if (!sites.equals(saved.sites)) {
@@ -122,6 +131,22 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
+  private static String formatOf(int version) {
+    return "protocol " + version;
+  }
+
+  /** The newest {@link ProtocolVersion} in which this node may have written files. */
+  public int version() {
+    return version;
+  }
+
+  /** Durably keeps every release that does not know this version from starting here. */
+  public void raiseVersion(int newer) {
+    version = newer;
+    Owner raised = requireNonNull(owner).inFormat(formatOf(newer));
+    labels().forEach(copy -> JsonFiles.write(copy, raised));
+  }
+
   /** Where the node's own files go. */
   public Path state() {
     return folder.resolve(STATE);
@@ -153,7 +178,14 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** The label is kept twice, so that a damaged one is mended and not taken for a stranger's. */
-  private void bindTo(Owner owner, int founders) {
+  private void bindTo(Owner expected, int founders) {
+    version =
+        IntStream.rangeClosed(ProtocolVersion.OLDEST, ProtocolVersion.NEWEST)
+            .filter(this::isLabelledWith)
+            .max()
+            .orElse(version);
+    Owner owner = expected.inFormat(formatOf(version));
+    this.owner = owner;
     List<Path> copies = labels();
     Path label = copies.getFirst();
     List<Path> unsound = copies.stream().filter(copy -> !names(copy, owner::equals)).toList();
@@ -182,6 +214,11 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       throw new SetupException("cannot use the data folder " + folder, e);
     }
+  }
+
+  private boolean isLabelledWith(int known) {
+    return labels().stream()
+        .anyMatch(copy -> names(copy, saved -> formatOf(known).equals(saved.format)));
   }
 
   List<Path> labels() {

@@ -53,16 +53,11 @@ public final class MigratingFolder implements AutoCloseable {
           "the format of %s is (%s), and this release converts only (%s); run the release that wrote it"
               .formatted(path, format, OLD_FORMAT));
     }
-    Owner saved = inFormat(labels.getFirst(), DataFolder.FORMAT);
+    Owner saved = labels.getFirst().inFormat(DataFolder.FORMAT);
     if (!expected.succeeds(saved)) {
       throw new SetupException(
           "the data folder " + path + " belongs to " + expected.differenceFrom(saved));
     }
-  }
-
-  private static Owner inFormat(Owner owner, String format) {
-    return new Owner(
-        owner.node(), owner.position(), owner.sites(), owner.stewards(), owner.digest(), format);
   }
 
   /** The old release's files, unless the folder {@link #hasSwitched}. */
@@ -116,7 +111,7 @@ public final class MigratingFolder implements AutoCloseable {
   }
 
   private void relabel(String format) {
-    Owner owner = inFormat(ownersOf(folder).getFirst(), format);
+    Owner owner = ownersOf(folder).getFirst().inFormat(format);
     for (Path label : folder.labels()) {
       if (!DataFolder.names(label, owner::equals)) {
         JsonFiles.write(label, owner);

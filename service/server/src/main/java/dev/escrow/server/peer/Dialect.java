@@ -32,7 +32,7 @@ record Dialect(int spoken, int oldest, int newest, short fingerprint) {
         && (fingerprint == other.fingerprint || !hasTheVersionsOf(other));
   }
 
-  private boolean knows(int version) {
+  boolean knows(int version) {
     return oldest <= version && version <= newest;
   }
 

@@ -212,6 +212,11 @@ public final class PeerNetwork implements Network {
     fenced = sites;
   }
 
+  /** From now on, a peer is refused unless it knows this version of the protocol. */
+  public void setVersion(int version) {
+    seals.setVersion(version);
+  }
+
   /** On the loop. */
   public IncompatiblePeers incompatiblePeers() {
     return incompatible;
@@ -390,6 +395,7 @@ public final class PeerNetwork implements Network {
         link(lane).identify(socket, hello.run());
         return;
       }
+      require(hello == null || hello.dialect().knows(seals.version()), OTHER_RELEASE);
       if (type == Frames.SIZES) {
         hearSizes(from, SiteSizes.Report.read(ByteBuffer.wrap(frame.message())));
         return;

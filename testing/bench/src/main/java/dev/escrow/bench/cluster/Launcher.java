@@ -13,6 +13,10 @@ import java.util.Map;
  * in {@code ESCROW_NODE_OPTS} win over them.
  */
 final class Launcher {
+  /** The checkout or the unpacked package that this process runs from. */
+  static final Path HOME =
+      Path.of(System.getenv().getOrDefault("ESCROW_HOME", ".")).toAbsolutePath();
+
   private static final long MIN_HEAP_MIB = 256;
   private static final long MAX_HEAP_MIB = 8192;
   private static final long MAX_TOUCHED_MIB = 2048;
@@ -22,7 +26,7 @@ final class Launcher {
 
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
-  private final List<String> program = new ArrayList<>();
+  private final List<String> prefix = new ArrayList<>();
   private final String flags;
   private final String firstFlags;
   private final List<String> security;
@@ -55,11 +59,8 @@ final class Launcher {
     if (crowded) {
       // Real callers and networks do not queue for a node's processors, and this process plays
       // them.
-      program.addAll(List.of("nice", "-n", "10"));
+      prefix.addAll(List.of("nice", "-n", "10"));
     }
-    Path home = Path.of(System.getenv().getOrDefault("ESCROW_HOME", ".")).toAbsolutePath();
-    Path packaged = home.resolve("bin/escrow");
-    program.add((Files.exists(packaged) ? packaged : home.resolve("escrow")).toString());
   }
 
   /** A heap that grows under load is collected often, and each new page is a fault in a pause. */
@@ -70,8 +71,10 @@ final class Launcher {
   }
 
   /** Only a node's {@code first} life touches its heap, which under load would stall the others. */
-  ProcessBuilder node(Path config, String name, Path data, Path runtime, boolean first) {
-    var command = new ProcessBuilder(new ArrayList<>(program));
+  ProcessBuilder node(Path home, Path config, String name, Path data, Path runtime, boolean first) {
+    var command = new ProcessBuilder(new ArrayList<>(prefix));
+    Path packaged = home.resolve("bin/escrow");
+    command.command().add((Files.exists(packaged) ? packaged : home.resolve("escrow")).toString());
     command
         .command()
         .addAll(

@@ -25,6 +25,7 @@ public final class NodeProcess {
   private final Reaper reaper;
   private final @Nullable Shim shim;
   private @Nullable Process process;
+  private Path release = Launcher.HOME;
   private boolean hasLived;
   private boolean paused;
   private boolean powerless;
@@ -90,7 +91,7 @@ public final class NodeProcess {
     kill();
     ProcessBuilder command =
         launcher
-            .node(config(), endpoint.name(), data(), runtime(), /* first= */ !hasLived)
+            .node(release, config(), endpoint.name(), data(), runtime(), /* first= */ !hasLived)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log().toFile()));
     if (shim != null) {
@@ -102,6 +103,11 @@ public final class NodeProcess {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Has its later lives run the build in that checkout or unpacked package. */
+  public synchronized void install(Path home) {
+    release = home;
   }
 
   public synchronized void kill() {

@@ -1,0 +1,68 @@
+package dev.escrow.node.leader;
+
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.context.Upgrade;
+import dev.escrow.raft.model.ReplicatedLog;
+import java.util.Optional;
+
+/**
+ * Chooses the version that a leader's entries name, and so when its site accepts the next one: see
+ * {@link Upgrade}. That takes an operator's order or another site's acceptance. Every member must
+ * also have said in this term that it knows the version, since any other would halt at the entry.
+ */
+public final class VersionAcceptance {
+  private final ReplicatedLog log;
+  private final Ledger ledger;
+  private final Upgrade upgrade;
+  private int version;
+  private int proposedVersion;
+
+  VersionAcceptance(ReplicatedLog log, Ledger ledger) {
+    this.log = log;
+    this.ledger = ledger;
+    upgrade = ledger.site.upgrade;
+    version = upgrade.accepted();
+    proposedVersion = version;
+  }
+
+  /** Tells whether the site has accepted that version, or will with its next entry. */
+  public boolean tryToAccept(int wanted) {
+    if (wanted > version
+        && wanted == upgrade.active() + 1
+        && ledger.hasEntries()
+        && allMembersKnow(wanted)) {
+      version = wanted;
+    }
+    return wanted <= version;
+  }
+
+  private boolean allMembersKnow(int wanted) {
+    return log.summaries().stream()
+        .map(ReplicaSummary::decode)
+        .allMatch(summary -> summary.isPresent() && summary.get().newestVersion() >= wanted);
+  }
+
+  void tick() {
+    if (upgrade.target() > version) {
+      tryToAccept(version + 1);
+    }
+  }
+
+  boolean needsAnEntry() {
+    return version > proposedVersion;
+  }
+
+  /** The version for the next entry. */
+  int propose() {
+    proposedVersion = version;
+    return version;
+  }
+
+  public Optional<String> alarm() {
+    return upgrade.target() > version && !allMembersKnow(version + 1)
+        ? Optional.of(
+            "the upgrade to version %d of the protocol is final, but waits for nodes of this site that are down or run an older release; to list them, run: escrow upgrade"
+                .formatted(upgrade.target()))
+        : Optional.empty();
+  }
+}
