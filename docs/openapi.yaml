@@ -673,6 +673,16 @@ paths:
                   next: {type: integer, format: int64, description: The `after` of the next page.}
                   more: {type: boolean, description: Whether to read on at once.}
                   through: {type: string, format: date-time, description: Every earlier event is numbered `next` or less.}
+                  clock_errors:
+                    type: array
+                    description: The times in which this site found the cluster's clocks to disagree, while any purchase was to expire. Left out if there are none.
+                    items:
+                      type: object
+                      required: [since, until, most_ms]
+                      properties:
+                        since: {type: string, format: date-time}
+                        until: {type: string, format: date-time}
+                        most_ms: {type: integer, format: int64, description: Any sites' events of that time may be dated out of order by up to this much.}
         "410":
           description: "`expired`: the site no longer keeps those events. `oldest` is the least `after` that works."
           content:
@@ -1068,7 +1078,8 @@ components:
       in: header
       required: true
       description: >-
-        The request's ID: 1 to 255 visible ASCII characters. Sent again, it counts once. It may be
+        The request's ID: 1 to 255 visible ASCII characters. Sent again, it counts once. A new ID
+        that a proxy could tidy into another, such as `/job`, `job/` or `../job`, gets 400. It may be
         put in double quotes, which are no part of it, so `"job-1"` is `job-1`. Inside them `\"`
         stands for a quote and `\\` for a backslash (RFC 9651). Nothing may follow the closing
         quote, so `"job";v=1` gets 400. An ID that itself begins with a quote and has another must be

@@ -122,3 +122,19 @@ We looked again at curing the deadline by reading Linux's `CLOCK_BOOTTIME` in pl
 
 The cause that can be removed is the promise's dependence on time, and that has been done: an attempt that a refusal or a 404 has overtaken is [charged only on its caller's word](only-the-caller-revives.md).
 What is left is an attempt that nothing has overtaken, whose caller does not know its outcome and must retry or look it up in any case. Only a second entry after the caller's confirmation would bound that in time, at the price of a round trip for every redemption.
+
+## No design keeps the deadline
+The promise is that a library's attempt does not enter the log after its deadline. This argument takes any design that says yes to a prompt call.
+
+1. In a prompt run, some machine writes the attempt to the log. Take the last instant before that write at which the machine reads a clock or a message.
+2. In a second run, which is the same until then, stop the machine just after that instant, until the deadline has passed.
+3. It reads nothing between waking and writing. So it writes the attempt, after the deadline.
+
+The design that was offered against this logs the attempt first, and lets it count only once the library has confirmed it in time. It does not keep the promise either. Its first entry is late in the run above, and is merely not charged.
+If an attempt is instead said to enter with the entry that can charge it, the same three steps apply to the confirmation's entry. The charge is then again made after the deadline, with the library long gone.
+
+That design could keep a third statement: no attempt is charged unless an entry that charges nothing was made in time. No caller can use that. Under both designs a call that timed out may be charged at any later moment, until a lookup or a refusal ends it.
+
+A design can only narrow the gap, as the checks at followers do. What a caller can rely on is kept by order alone: after a 404 or a refusal, the attempt is never charged.
+
+**An independent reading** could not refute the three steps, and found that they hold for a majority and for a paused process too. It noted that they prove only the gap before the write. The test suspends its node before it reads the call, which one question to the library would catch. The known issue therefore says that the wider gap is kept by choice.

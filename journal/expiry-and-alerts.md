@@ -29,9 +29,17 @@ Another site redeemed 100 at once. That debit sorted before the purchase, so the
 |---|---|
 | Order events by when the archiver read them | A debit at a near site is read before its purchase at a far one, and a backlog has no order at all |
 | Always let a lot pay for the two hours of debits round its life | It is safe for every tolerated error, but takes too little from every ordinary account |
-| **Do that only for the difference that the archiver sees** | It is exact while clocks agree. It misses an error of under half a second, or one that has passed by the time that the events are read |
+| Do that only for the difference that the archiver sees | Built first. It missed an error of under half a second, and any that had passed before the events were read |
+| Date events by a hybrid logical clock | One fast clock would drag every feed with it, so purchases would expire up to an hour early |
+| Let every debit use a lot until its withdrawal | It needs no clock at the lot's end. But with right clocks it changes what is due, and it does nothing for the lot's start |
+| **Let the sites prove errors to each other, and keep them with the feed** | It is exact while clocks agree, and needs no archiver at the time |
 
-Each page that reaches a feed's end shows that site's clock in `through`. A full cure needs causal times in the events, such as a hybrid logical clock that travels with the rights.
+The last was built (`FeedClocks`), and the others but the third were argued. A site with new events tells the others its feed's time, at most four times a second. No message arrives before it is sent, so a time that is ahead of the receiver's proves an error of at least that size.
+The receiver records it with half a second added, for the journey. An error that is smaller than the journey is not found, but then no debit that follows the news of a purchase can be dated before it.
+
+A cut hides errors, so one that is found after a heal is taken to have lasted for the whole cut, and so is one from before it. An error that both begins and ends within a cut includes a step backwards, which its own site sees against its elapsed time. A slew there and back within one cut is not seen, and that site's dates then stand.
+
+The sites send nothing unless some purchase is yet to expire, or expired in the last two hours. `FeedClocksTest` shows errors from 1 ms to an hour, and none with right clocks. The archiver's own comparison is gone.
 
 ## Replaying late
 

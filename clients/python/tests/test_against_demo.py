@@ -43,7 +43,7 @@ class AgainstDemo(unittest.TestCase):
         self.check(self.escrow.lookup(self.account, "large"), Problem, code="not_found")
 
     def test_a_hold_with_any_punctuation_in_its_id_is_extended_captured_and_looked_up(self) -> None:
-        for job in ('"a/b?c#d%2F\\"', ".."):
+        for job in ('"a/b?c#d%2F\\"', "."):
             self.check(self.escrow.hold(self.account, job, 50), Hold, site="fra", state="open")
             self.check(self.escrow.local_balance(self.account), LocalBalance, reserved=50)
             self.check(self.escrow.extend(self.account, "fra", job, 7200), Hold, state="open")

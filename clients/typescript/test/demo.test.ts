@@ -64,7 +64,7 @@ test("a refusal is decided, and leaves no charge", async () => {
 
 test("a hold with any punctuation in its ID is extended, captured and looked up", async () => {
   const account = await newAccount();
-  for (const job of ['"a/b?c#d%2F\\"', ".."]) {
+  for (const job of ['"a/b?c#d%2F\\"', "."]) {
     await check(escrow.hold(account, job, 50), { site: "fra", state: "open" });
     await check(escrow.localBalance(account), { reserved: 50 });
     await check(escrow.extend(account, "fra", job, 7200), { state: "open" });

@@ -5,6 +5,7 @@ import static dev.escrow.api.Timestamps.toTimestamp;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.escrow.api.v1.FeedClockError;
 import dev.escrow.api.v1.FeedEvent;
 import dev.escrow.api.v1.ListAccountsResponse;
 import dev.escrow.api.v1.ListEventsRequest;
@@ -41,6 +42,13 @@ public final class FeedMessages {
             .setNext(page.next())
             .setMore(page.more())
             .setThrough(toTimestamp(page.through()));
+    for (ClockError error : page.clockErrors()) {
+      response
+          .addClockErrorsBuilder()
+          .setSince(toTimestamp(error.since()))
+          .setUntil(toTimestamp(error.until()))
+          .setMostMillis(error.most().toMillis());
+    }
     for (Event event : page.events()) {
       var message =
           FeedEvent.newBuilder()
@@ -79,7 +87,8 @@ public final class FeedMessages {
         response.getEventsList().stream().map(FeedMessages::toEvent).toList(),
         response.getNext(),
         response.getMore(),
-        toInstant(response.getThrough()));
+        toInstant(response.getThrough()),
+        response.getClockErrorsList().stream().map(FeedMessages::toClockError).toList());
   }
 
   public static FeedReply toReply(ListAccountsResponse response) {
@@ -100,6 +109,13 @@ public final class FeedMessages {
     String oldest = error.getTrailers() == null ? null : error.getTrailers().get(OLDEST);
     return new FeedReply.Failure(
         Messages.toProblem(error), oldest == null ? 0 : Long.parseLong(oldest));
+  }
+
+  private static ClockError toClockError(FeedClockError error) {
+    return new ClockError(
+        toInstant(error.getSince()),
+        toInstant(error.getUntil()),
+        Duration.ofMillis(error.getMostMillis()));
   }
 
   private static Event toEvent(FeedEvent event) {

@@ -13,8 +13,10 @@ public sealed interface FeedReply {
    * @param more whether to read on at once. A query for one account can get an empty page that says
    *     so
    * @param through every event of the site from before this time is numbered {@code next} or less
+   * @param clockErrors all that this site has found while any purchase was to expire
    */
-  record Events(List<Event> events, long next, boolean more, Instant through)
+  record Events(
+      List<Event> events, long next, boolean more, Instant through, List<ClockError> clockErrors)
       implements FeedReply {}
 
   /**

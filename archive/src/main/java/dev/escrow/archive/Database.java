@@ -27,7 +27,7 @@ final class Database implements AutoCloseable {
   private static final String FILE = "archive.db";
 
   /** The {@code user_version} of schema.sql. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private static final int WRITER_CACHE_KIB = 256 << 10;
 

@@ -48,6 +48,10 @@ final class Expirer implements Task {
       return PAUSE;
     }
     EscrowClient site = members.get(turn++ % members.size());
+    // In a cut the sites cannot compare their clocks, so the debits' order may not be known yet.
+    if (!(site.call(Call.balance(accounts.get(turn % accounts.size()))) instanceof Reply.Balance)) {
+      return PAUSE;
+    }
     List<CompletableFuture<Void>> withdrawals = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       dueLots(archive, accounts)

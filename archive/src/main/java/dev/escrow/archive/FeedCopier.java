@@ -57,9 +57,8 @@ final class FeedCopier implements Task {
   }
 
   @Override
-  public Duration step()
-      throws InterruptedException { // Asking waits for the writer, so it is done only when the site
-    // has failed to answer.
+  public Duration step() throws InterruptedException {
+    // Asking waits for the writer, so it is done only when the site has failed to answer.
     if (!isVerified && cursor().isFenced()) {
       return WAIT;
     }
@@ -100,7 +99,8 @@ final class FeedCopier implements Task {
       throw foreignFeed();
     }
     List<Event> fresh = page.events().stream().filter(event -> event.seq() > seq).toList();
-    return new FeedReply.Events(fresh, page.next(), page.more(), page.through());
+    return new FeedReply.Events(
+        fresh, page.next(), page.more(), page.through(), page.clockErrors());
   }
 
   private void noteFailure(Reply.Problem problem) {

@@ -64,8 +64,9 @@ final class LotReplay {
     use(openUnits - balance, _ -> true);
   }
 
-  /** The lots that have units left, with the soonest to expire first. */
-  List<Lot> left() {
+  /** The lots that have units left at that time, with the soonest to expire first. */
+  List<Lot> leftAt(long millis) {
+    openBackdatedBefore(millis);
     return List.copyOf(open);
   }
 

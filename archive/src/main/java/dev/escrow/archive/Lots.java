@@ -2,6 +2,7 @@ package dev.escrow.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.api.ClockError;
 import dev.escrow.api.Event;
 import java.util.List;
 
@@ -12,30 +13,13 @@ record Lots(Database database) {
   /** A purchase whose time has passed already expires at once. */
   void add(Event purchase) {
     long boughtMillis = purchase.time().toEpochMilli();
-    long expiresMillis =
-        Math.max(boughtMillis + 1, requireNonNull(purchase.expiresAt()).toEpochMilli());
-    insert(
-        purchase.account(),
-        new Lot(
-            purchase.ref(),
-            expiresMillis,
-            purchase.units(),
-            boughtMillis,
-            boughtMillis,
-            expiresMillis),
-        boughtMillis);
-  }
-
-  private void insert(String account, Lot lot, long asOfMillis) {
     database.update(
-        "INSERT OR IGNORE INTO lots VALUES (?, ?, ?, ?, ?, ?, ?)",
-        account,
-        lot.ref(),
-        lot.expiresMillis(),
-        lot.units(),
-        asOfMillis,
-        lot.boughtMillis(),
-        lot.usableMillis());
+        "INSERT OR IGNORE INTO lots VALUES (?, ?, ?, ?, NULL, ?)",
+        purchase.account(),
+        purchase.ref(),
+        Math.max(boughtMillis + 1, requireNonNull(purchase.expiresAt()).toEpochMilli()),
+        purchase.units(),
+        boughtMillis);
   }
 
   /** In order, so many of the accounts after that one which have a lot that is due by that time. */
@@ -52,7 +36,7 @@ record Lots(Database database) {
   List<Lot> leftAt(String account, long untilMillis) {
     List<Lot> lots =
         database.list(
-            "SELECT ref, expires_ms, units, as_of_ms, bought_ms, usable_ms FROM lots WHERE account = ? ORDER BY as_of_ms",
+            "SELECT ref, expires_ms, units, coalesce(as_of_ms, first_ms) AS since, first_ms, last_ms FROM lot_lives WHERE account = ? ORDER BY since",
             row ->
                 new Lot(
                     row.getString(1),
@@ -69,34 +53,39 @@ record Lots(Database database) {
     long sinceMillis = lots.getFirst().asOfMillis();
     var replay = new LotReplay(lots, sinceMillis, history.balanceAt(sinceMillis));
     history.forEach(sinceMillis, untilMillis, replay::apply);
-    return replay.left();
+    return replay.leftAt(untilMillis);
   }
 
   /** Keeps a result of {@link #leftAt}, so that those events need not be replayed again. */
   void store(String account, long untilMillis, List<Lot> left) {
-    database.update("DELETE FROM lots WHERE account = ? AND bought_ms < ?", account, untilMillis);
-    left.forEach(lot -> insert(account, lot, Math.max(lot.asOfMillis(), untilMillis)));
+    database.update(
+        """
+        UPDATE lots SET units = 0, as_of_ms = max(coalesce(as_of_ms, 0), ?2)
+        WHERE account = ?1 AND ref IN (SELECT ref FROM lot_lives WHERE account = ?1 AND first_ms < ?2)
+        """,
+        account,
+        untilMillis);
+    for (Lot lot : left) {
+      database.update(
+          "UPDATE lots SET units = ? WHERE account = ? AND ref = ?",
+          lot.units(),
+          account,
+          lot.ref());
+    }
+    database.update("DELETE FROM lots WHERE account = ? AND units = 0", account);
   }
 
   /**
-   * Wrong clocks can date a debit before the purchase that paid for it, or after its expiry. So the
-   * lots that these events buy, and those that expire about now, take the debits of the whole
-   * spread.
+   * Wrong clocks can date a debit before the purchase that paid for it, or after its expiry. So a
+   * lot that is bought or expires in that time also takes the debits that are so far outside its
+   * life.
    */
-  void allowFor(SiteClocks.Spread spread, List<Event> events) {
-    for (Event event : events) {
-      if (event.expiresAt() != null) {
-        database.update(
-            "UPDATE lots SET bought_ms = ?1, as_of_ms = ?1 WHERE account = ?2 AND ref = ?3 AND bought_ms > ?1",
-            spread.earliestMillis(),
-            event.account(),
-            event.ref());
-      }
-    }
+  void allowFor(ClockError error) {
     database.update(
-        "UPDATE lots SET usable_ms = ?2 WHERE expires_ms BETWEEN ?1 AND ?2 AND usable_ms < ?2",
-        spread.earliestMillis(),
-        spread.latestMillis());
+        "INSERT INTO clock_errors VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET until_ms = ?2 WHERE until_ms < ?2",
+        error.since().toEpochMilli(),
+        error.until().toEpochMilli(),
+        error.most().toMillis());
   }
 
   void remove(String account, Lot lot) {

@@ -19,11 +19,9 @@ final class PageWriter implements Task {
   private static final int MOST_WAITING_PAGES = 40;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  private record Page(
-      String site, FeedReply.Events content, long receivedMillis, Runnable onStored) {}
+  private record Page(String site, FeedReply.Events content, Runnable onStored) {}
 
   private final Archive archive;
-  private final SiteClocks clocks = new SiteClocks();
   private final BlockingQueue<Page> waiting = new ArrayBlockingQueue<>(MOST_WAITING_PAGES, true);
 
   PageWriter(Archive archive) {
@@ -32,7 +30,7 @@ final class PageWriter implements Task {
 
   /** Waits if the archive is behind. A site's pages must come in order. */
   void add(String site, FeedReply.Events page, Runnable onStored) throws InterruptedException {
-    waiting.put(new Page(site, page, System.currentTimeMillis(), onStored));
+    waiting.put(new Page(site, page, onStored));
   }
 
   @Override
@@ -47,18 +45,10 @@ final class PageWriter implements Task {
             if (!tables.coverage().cursorOf(page.site).isFenced()) {
               cover(page, tables.coverage());
               events.addAll(page.content.events());
-              if (!page.content.more()) {
-                clocks.note(page.site, page.content.through(), page.receivedMillis);
-              }
+              page.content.clockErrors().forEach(tables.lots()::allowFor);
             }
           }
           tables.append(events);
-          clocks.forgetIf(site -> tables.coverage().cursorOf(site).isFenced());
-          SiteClocks.Spread spread =
-              pages.isEmpty() ? null : clocks.spreadAt(pages.getFirst().receivedMillis);
-          if (spread != null) {
-            tables.lots().allowFor(spread, events);
-          }
         });
     archive.commit();
     pages.forEach(page -> page.onStored.run());

@@ -61,13 +61,26 @@ CREATE TABLE lots (
   ref TEXT NOT NULL,
   expires_ms INTEGER NOT NULL,
   units INTEGER NOT NULL, -- What was left of it at as_of_ms.
-  as_of_ms INTEGER NOT NULL,
-  bought_ms INTEGER NOT NULL, -- Debits from this time until usable_ms use it up.
-  usable_ms INTEGER NOT NULL,
+  as_of_ms INTEGER, -- NULL until debits have been taken off.
+  bought_ms INTEGER NOT NULL,
   PRIMARY KEY (account, ref)
 ) STRICT, WITHOUT ROWID;
 
 CREATE INDEX lots_by_expiry ON lots (expires_ms);
+
+CREATE TABLE clock_errors (
+  since_ms INTEGER NOT NULL,
+  until_ms INTEGER NOT NULL,
+  most_ms INTEGER NOT NULL, -- Events of that time may be dated out of order by this much.
+  PRIMARY KEY (since_ms, most_ms)
+) STRICT, WITHOUT ROWID;
+
+-- The debits from first_ms until before last_ms use a lot up.
+CREATE VIEW lot_lives AS
+SELECT *,
+  bought_ms - (SELECT coalesce(max(most_ms), 0) FROM clock_errors WHERE bought_ms BETWEEN since_ms AND until_ms) AS first_ms,
+  expires_ms + (SELECT coalesce(max(most_ms), 0) FROM clock_errors WHERE expires_ms BETWEEN since_ms AND until_ms) AS last_ms
+FROM lots;
 
 CREATE TABLE thresholds (
   account TEXT PRIMARY KEY,
@@ -98,4 +111,4 @@ CREATE VIEW balances AS
 SELECT account, sum(remaining) AS remaining, sum(purchased) AS purchased
 FROM (SELECT * FROM totals UNION ALL SELECT * FROM untotalled) GROUP BY account;
 
-PRAGMA user_version = 3;
+PRAGMA user_version = 4;

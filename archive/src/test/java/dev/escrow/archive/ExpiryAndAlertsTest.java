@@ -8,10 +8,12 @@ import static dev.escrow.api.Event.Type.WITHDRAWAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.ClockError;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,6 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -99,36 +100,15 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(200)).containsExactly(5L);
   }
 
-  /** One archiver reads both sites at a moment at which their clocks show these times. */
-  private void copyWhileClocksShow(long eastMillis, long westMillis) throws InterruptedException {
-    var writer = new PageWriter(archive);
-    east.throughMillis = eastMillis;
-    west.throughMillis = westMillis;
-    for (FakeFeed feed : List.of(east, west)) {
-      new FeedCopier(feed.site, feed::read, archive, writer).step();
-    }
-    writer.step();
-  }
-
-  private void spendALotAtSitesWhoseClocksAreAnHourApart() {
+  @Test
+  void debitsThatWrongClocksDateOutsideALotsLifeUseItUpThoughNoArchiverRanThen() {
     west.add(1, PURCHASE, ACME, "lasting", 900);
+    west.add(2, REDEMPTION, ACME, "truly-before-the-purchase", 5);
     buy(3_700_000, "lot", 100, 3_700_500);
     west.add(100_010, REDEMPTION, ACME, "dated-before-the-purchase", 60);
     east.add(3_700_900, REDEMPTION, ACME, "dated-after-the-expiry", 30);
-  }
-
-  @Test
-  void debitsThatWrongClocksDateOutsideALotsLifeStillUseItUp() throws InterruptedException {
-    spendALotAtSitesWhoseClocksAreAnHourApart();
-    copyWhileClocksShow(3_701_000, 101_000);
-
-    assertThat(dueAt(4_000_000)).containsExactly(10L);
-  }
-
-  @Test
-  @ExpectedToFail
-  void theyAlsoDoIfNoArchiverRanWhileTheClocksWereWrong() {
-    spendALotAtSitesWhoseClocksAreAnHourApart();
+    west.clockErrors.add(
+        new ClockError(Instant.EPOCH, Instant.ofEpochMilli(3_800_000), Duration.ofHours(1)));
 
     assertThat(dueAt(4_000_000)).containsExactly(10L);
   }

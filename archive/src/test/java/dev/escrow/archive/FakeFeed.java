@@ -1,5 +1,6 @@
 package dev.escrow.archive;
 
+import dev.escrow.api.ClockError;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeFeed {
   final String site;
   final List<Event> events = new ArrayList<>();
+  final List<ClockError> clockErrors = new ArrayList<>();
   long throughMillis;
   int trimmed;
 
@@ -60,7 +62,8 @@ final class FakeFeed {
         List.copyOf(events.subList((int) after, end)),
         end,
         end < events.size(),
-        Instant.ofEpochMilli(throughMillis));
+        Instant.ofEpochMilli(throughMillis),
+        List.copyOf(clockErrors));
   }
 
   /** Copies it as an archiver does that has just started. */

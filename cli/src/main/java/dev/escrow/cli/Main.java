@@ -40,6 +40,7 @@ public final class Main {
           HoldCommands.Extend.class,
           HoldCommands.Show.class,
           CancelCommand.class,
+          LookupCommand.class,
           RefundCommand.class,
           WithdrawCommand.class,
           FreezeCommands.Freeze.class,

@@ -206,6 +206,11 @@ class BillingIT {
     demo.client("fra").redeem(account, "job-1", 10);
     demo.client("fra").hold(account, "job-2", 20, Duration.ofHours(1));
 
+    assertThat(demo.command(Exit.YES, "lookup " + account + " job-1").out())
+        .contains("counted for 10");
+    demo.command(Exit.NO, "lookup " + account + " job-1 --purchase");
+    demo.command(Exit.YES, "buy looked-up 5 --id order-1");
+    demo.command(Exit.YES, "lookup looked-up order-1 --purchase");
     assertThat(demo.command(Exit.YES, "refund " + account + " job-1 --total 4").out())
         .contains("refunded 4");
     assertThat(demo.command(Exit.YES, "refund " + account + " job-1").out())

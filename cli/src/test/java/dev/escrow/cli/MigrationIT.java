@@ -232,6 +232,7 @@ class MigrationIT {
         buy(site, account, mint(site), BOUGHT);
         redeem(site, account, "job-" + site, 10);
         redeem(site, account, mint(site), 3);
+        redeem(site, account, "/ambiguous-" + site, 2);
       }
     }
   }
@@ -269,7 +270,8 @@ class MigrationIT {
       }
       for (Sent paid : redemptions) {
         if (MintedId.parse(paid.id) == null || !fenced.contains(paid.site)) {
-          String path = "/v1/accounts/" + paid.account + "/redemptions/" + paid.id;
+          String path =
+              "/v1/accounts/" + paid.account + "/redemptions/" + Operator.encoded(paid.id);
           assertThat(yes(() -> http(site).get(path)).path("units").asLong()).isEqualTo(paid.units);
           redeemAgain(site, paid);
         }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NginxIT extends BehindAProxy {
   private static final String MAIN_FILE =
@@ -39,7 +38,8 @@ class NginxIT extends BehindAProxy {
 
   @Test
   void whereNginxTidiesPathsAChargedIdIsFoundByItsHeaderAndItsPathIsInvalid() throws Exception {
-    for (String id : List.of("x/y", "s3://x/y", "x//y==", "x/", "/x/y", ".", "..", "../x")) {
+    for (String id :
+        List.of("x/y", "s3://x/y", "x//y==", "/x/y", ".", "/q2+7wAAQIDBAUGBwgJCgA==")) {
       assertThat(cluster.redeem(tidying, "rich", id).status()).as(id).isEqualTo(200);
       assertThat(lookUpByHeader(tidying, id).status()).as(id).isEqualTo(200);
       assertThat(cluster.get(tidying, LOOKUPS + "/" + Operator.encoded(id)).outcome())
@@ -48,11 +48,11 @@ class NginxIT extends BehindAProxy {
     }
   }
 
-  /** The node gets the very request that a lookup of "alone" makes. See docs/known-issues.md. */
   @Test
-  @ExpectedToFail
-  void whereNginxTidiesPathsAnIdWhoseOnlySlashComesFirstIsNotCalledUncharged() throws Exception {
-    cluster.redeem(tidying, "rich", "/alone");
-    assertThat(cluster.get(tidying, LOOKUPS + "/%2Falone").status()).isNotEqualTo(404);
+  void anIdThatNginxWouldTidyIntoAnotherIsNeverCharged() throws Exception {
+    for (String id : List.of("/alone", "alone/", "a/../alone", "..", "../x")) {
+      assertThat(cluster.redeem(tidying, "rich", id).outcome()).as(id).isEqualTo("400 invalid");
+      assertThat(lookUpByHeader(tidying, id).status()).as(id).isEqualTo(404);
+    }
   }
 }

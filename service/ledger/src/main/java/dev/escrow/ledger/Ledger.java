@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.ledger.billing.FeedClocks;
 import dev.escrow.ledger.billing.Freezes;
 import dev.escrow.ledger.billing.RefundDebts;
 import dev.escrow.ledger.billing.RefundPayer;
@@ -144,6 +145,7 @@ public final class Ledger {
   private final Holds holds;
   private final Refunds refunds;
   private final Freezes freezes;
+  private final FeedClocks feedClocks;
   final UnheardCloses unheardCloses;
   private final RequestRouter requests;
   private final MessageRouter messages;
@@ -296,6 +298,7 @@ public final class Ledger {
         components.add(
             "refunds", new Refunds(site, redemptionIds, reads, refundPayer, refundDebts));
     freezes = components.add("freezes", new Freezes(site));
+    feedClocks = components.add("feed clocks", new FeedClocks(site));
     requests =
         new RequestRouter(
             site,
@@ -339,6 +342,7 @@ public final class Ledger {
             holds,
             refundPayer,
             refundDebts,
+            feedClocks,
             writeOffEvents,
             refunds,
             freezes);
@@ -400,6 +404,7 @@ public final class Ledger {
       site.view = view;
     }
     site.wallClock.tell();
+    feedClocks.beginEntry();
     site.generations.advance(entry.elapsedMillis());
     site.listings.announce();
     subscriptions.advance();
@@ -435,6 +440,7 @@ public final class Ledger {
     } while (receiveFromSelf());
     redemptions.endEntry();
     saleCopies.flush();
+    feedClocks.tell();
     recount.advance();
     writeOffEvents.advance();
     settlement.advance();

@@ -1,5 +1,6 @@
 package dev.escrow.ledger;
 
+import dev.escrow.ledger.billing.FeedClocks;
 import dev.escrow.ledger.billing.Freezes;
 import dev.escrow.ledger.billing.RefundDebts;
 import dev.escrow.ledger.billing.RefundPayer;
@@ -56,6 +57,7 @@ record MessageRouter(
     Holds holds,
     RefundPayer refundPayer,
     RefundDebts refundDebts,
+    FeedClocks feedClocks,
     WriteOffEvents writeOffEvents,
     Refunds refunds,
     Freezes freezes) {
@@ -125,6 +127,7 @@ record MessageRouter(
       case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
       case Message.ChargeRefunded m -> refunds.onReply(from, m);
       case Message.RefundOwed m -> refundDebts.onStatement(from, m);
+      case Message.FeedTime m -> feedClocks.onFeedTime(from, m);
       case Message.LostRefunds m -> {
         books.onLostRefunds(from, m);
         writeOffEvents.onChanged(m.account());

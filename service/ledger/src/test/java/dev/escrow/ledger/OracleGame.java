@@ -463,7 +463,7 @@ final class OracleGame {
     List<Totals> totals = IntStream.range(0, sites.count()).mapToObj(book::totals).toList();
     long charged = totals.stream().mapToLong(each -> each.spent() - each.returned()).sum();
     check(
-        balance.purchased() == held() + charged + book.lost() || book.lost() < 0,
+        balance.purchased() == held() + charged + Math.max(0, book.lost()),
         "books: what is neither held nor charged is not written off");
     if (steward.site.generations.current() <= ChargeRecord.WINDOW
         && members()[0] < steward.topology().founders()) {

@@ -66,7 +66,7 @@ public final class Sites {
   public long wallMillis = EPOCH_MILLIS;
 
   /** How far each site's wall clock is ahead. */
-  final long[] wallErrorMillis = new long[Topology.MAX_SITES];
+  public final long[] wallErrorMillis = new long[Topology.MAX_SITES];
 
   public boolean disksFull;
 

@@ -159,8 +159,8 @@ final class TrueBilling {
   }
 
   /**
-   * Each own ID's refund counts once, whether it was paid or written off. Only a call at a lost
-   * site may have been lost. No ID may have expired.
+   * Each own ID's refund counts once, whether it was paid or written off. Only an incomplete call
+   * at a lost site may have been lost. No ID may have expired.
    *
    * @param refunded the part of the balance's refunds that is own IDs'
    */
@@ -174,7 +174,10 @@ final class TrueBilling {
           "wrong refusal: a refund has expired within its period");
       least +=
           highest(
-              own, call -> call.answer instanceof Answer.Refunded && (lost >> call.site & 1) == 0);
+              own,
+              call ->
+                  call.answer instanceof Answer.Refunded yes
+                      && (yes.complete() || (lost >> call.site & 1) == 0));
       most += highest(own, call -> !(call.answer instanceof No));
     }
     check(refunded >= least, "lost: a refund is neither given back nor written off");

@@ -2,6 +2,7 @@ package dev.escrow.node;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.IdsInPaths;
 import dev.escrow.api.Priority;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Host;
@@ -20,6 +21,7 @@ import dev.escrow.node.request.Translator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Turns callers' submissions into attempts, and the attempts' answers into replies. */
 final class CallIntake {
@@ -76,6 +78,12 @@ final class CallIntake {
           reply.accept(false);
         }
       }
+      case Submission.Replay(Submission.Valid lookup, long units) ->
+          submit(
+              new Offer(lookup, offer.earliestNanos, offer.dated, offer.deadlineNanos, offer.tag),
+              new Replying(origin.caller, this, found -> replay(found, units)),
+              nowNanos,
+              wallMillis);
       case Submission.Valid(Request request, boolean awaitsDecision, boolean retry) -> {
         var attempt =
             new Attempt(
@@ -110,6 +118,16 @@ final class CallIntake {
     return new Reply.Problem(Code.UNAVAILABLE, detail.of(attempt));
   }
 
+  private static Reply replay(Reply found, long units) {
+    return switch (found) {
+      case Reply.Yes yes when yes.units() != units ->
+          new Reply.Problem(Code.ID_REUSED, "this ID was used with other units");
+      case Reply.Problem problem when problem.code() == Code.NOT_FOUND ->
+          new Reply.Problem(Code.INVALID, IdsInPaths.ADVICE);
+      default -> found;
+    };
+  }
+
   private record Offer(
       Submission submission, long earliestNanos, boolean dated, long deadlineNanos, long tag) {}
 
@@ -142,13 +160,18 @@ final class CallIntake {
     }
   }
 
-  private record Replying(Caller caller, CallIntake intake) implements Attempt.Origin {
+  private record Replying(Caller caller, CallIntake intake, UnaryOperator<Reply> wording)
+      implements Attempt.Origin {
+    Replying(Caller caller, CallIntake intake) {
+      this(caller, intake, UnaryOperator.identity());
+    }
+
     @Override
     public void answer(Attempt attempt, Answer answer) {
       if (attempt.needsAnotherSite() && intake.node.ledger().topology().size() > 1) {
         caller.waitedOnWan(attempt.tag);
       }
-      caller.reply(attempt.tag, intake.reply(attempt, answer));
+      caller.reply(attempt.tag, wording.apply(intake.reply(attempt, answer)));
     }
 
     @Override

@@ -210,7 +210,7 @@ public final class ScriptedNode implements Backend, AdminApi {
     done.accept(
         unlessStatus(
             query.after().orElse(0),
-            new FeedReply.Events(List.of(event), 8, false, Instant.EPOCH)));
+            new FeedReply.Events(List.of(event), 8, false, Instant.EPOCH, List.of())));
   }
 
   @Override

@@ -170,6 +170,8 @@ public final class MessageCodec {
       case Message.ChargeRefunded m -> m.encode(out.tag(RARE).tag(51));
       case Message.RefundOwed m -> m.encode(begin(RARE, m).tag(52));
       case Message.LostRefunds m -> m.encode(begin(RARE, m).tag(53));
+      case Message.FeedTime m ->
+          out.tag(RARE).tag(54).count(m.millis()).count(m.latestExpiryMillis());
       case Message.Subscribe _ -> out.tag(RARE).tag(60);
       case Message.ToppedUpEarlier m -> begin(RARE, m).tag(63).count(m.ageMillis());
       case Message.Subscribed m -> out.tag(RARE).tag(61).count(m.knownMillis());
@@ -333,6 +335,7 @@ public final class MessageCodec {
       case 51 -> Message.ChargeRefunded.decode(in);
       case 52 -> Message.RefundOwed.decode(named(account), in);
       case 53 -> Message.LostRefunds.decode(named(account), in);
+      case 54 -> new Message.FeedTime(in.count(), in.count());
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();

@@ -23,12 +23,13 @@ public final class EventFeed implements Component {
   public static final String OPENING_BALANCE = "opening-balance";
 
   /** Two leaders' clocks that are each an hour off differ by this much. */
-  private static final long MOST_SETBACK_MILLIS = 2 * 60 * 60 * 1000;
+  public static final long MOST_SETBACK_MILLIS = 2 * 60 * 60 * 1000;
 
   /** The feed is trimmed in steps of about this share of its size. */
   private static final int STEPS = 128;
 
   public final AccountNames names;
+  public final ClockErrors clockErrors = new ClockErrors();
   private final LedgerStorage.Spool blocks;
   private final EventBlock open = new EventBlock();
 
@@ -39,6 +40,7 @@ public final class EventFeed implements Component {
   private long millis;
   private long appendedBytes;
   private long trimmedBytes;
+  private long latestExpiryMillis;
 
   public EventFeed(LedgerStorage storage, AccountNames names) {
     blocks = Spools.FEED.on(storage);
@@ -63,6 +65,19 @@ public final class EventFeed implements Component {
   /** Adds the event of a caller's request. */
   public void add(EventType type, Label label, long units) {
     add(type, new StoredEvent.Labelled(label), units, 0);
+    long expiresMillis = type == EventType.PURCHASE ? label.unpack().expiresMillis() : 0;
+    if (expiresMillis > 0) {
+      noteExpiry(Math.max(expiresMillis, millis));
+    }
+  }
+
+  /** The latest expiry of any site's purchases that is known here, or 0. */
+  public long latestExpiryMillis() {
+    return latestExpiryMillis;
+  }
+
+  public void noteExpiry(long expiresMillis) {
+    latestExpiryMillis = Math.max(latestExpiryMillis, expiresMillis);
   }
 
   /** Adds an event for which there is no request at hand. See {@link #learnName}. */
@@ -147,6 +162,8 @@ public final class EventFeed implements Component {
         .setAppendedBytes(appendedBytes)
         .setTrimmedBytes(trimmedBytes)
         .addAllMarks(marks)
+        .addAllClockErrors(clockErrors.all())
+        .setLatestExpiryMillis(latestExpiryMillis)
         .build();
   }
 
@@ -161,5 +178,7 @@ public final class EventFeed implements Component {
     appendedBytes = state.getAppendedBytes();
     trimmedBytes = state.getTrimmedBytes();
     marks.addAll(state.getMarksList());
+    clockErrors.load(state.getClockErrorsList());
+    latestExpiryMillis = state.getLatestExpiryMillis();
   }
 }

@@ -923,6 +923,11 @@ public sealed interface Message {
     }
   }
 
+  /**
+   * The date that the sender's feed gives its events now, and the latest expiry that it knows of.
+   */
+  record FeedTime(long millis, long latestExpiryMillis) implements Message {}
+
   /** To the steward: these fenced sites together owe so many units of own IDs' refunds. */
   record LostRefunds(Key account, int fenced, long units) implements About, Leisurely {
     public void encode(Encoder out) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * checksum.
  */
 class ProtocolVersionTest {
-  private static final String PINNED = "rules 11: 6b5dd954";
+  private static final String PINNED = "rules 11: d0f262ed";
 
   private static final int HISTORIES = 100;
   private static final int STEPS = 1_500;

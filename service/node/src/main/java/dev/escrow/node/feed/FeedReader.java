@@ -1,5 +1,6 @@
 package dev.escrow.node.feed;
 
+import dev.escrow.api.ClockError;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
@@ -18,6 +19,7 @@ import dev.escrow.node.config.Millis;
 import dev.escrow.node.request.Translator;
 import dev.escrow.store.Store;
 import dev.escrow.store.spool.SpoolRead;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -147,7 +149,23 @@ public final class FeedReader {
   }
 
   /** The events that one turn has read, with the fields of their {@link FeedReply.Events}. */
-  private record Excerpt(List<StoredEvent> events, long next, boolean more, long throughMillis) {}
+  private record Excerpt(
+      List<StoredEvent> events,
+      long next,
+      boolean more,
+      long throughMillis,
+      List<ClockError> clockErrors) {}
+
+  private List<ClockError> clockErrors() {
+    return feed.get().clockErrors.all().stream()
+        .map(
+            span ->
+                new ClockError(
+                    Instant.ofEpochMilli(span.getSinceMillis()),
+                    Instant.ofEpochMilli(span.getUntilMillis()),
+                    Duration.ofMillis(span.getMostMillis())))
+        .toList();
+  }
 
   /** One query, from its arrival to its answer. */
   private final class EventRead {
@@ -216,6 +234,7 @@ public final class FeedReader {
       long last = feed.get().lastSeq();
       long end = Math.min(last, after + eventsPerTurn());
       long nowMillis = feed.get().millis();
+      List<ClockError> clockErrors = clockErrors();
       byte[] openBlock = feed.get().openBlock();
       long first = EventBlock.numberOf(after + 1);
       long open = EventBlock.numberOf(last + 1);
@@ -233,7 +252,8 @@ public final class FeedReader {
             events.addAll(EventBlock.decode(open, openBlock));
             events.removeIf(event -> event.seq() <= after || event.seq() > end);
             long throughMillis = end < last ? events.getLast().millis() : nowMillis;
-            return name(new Excerpt(events, end, end < last || !isCurrent, throughMillis));
+            return name(
+                new Excerpt(events, end, end < last || !isCurrent, throughMillis, clockErrors));
           });
     }
 
@@ -288,9 +308,18 @@ public final class FeedReader {
       boolean endsEarly = events.size() == query.limit() && events.getLast().seq() < excerpt.next;
       answer.accept(
           endsEarly
-              ? new FeedReply.Events(events, events.getLast().seq(), true, events.getLast().time())
+              ? new FeedReply.Events(
+                  events,
+                  events.getLast().seq(),
+                  true,
+                  events.getLast().time(),
+                  excerpt.clockErrors)
               : new FeedReply.Events(
-                  events, excerpt.next, excerpt.more, Instant.ofEpochMilli(excerpt.throughMillis)));
+                  events,
+                  excerpt.next,
+                  excerpt.more,
+                  Instant.ofEpochMilli(excerpt.throughMillis),
+                  excerpt.clockErrors));
       return ReadQueue::end;
     }
 

@@ -10,6 +10,12 @@ public sealed interface Submission {
     }
   }
 
+  /**
+   * A write under an ID that only an earlier release could store. It replays what the lookup finds,
+   * and is invalid otherwise.
+   */
+  record Replay(Valid lookup, long units) implements Submission {}
+
   record Invalid(String problem) implements Submission {}
 
   /** Its ID was minted for a site that this node has not heard of, though its site may have. */

@@ -3,6 +3,7 @@ package dev.escrow.node.request;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.HoldState;
+import dev.escrow.api.IdsInPaths;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.Ledger;
@@ -84,6 +85,25 @@ public final class Translator {
   }
 
   public Submission prepare(Call call) {
+    Submission plain = prepareAsItIs(call);
+    if (!(plain instanceof Submission.Valid) || !IdsInPaths.isAmbiguous(call.id())) {
+      return plain;
+    }
+    Key account = account(call.account());
+    return switch (call.kind()) {
+      case REDEEM -> replay(call, new Request.Lookup(account, id(account, call, null)));
+      case PURCHASE -> replay(call, new Request.PurchaseLookup(account, id(account, call, null)));
+      case HOLD, WITHDRAW -> new Submission.Invalid(IdsInPaths.ADVICE);
+      default -> plain;
+    };
+  }
+
+  private static Submission replay(Call call, Request lookup) {
+    return new Submission.Replay(
+        new Submission.Valid(lookup, call.awaitsDecision(), call.retry()), call.units());
+  }
+
+  private Submission prepareAsItIs(Call call) {
     String problem = call.problem();
     if (problem != null) {
       return new Submission.Invalid(problem);
@@ -146,7 +166,7 @@ public final class Translator {
 
   /** An operator's order about a purchase under an own ID. */
   public Submission reconcile(String account, String id, boolean block) {
-    Submission prepared = prepare(Call.purchase(account, id, 1));
+    Submission prepared = prepareAsItIs(Call.purchase(account, id, 1));
     if (!(prepared instanceof Submission.Valid(Request.Purchase purchase, _, _))) {
       return prepared;
     }

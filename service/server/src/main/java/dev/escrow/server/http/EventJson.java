@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.api.ClockError;
 import dev.escrow.api.Event;
 import java.io.IOException;
 import java.time.Instant;
@@ -93,5 +94,21 @@ public final class EventJson {
     if (event.type() == Event.Type.DUPLICATE) {
       out.writeNumberField("refunded", event.refunded());
     }
+  }
+
+  /** The member is left out while there are none. */
+  static void writeClockErrors(List<ClockError> errors, JsonGenerator out) throws IOException {
+    if (errors.isEmpty()) {
+      return;
+    }
+    out.writeArrayFieldStart("clock_errors");
+    for (ClockError error : errors) {
+      out.writeStartObject();
+      out.writeStringField("since", text(error.since()));
+      out.writeStringField("until", text(error.until()));
+      out.writeNumberField("most_ms", error.most().toMillis());
+      out.writeEndObject();
+    }
+    out.writeEndArray();
   }
 }

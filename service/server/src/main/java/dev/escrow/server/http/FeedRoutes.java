@@ -65,6 +65,7 @@ final class FeedRoutes {
                 out.writeNumberField("next", page.next());
                 out.writeBooleanField("more", page.more());
                 out.writeStringField("through", EventJson.text(page.through()));
+                EventJson.writeClockErrors(page.clockErrors(), out);
               });
       case FeedReply.Accounts page ->
           Responses.json(

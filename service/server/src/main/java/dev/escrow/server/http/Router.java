@@ -2,6 +2,7 @@ package dev.escrow.server.http;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.IdsInPaths;
 import dev.escrow.api.Reply;
 import dev.escrow.node.AdminApi;
 import dev.escrow.server.ingress.Ingress;
@@ -418,6 +419,10 @@ final class Router {
     if (request.depth() > 3 || target.query() != null || target.path().contains("#")) {
       throw new InvalidRequestException(
           "the ID in this path has a '/', '?' or '#' that is not percent-encoded, so a proxy may have altered it; leave it out of the path, and send it in an Idempotency-Key header");
+    }
+    if (IdsInPaths.hasLostSlashes(target.segment(4))) {
+      throw new InvalidRequestException(
+          "the ID in this path looks like base 64 whose first '/' a proxy has dropped; leave it out of the path, and send it in an Idempotency-Key header");
     }
     return target.segment(4);
   }
