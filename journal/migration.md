@@ -31,6 +31,8 @@ Delivering the last messages offline was rejected, since it needs every site's s
 If a folder were switched as soon as it was converted, one site could serve under the new release while another was restarted under the old. That site's later conversion would then bring back rights that it had spent.
 So the steps are a two-phase commit. `convert` checks that the log is byte for byte what was exported, and seals the label. `finish` needs an approval, which needs every machine's digest.
 The seal is only another format in `owner.json`, which the old release already refuses.
+At first each machine could cancel by itself unless it had a copy of the approval. An independent check cancelled one site after another had finished, which left no release that could run the whole cluster.
+The abort is now the coordinator's decision too. Attempts are numbered, since the same exports give the same manifest, and an earlier cancellation must not fit it.
 
 ## Old IDs
 

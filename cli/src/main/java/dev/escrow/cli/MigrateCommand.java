@@ -25,7 +25,8 @@ import picocli.CommandLine.Parameters;
       "  convert   on each machine: write the new files, and seal the old ones",
       "  compare   once: check that each site's replicas agree, and approve",
       "  finish    on each machine: open its folder to this release",
-      "  cancel    on each machine, before the approval: go back to the old release"
+      "  abort     once, in place of compare: rule out an approval",
+"  cancel    on each machine, after abort: go back to the old release"
     },
     sortOptions = false,
     footer = {
@@ -41,8 +42,7 @@ final class MigrateCommand implements Callable<Integer> {
     MANIFEST,
     CONVERT,
     COMPARE,
-    FINISH,
-    CANCEL
+    FINISH, ABORT, CANCEL
   }
 
   @Parameters(paramLabel = "STEP", arity = "0..1", description = "Leave it out for a demo.")
@@ -109,7 +109,8 @@ final class MigrateCommand implements Callable<Integer> {
       case CONVERT -> migration.convert(node(), folder());
       case COMPARE -> migration.compare();
       case FINISH -> migration.finish(node(), folder());
-      case CANCEL -> migration.cancel(node(), folder());
+      case ABORT -> migration.abort();
+case CANCEL -> migration.cancel(node(), folder());
     };
   }
 

@@ -58,6 +58,7 @@ public final class DemoMigration {
       }
       progress.accept(migration.compare());
     } catch (SetupException refusal) {
+if (Files.exists(work.manifest())) { var _ = migration.abort(); }
       for (String node : migration.nodes()) {
         var _ = migration.cancel(node, dataOf(node));
       }

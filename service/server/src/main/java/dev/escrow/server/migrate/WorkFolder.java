@@ -61,7 +61,9 @@ record WorkFolder(Path path) {
     return path.resolve("approval");
   }
 
-  void create() throws IOException {
+  Path cancellation() { return path.resolve("cancellation"); }
+
+void create() throws IOException {
     Files.createDirectories(path, OwnerOnly.FOLDER);
   }
 
