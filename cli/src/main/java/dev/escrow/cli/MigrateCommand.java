@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
       "  compare   once: check that each site's replicas agree, and approve",
       "  finish    on each machine: open its folder to this release",
       "  abort     once, in place of compare: rule out an approval",
-"  cancel    on each machine, after abort: go back to the old release"
+      "  cancel    on each machine, after abort: go back to the old release"
     },
     sortOptions = false,
     footer = {
@@ -42,7 +42,9 @@ final class MigrateCommand implements Callable<Integer> {
     MANIFEST,
     CONVERT,
     COMPARE,
-    FINISH, ABORT, CANCEL
+    FINISH,
+    ABORT,
+    CANCEL
   }
 
   @Parameters(paramLabel = "STEP", arity = "0..1", description = "Leave it out for a demo.")
@@ -110,7 +112,7 @@ final class MigrateCommand implements Callable<Integer> {
       case COMPARE -> migration.compare();
       case FINISH -> migration.finish(node(), folder());
       case ABORT -> migration.abort();
-case CANCEL -> migration.cancel(node(), folder());
+      case CANCEL -> migration.cancel(node(), folder());
     };
   }
 

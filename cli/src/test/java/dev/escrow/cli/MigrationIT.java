@@ -141,9 +141,9 @@ class MigrationIT {
     assertThat(step("finish", "iad-0").err()).contains("approval is missing");
 
     assertThat(step("cancel", "iad-0").err()).contains("may be approved elsewhere");
-assertThat(migrate("abort").exit()).isZero();
-assertThat(migrate("compare").err()).contains("has been aborted");
-assertThat(step("cancel", "iad-0").exit()).isZero();
+    assertThat(migrate("abort").exit()).isZero();
+    assertThat(migrate("compare").err()).contains("has been aborted");
+    assertThat(step("cancel", "iad-0").exit()).isZero();
     startNodes(OLD);
     kill("iad-0"); // It misses these, and must get them from its site's source.
     for (String account : accounts) {
@@ -152,7 +152,7 @@ assertThat(step("cancel", "iad-0").exit()).isZero();
     awaitBalances(accounts, Map.of());
     stopAll();
     assertThat(migrate("manifest").exit()).isZero();
-assertThat(step("convert", "iad-1").err()).contains("has run since its export");
+    assertThat(step("convert", "iad-1").err()).contains("has run since its export");
     assertThat(step("export", "fra-0").exit()).isZero();
     assertThat(migrate("manifest").err()).contains("not of the same moment");
     assertThat(onceAtRest(() -> startNodes(OLD), this::exportAndMakeManifest).exit()).isZero();
@@ -168,7 +168,7 @@ assertThat(step("convert", "iad-1").err()).contains("has run since its export");
     assertThat(step("convert", "iad-2").exit()).isZero();
     assertThat(migrate("compare").exit()).isZero();
     assertThat(migrate("abort").err()).contains("is approved");
-assertThat(step("cancel", "fra-0").err()).contains("is approved");
+    assertThat(step("cancel", "fra-0").err()).contains("is approved");
     // This is what a finish leaves if it is interrupted between its two renamings.
     Files.move(dataOf("fra-0").resolve("state"), dataOf("fra-0").resolve("migration/old-state"));
     for (String node : nodes()) {

@@ -88,6 +88,9 @@ public final class Sites {
   /** It applies to a ledger from its next {@link #reload}. */
   public HoldLimits holdLimits = HoldLimits.STANDARD;
 
+  /** By site, the version that its entries accept. It may be one that no release knows. */
+  final Map<Integer, Integer> versions = new HashMap<>();
+
   private final Placement placement;
   private final List<List<IndexNode>> indexes = new ArrayList<>();
   private final Map<Integer, List<byte[]>> chains = new HashMap<>();
@@ -596,7 +599,8 @@ public final class Sites {
             reports,
             confirmations,
             Entry.WHOLE_FEED,
-            ProtocolVersion.OLDEST);
-    ledger(site).apply(Entry.decode(new Decoder(entry.encode(new Encoder()).take())));
+            versions.getOrDefault(site, ProtocolVersion.OLDEST));
+    byte[] logged = entry.encode(new Encoder()).take();
+    ledger(site).apply(versions.containsKey(site) ? entry : Entry.decode(new Decoder(logged)));
   }
 }

@@ -34,7 +34,7 @@ import java.util.zip.CRC32C;
  * answers.
  */
 public final class Formats {
-  /** Raise it with any change to how this module's messages are written or what they mean. */
+  /** Raising it keeps unreleased builds apart. A release needs a new {@link ProtocolVersion}. */
   private static final int VERSION = 6;
 
   private static final int TAGS = 32;

@@ -43,25 +43,25 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "ledger.context.Entry, ledger.context.Entry, decode, ProtocolVersion.NEWEST, 4b7dd0d7",
-    "ledger.model.Request, ledger.model.Request, decode, ProtocolVersion.NEWEST, b44528d8",
-    "ledger.model.Answer, ledger.model.Answer, decode, ProtocolVersion.NEWEST, 561e39fc",
-    "ledger.model.Message, ledger.channel.MessageCodec, skim, ProtocolVersion.NEWEST, 3c457f3e",
-    "store.ids.Findings, store.ids.Findings, decode, ProtocolVersion.NEWEST, c9289ad5",
-    "raft.wire.Message, raft.wire.Wire, decode, Wire.VERSION, a88b2409",
-    "raft.model.Content, raft.model.Content, read, Wire.VERSION, 2c4737f8",
-    "node.wire.Packet, node.wire.Packet, decode, Formats.VERSION, ed0be4bd",
-    "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, Formats.VERSION, 85e9913f",
-    "node.wire.Beacon, node.wire.Beacon, decode, Formats.VERSION, a91df40e",
-    "node.request.Forwarded, node.request.Forwarded, decode, Formats.VERSION, 9b654417",
-    "node.request.Forwarded$News, node.request.Forwarded$News, decode, Formats.VERSION, 2b22b6d1",
-    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, Formats.VERSION, 228807ab",
-    "node.wire.Parcel, node.wire.Parcel, decode, Formats.VERSION, baacab9f",
-    "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, Formats.VERSION, d95e8a2a",
+    "ledger.context.Entry, ledger.context.Entry, decode, 4b7dd0d7",
+    "ledger.model.Request, ledger.model.Request, decode, b44528d8",
+    "ledger.model.Answer, ledger.model.Answer, decode, 561e39fc",
+    "ledger.model.Message, ledger.channel.MessageCodec, skim, 3c457f3e",
+    "store.ids.Findings, store.ids.Findings, decode, c9289ad5",
+    "raft.wire.Message, raft.wire.Wire, decode, a88b2409",
+    "raft.model.Content, raft.model.Content, read, 2c4737f8",
+    "node.wire.Packet, node.wire.Packet, decode, ed0be4bd",
+    "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, 85e9913f",
+    "node.wire.Beacon, node.wire.Beacon, decode, a91df40e",
+    "node.request.Forwarded, node.request.Forwarded, decode, 9b654417",
+    "node.request.Forwarded$News, node.request.Forwarded$News, decode, 2b22b6d1",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, 228807ab",
+    "node.wire.Parcel, node.wire.Parcel, decode, baacab9f",
+    "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, d95e8a2a",
   })
   @Tag("long")
   void anEncodingChangesOnlyWithItsVersion(
-      String message, String owner, String method, String version, String pinned)
+      String message, String owner, String method, String pinned)
       throws ReflectiveOperationException {
     Method decoder =
         Stream.of(Class.forName("dev.escrow." + owner).getDeclaredMethods())
@@ -88,7 +88,7 @@ class EncodingsTest {
           .isNotEqualTo(Object.class);
     }
     assertThat(Long.toHexString(checksum.getValue()))
-        .as("Unless only a name has changed, raise %s before you pin the new checksum", version)
+        .as("See docs/releasing.md before you pin the new value")
         .isEqualTo(pinned);
   }
 

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.raft.wal.Seal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +72,19 @@ class FormatsTest {
     assertThat(Formats.kindsByTag(in -> Request.decodeFor(new Key(0, 0), in)))
         .contains("Redeem", "Purchase", "Lookup", "Balance", "LocalBalance");
     assertThat(Formats.kindsByTag(Answer::decode)).startsWith("Yes", "No", "Balance", "Held");
+  }
+
+  /**
+   * Two releases that claim the same versions would otherwise refuse each other, or each other's
+   * files.
+   */
+  @Test
+  void theFingerprintAndTheLogsFormatChangeOnlyWithTheVersion() {
+    assertThat(
+            "version %d: %x, log %d"
+                .formatted(ProtocolVersion.NEWEST, Formats.FINGERPRINT, Seal.VERSION))
+        .as("See docs/releasing.md before you pin the new value")
+        .isEqualTo("version 11: 88b3b30f, log 5");
   }
 
   @Test

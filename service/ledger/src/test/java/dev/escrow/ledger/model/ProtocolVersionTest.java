@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Pins what the ledger's messages mean, which no check of their bytes can see. Ledgers play the
  * same pseudorandom histories in every build, and all that they answer, send and save has a
- * checksum.
+ * checksum. They play the oldest version, whose rules a release must keep beside any newer ones.
  */
 class ProtocolVersionTest {
   private static final String PINNED = "rules 11: d0f262ed";
@@ -31,9 +31,8 @@ class ProtocolVersionTest {
       play(new SplittableRandom(seed));
     }
 
-    assertThat("rules %d: %x".formatted(ProtocolVersion.NEWEST, checksum.getValue()))
-        .as(
-            "Unless only the tests have changed, raise ProtocolVersion.NEWEST before you pin the new value")
+    assertThat("rules %d: %x".formatted(ProtocolVersion.OLDEST, checksum.getValue()))
+        .as("See docs/releasing.md before you pin the new value")
         .isEqualTo(PINNED);
   }
 

@@ -58,7 +58,9 @@ public final class DemoMigration {
       }
       progress.accept(migration.compare());
     } catch (SetupException refusal) {
-if (Files.exists(work.manifest())) { var _ = migration.abort(); }
+      if (Files.exists(work.manifest())) {
+        var _ = migration.abort();
+      }
       for (String node : migration.nodes()) {
         var _ = migration.cancel(node, dataOf(node));
       }

@@ -25,7 +25,9 @@ import java.util.Map;
  *
  * <p>The steps form a two-phase commit. {@link #convert} seals a folder against the old release,
  * {@link #compare} approves only once every folder is sealed, and {@link #finish} opens a folder to
- * the new release only with that approval. Likewise, {@link #cancel} unseals a folder only once {@link #abort} has ruled out an approval. So the two releases never both spend the same rights, and all folders end with the same one.
+ * the new release only with that approval. Likewise, {@link #cancel} unseals a folder only once
+ * {@link #abort} has ruled out an approval. So the two releases never both spend the same rights,
+ * and all folders end with the same one.
  */
 public final class Migration {
   private static final String MANIFESTS_ORIGIN = "the machine that ran the step manifest";
@@ -35,8 +37,8 @@ public final class Migration {
 
   record Approval(String manifest) {}
 
-/** Says that neither this attempt nor an earlier one will ever be approved. */
-record Cancellation(int attempt) {}
+  /** Says that neither this attempt nor an earlier one will ever be approved. */
+  record Cancellation(int attempt) {}
 
   private final Path config;
   private final ClusterFile file;
@@ -120,7 +122,8 @@ record Cancellation(int attempt) {}
     var manifest =
         MigrationManifest.newBuilder()
             .setCluster(file.identityUpTo(0))
-            .setFormat(DataFolder.FORMAT).setAttempt(abortedAttempts() + 1)
+            .setFormat(DataFolder.FORMAT)
+            .setAttempt(abortedAttempts() + 1)
             .addAllSources(sources.forManifest())
             .setSharedDigest(WorkFolder.digestOf(work.shared()));
     for (NodeReport report : reports) {
@@ -197,7 +200,8 @@ record Cancellation(int attempt) {}
                   Sources.headOf(source.getLogHead()),
                   Sources.headOf(machine.getLogHead()));
       folder.seal();
-      var receipt = new Receipt(node, WorkFolder.digestOf(work.manifest()), manifest.getAttempt(), ledger);
+      var receipt =
+          new Receipt(node, WorkFolder.digestOf(work.manifest()), manifest.getAttempt(), ledger);
       JsonFiles.write(receiptIn(folder), receipt);
       JsonFiles.write(work.digest(node), receipt);
       return "Converted and sealed %s, whose digest is %s."
@@ -254,21 +258,26 @@ record Cancellation(int attempt) {}
   }
 
   /** Decides against the migration. It must run in the work folder that {@link #compare} would. */
-public String abort() throws IOException {
-  if (Files.exists(work.approval())) {
-    throw new SetupException("the migration is approved, so nodes may be serving; finish every node instead");
+  public String abort() throws IOException {
+    if (Files.exists(work.approval())) {
+      throw new SetupException(
+          "the migration is approved, so nodes may be serving; finish every node instead");
+    }
+    Path path = WorkFolder.require(work.manifest(), MANIFESTS_ORIGIN);
+    int attempt = WorkFolder.read(path, MigrationManifest.parser()).getAttempt();
+    JsonFiles.write(work.cancellation(), new Cancellation(Math.max(attempt, abortedAttempts())));
+    return "The migration is aborted. Copy "
+        + work.cancellation()
+        + " to every machine, and run the step cancel on each.";
   }
-  Path path = WorkFolder.require(work.manifest(), MANIFESTS_ORIGIN);
-  int attempt = WorkFolder.read(path, MigrationManifest.parser()).getAttempt();
-  JsonFiles.write(work.cancellation(), new Cancellation(Math.max(attempt, abortedAttempts())));
-  return "The migration is aborted. Copy " + work.cancellation() + " to every machine, and run the step cancel on each.";
-}
 
-private int abortedAttempts() {
-  return Files.exists(work.cancellation()) ? JsonFiles.read(work.cancellation(), Cancellation.class).attempt() : 0;
-}
+  private int abortedAttempts() {
+    return Files.exists(work.cancellation())
+        ? JsonFiles.read(work.cancellation(), Cancellation.class).attempt()
+        : 0;
+  }
 
-/** Gives a node's folder back to the old release. */
+  /** Gives a node's folder back to the old release. */
   public String cancel(String node, Path data) throws IOException {
     try (MigratingFolder folder = lockUnswitched(node, data)) {
       if (isApproved(folder)) {
@@ -277,10 +286,13 @@ private int abortedAttempts() {
                 + node
                 + " instead");
       }
-      if (Files.exists(receiptIn(folder)) && JsonFiles.read(receiptIn(folder), Receipt.class).attempt() > abortedAttempts()) {
-throw new SetupException("the migration may be approved elsewhere; run the step abort on the machine where you would run compare, and copy its file cancellation to " + work.path());
-}
-discardConversion(node, folder);
+      if (Files.exists(receiptIn(folder))
+          && JsonFiles.read(receiptIn(folder), Receipt.class).attempt() > abortedAttempts()) {
+        throw new SetupException(
+            "the migration may be approved elsewhere; run the step abort on the machine where you would run compare, and copy its file cancellation to "
+                + work.path());
+      }
+      discardConversion(node, folder);
       folder.unseal();
     }
     return node + " belongs to the old release again.";
@@ -312,9 +324,10 @@ discardConversion(node, folder);
         || !manifest.getFormat().equals(DataFolder.FORMAT)) {
       throw new SetupException(path + " was made for another cluster, or by another release");
     }
-if (manifest.getAttempt() <= abortedAttempts()) {
-throw new SetupException("this migration has been aborted; to try again, make a new manifest in a work folder that has the file cancellation");
-}
+    if (manifest.getAttempt() <= abortedAttempts()) {
+      throw new SetupException(
+          "this migration has been aborted; to try again, make a new manifest in a work folder that has the file cancellation");
+    }
     return manifest;
   }
 

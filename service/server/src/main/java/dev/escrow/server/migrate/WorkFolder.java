@@ -61,9 +61,11 @@ record WorkFolder(Path path) {
     return path.resolve("approval");
   }
 
-  Path cancellation() { return path.resolve("cancellation"); }
+  Path cancellation() {
+    return path.resolve("cancellation");
+  }
 
-void create() throws IOException {
+  void create() throws IOException {
     Files.createDirectories(path, OwnerOnly.FOLDER);
   }
 

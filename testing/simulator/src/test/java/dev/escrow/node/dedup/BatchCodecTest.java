@@ -103,9 +103,9 @@ class BatchCodecTest {
     var checksum = new CRC32C();
     checksum.update(sender.encode(batch(0, 2000, 500), 0));
 
-    assertThat(checksum.getValue())
-        .as("Raise Formats.VERSION before you pin the new checksum")
-        .isEqualTo(1072677652L);
+    assertThat(Long.toHexString(checksum.getValue()))
+        .as("See docs/releasing.md before you pin the new value")
+        .isEqualTo("3fefc314");
   }
 
   @Test
