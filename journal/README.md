@@ -239,6 +239,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Keeping a busy site's nodes at work](busy-site.md) | Stands |
 | [Cold starts](cold-starts.md) | Stands |
 | [The first redemptions](first-redemptions.md) | Stands |
+| [Warming up every role in spare time](warming-up.md) | Stands |
 | [What an entry and a call still cost](cost-of-an-entry.md) | Stands |
 | [Where the peak's tail comes from](the-tail-at-the-peak.md) | Stands |
 | [Overload: the sender holds the excess](overload.md) | Stands |

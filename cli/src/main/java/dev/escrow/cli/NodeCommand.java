@@ -175,7 +175,9 @@ final class NodeCommand implements Callable<Void> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server)));
     HeapPrefault.start();
     LoggerFactory.getLogger(Server.class).info("Started {} on escrow {}", name, Release.VERSION);
-    if (!cached) {
+    if (cached) {
+      BackgroundWarmUp.start(server, file.cluster().members().get(file.find(name).site()).size());
+    } else {
       LoggerFactory.getLogger(Server.class)
           .info("This node has no start-up cache, so it starts slowly; run: escrow train");
     }

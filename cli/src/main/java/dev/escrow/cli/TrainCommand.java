@@ -3,6 +3,7 @@ package dev.escrow.cli;
 import dev.escrow.local.Folders;
 import dev.escrow.local.Rehearsal;
 import dev.escrow.local.Training;
+import dev.escrow.local.WarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,8 @@ final class TrainCommand implements Callable<Void> {
     } finally {
       Folders.delete(folder);
     }
+    // Nodes run this too, and code that was compiled without its profile would be thrown away.
+    WarmUp.run(Integer.MAX_VALUE, () -> {}, _ -> {});
     return null;
   }
 }

@@ -3,7 +3,9 @@ package dev.escrow.local;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.client.core.AttemptListener;
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.Node;
@@ -53,6 +55,7 @@ public final class Training {
   private static final int OPEN_CALLS = 600;
   private static final int TRICKLING_CALLS = 30;
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
   private final Path folder;
   private final ClusterFile file;
@@ -153,6 +156,7 @@ public final class Training {
       case 1 -> send(anyClient(), call);
       case 2 -> send(anyClient(), Call.lookup(call.account(), id));
       case 3 -> send(client, Call.purchase(call.account(), id, 20));
+      case 4 -> sendToAnyNode(call);
       default -> {}
     }
   }
@@ -166,6 +170,27 @@ public final class Training {
   private void send(EscrowClient client, Call call) {
     room.acquireUninterruptibly();
     var _ = client.callAsync(call).thenRun(room::release);
+  }
+
+  /** The library itself calls only a small site's leader, so no follower would forward a call. */
+  private void sendToAnyNode(Call call) {
+    room.acquireUninterruptibly();
+    var ending =
+        new AttemptListener() {
+          @Override
+          public void answered(int node, Reply reply) {
+            room.release();
+          }
+
+          @Override
+          public void unanswered(int node, Silence why) {
+            room.release();
+          }
+        };
+    int node = random.nextInt(file.sites().getFirst().nodes().size());
+    if (!clients.getFirst().attempt(call, node, ATTEMPT_TIMEOUT.toNanos(), ending)) {
+      room.release();
+    }
   }
 
   private EscrowClient clientNear(int account) {

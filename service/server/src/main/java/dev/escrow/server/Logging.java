@@ -31,6 +31,7 @@ public final class Logging extends ContextAwareBase implements Configurator {
   private static final int FLUSH_MILLIS = 1_000;
 
   private static final Thread FLUSH_AT_EXIT = new Thread(Logging::close);
+  private static final ScopedValue<Boolean> SILENCED = ScopedValue.newInstance();
 
   @Override
   public ExecutionStatus configure(LoggerContext logs) {
@@ -72,15 +73,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 
-  /** Runs the task, and discards whatever is logged meanwhile. */
+  /** Runs the task, and discards whatever it logs on this thread. */
   public static void silently(Runnable task) {
-    Level before = root(context()).getLevel();
-    root(context()).setLevel(Level.OFF);
-    try {
-      task.run();
-    } finally {
-      root(context()).setLevel(before);
-    }
+    ScopedValue.where(SILENCED, true).run(task);
   }
 
   /** For a process that still logs while it shuts down, and then calls {@link #close} itself. */
@@ -113,6 +108,9 @@ public final class Logging extends ContextAwareBase implements Configurator {
 
     @Override
     protected void append(ILoggingEvent line) {
+      if (SILENCED.isBound()) {
+        return;
+      }
       if (getRemainingCapacity() < 2) {
         dropped.incrementAndGet();
         return;

@@ -134,6 +134,13 @@ public final class Server {
     return doorThreads;
   }
 
+  /** The share of the machine's time that has lately been idle, or 0 unless the node is ready. */
+  public double spareShare() {
+    return watch.view().ready()
+        ? loop.call(loop::idleProcessors) / Runtime.getRuntime().availableProcessors()
+        : 0;
+  }
+
   /** Takes up a file that has passed {@link ClusterFile#checkSuccessor}. */
   public void reconfigure(ClusterFile file) {
     loop.execute(

@@ -1,0 +1,49 @@
+package dev.escrow.cli;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.escrow.local.WarmUp;
+import dev.escrow.server.Logging;
+import dev.escrow.server.Server;
+import dev.escrow.server.machine.SpareTime;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the {@link WarmUp} once in a node's life, in time that the machine has to spare. */
+final class BackgroundWarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+  /** A few times what the warm-up keeps on the heap. */
+  private static final long LEAST_FREE_HEAP_BYTES = 512 << 20;
+
+  private static final String OPTIMISING_TIER = "4";
+
+  private BackgroundWarmUp() {}
+
+  static void start(Server server, int siteNodes) {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (jvm.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMISING_TIER)
+        && Runtime.getRuntime().maxMemory() > LEAST_FREE_HEAP_BYTES) {
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(server, siteNodes));
+    }
+  }
+
+  private static void run(Server server, int siteNodes) {
+    long startNanos = System.nanoTime();
+    var spareTime = new SpareTime(() -> hasHeapToSpare() ? server.spareShare() : 0);
+    try {
+      // Its imaginary elections would mislead a reader of the log.
+      Logging.silently(() -> WarmUp.run(siteNodes, spareTime::await, _ -> {}));
+      long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+      LOG.info("Warmed up for every role, {} s after the start", seconds);
+    } catch (RuntimeException failure) {
+      LOG.info("The warm-up ended early", failure);
+    }
+  }
+
+  private static boolean hasHeapToSpare() {
+    Runtime heap = Runtime.getRuntime();
+    return heap.maxMemory() - heap.totalMemory() + heap.freeMemory() >= LEAST_FREE_HEAP_BYTES;
+  }
+}
