@@ -879,6 +879,55 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/sites/{site}/move-to/{to}:
+    put:
+      operationId: move
+      summary: Give the accounts that a site stewards to another.
+      description: >-
+        Takes the role `admin`, for all accounts. Send it to the site that it names.
+        It is `unavailable` unless every site is in reach and the last change has been settled.
+      parameters:
+        - $ref: "#/components/parameters/Site"
+        - {name: to, in: path, required: true, schema: {type: string}, description: The new steward.}
+      responses:
+        "200": {$ref: "#/components/responses/Ordered"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/sites/{site}/retire:
+    put:
+      operationId: retire
+      summary: Have a site take no new work, and hand back all that it has.
+      description: >-
+        Takes the role `admin`, for all accounts. Send it to the site that it names.
+        It cannot be undone. `retirement` in its status shows how far it has come.
+      parameters:
+        - $ref: "#/components/parameters/Site"
+      responses:
+        "200": {$ref: "#/components/responses/Ordered"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/sites/{site}/leave:
+    put:
+      operationId: leave
+      summary: Take a site out of the cluster, once its retirement is `closed`.
+      description: >-
+        Takes the role `admin`, for all accounts. Send it to the site that it names.
+        The other sites then list it as fenced, and its feed can no longer be read.
+      parameters:
+        - $ref: "#/components/parameters/Site"
+      responses:
+        "200": {$ref: "#/components/responses/Ordered"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -1138,7 +1187,7 @@ components:
     Status:
       type: object
       required: [site, name, number, ready, version, protocol, leads, leader, term, applied_index, members,
-                 lag, reach, relayed, fenced, counting, alarms, counters]
+                 lag, reach, relayed, fenced, counting, stewards, retiring, retirement, alarms, counters]
       additionalProperties: false
       properties:
         site: {type: string}
@@ -1177,7 +1226,13 @@ components:
           additionalProperties: {type: string, enum: [up, silent, cut]}
         relayed: {type: array, items: {type: string}, description: The sites that are heard only through a third. Only the leader knows.}
         fenced: {type: array, items: {type: string}, description: These are not in `reach`.}
-        counting: {type: boolean, description: A fence or a new site is still being settled.}
+        counting: {type: boolean, description: "A fence, a move or a new site is still being settled."}
+        stewards: {type: array, items: {type: string}, description: The steward of each share of the accounts.}
+        retiring: {type: array, items: {type: string}, description: The members that are retiring.}
+        retirement:
+          type: string
+          enum: [not_retiring, moving_slots, returning_rights, awaiting_holds, awaiting_expiry, closed, left]
+          description: How far this node's site has come with retiring.
         alarms: {type: array, items: {type: string}}
         counters: {type: object, additionalProperties: {type: integer}}
     Problem:
@@ -1275,6 +1330,16 @@ components:
     Frozen:
       description: "`frozen`: the account takes no new redemptions or holds."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Ordered:
+      description: The order is durable at this site.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [replayed]
+            additionalProperties: false
+            properties:
+              replayed: {type: boolean, description: There was nothing left to do.}
     FrozenOrCancelled:
       description: "`frozen`: the account takes no new redemptions. `cancelled`: the ID has been cancelled."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

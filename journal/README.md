@@ -123,6 +123,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Entry | Status |
 |---|---|
 | [One procedure for fences and joins](reconfiguration.md) | Stands |
+| [A move keeps the old steward as a member, and a retiring site outlives its IDs](moving-and-retiring.md) | Stands |
 | [Write-offs from totals](write-offs-from-totals.md) | Stands |
 | [Recounting a lost site's spending](recounting-a-lost-site.md) | Stands |
 | [Suspending a lost steward's purchases](suspending-purchases.md) | Stands |

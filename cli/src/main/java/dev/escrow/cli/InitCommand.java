@@ -167,6 +167,9 @@ final class InitCommand implements Callable<Void> {
         Files.exists(dir.resolve(Signer.FILE))
             ? "  %-43s for no node: it signs the tokens%n".formatted(Signer.FILE)
             : "");
+    if (!hostsBySite.isEmpty() && file.sites().size() > 1) {
+      System.out.print("\n" + StewardsReport.of(file));
+    }
     return null;
   }
 

@@ -55,6 +55,8 @@ public final class Main {
           ImportCommand.class,
           StatusCommand.class,
           AuditCommand.class,
+          MoveCommand.class,
+          RetireCommand.class,
           FenceCommand.class,
           CreditCommand.class,
           ReopenCommand.class,

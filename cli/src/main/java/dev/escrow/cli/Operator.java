@@ -209,6 +209,30 @@ final class Operator {
     return nodesBySite.containsKey(site) && !callEach(site, "GET", "/v1/status").isEmpty();
   }
 
+  /** Waits until the status of every member that the witness knows passes the test. */
+  boolean awaitMembers(String witness, Duration patience, Predicate<JsonNode> test)
+      throws InterruptedException {
+    long limitNanos = System.nanoTime() + patience.toNanos();
+    for (String member : members(call(witness, "GET", "/v1/status", ""))) {
+      if (!test.test(awaitStatus(member, Duration.ofNanos(limitNanos - System.nanoTime()), test))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The site's first status that passes the test, or its last if time runs out. */
+  JsonNode awaitStatus(String site, Duration patience, Predicate<JsonNode> test)
+      throws InterruptedException {
+    long limitNanos = System.nanoTime() + patience.toNanos();
+    JsonNode status = call(site, "GET", "/v1/status", "");
+    while (!test.test(status) && System.nanoTime() - limitNanos < 0) {
+      Thread.sleep(REPEAT_GAP);
+      status = call(site, "GET", "/v1/status", "");
+    }
+    return status;
+  }
+
   /** What was written off with the sites that this status calls fenced. */
   Survey losses(JsonNode status) throws InterruptedException {
     return survey(

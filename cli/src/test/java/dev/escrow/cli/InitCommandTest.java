@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.server.config.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -22,6 +23,24 @@ class InitCommandTest {
     init(secrets);
 
     assertThat(Files.readString(secrets.resolve("tokens/redeem"))).matches("[\\w.-]+");
+  }
+
+  @Test
+  void theReportOfStewardsChoosesTheCentralSitesAndShowsEverySitesDistances() throws Exception {
+    assertThat(
+            run(
+                "--site=iad=10.0.0.1",
+                "--site=gru=10.1.0.1",
+                "--site=sin=10.2.0.1",
+                "--wan=../workloads/wan-12.json"))
+        .isZero();
+
+    String report = StewardsReport.of(ClusterFile.read(secrets.resolve("cluster.json")));
+
+    assertThat(report)
+        .startsWith("The stewards are iad.")
+        .containsPattern("iad .* ms   chosen")
+        .containsPattern("gru .* ms\\R");
   }
 
   @Test

@@ -39,9 +39,11 @@ import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Losses;
 import dev.escrow.ledger.membership.Membership;
+import dev.escrow.ledger.membership.Moves;
 import dev.escrow.ledger.membership.Quorum;
 import dev.escrow.ledger.membership.Recount;
 import dev.escrow.ledger.membership.Restating;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.membership.Settlement;
 import dev.escrow.ledger.membership.TotalsSweep;
 import dev.escrow.ledger.membership.WriteOffEvents;
@@ -140,6 +142,8 @@ public final class Ledger {
   private final Quorum quorum;
   private final Membership membership;
   private final Restating restating;
+  private final Retirement retirement;
+  private final HoldStore holdStore;
   private final Headroom headroom;
   private final IndexPort indexPort;
   private final Holds holds;
@@ -188,12 +192,12 @@ public final class Ledger {
     components.add("reconfiguration", site.reconfiguration);
     components.add("listings", site.listings);
     quorum = components.add("quorum", new Quorum(site));
-    membership = new Membership(site, components, quorum, this::changeView);
+    membership = new Membership(site, components, quorum, this::flushSales, this::changeView);
     restating = components.add("restating", new Restating(site, components::restatements));
     components.add("wall clock", site.wallClock);
     components.add("generations", site.generations);
     components.add("charge streams", site.chargeStreams);
-    HoldStore holdStore = components.add("holds", new HoldStore(site, storage));
+    holdStore = components.add("holds", new HoldStore(site, storage));
     redemptionIds = components.add("redemption IDs", new RequestIds(site, storage, holdStore));
     purchaseIds = components.add("purchase IDs", new PurchaseIds(site, storage));
     deferrals = components.add("deferrals", new Deferrals(site, storage));
@@ -299,6 +303,9 @@ public final class Ledger {
             "refunds", new Refunds(site, redemptionIds, reads, refundPayer, refundDebts));
     freezes = components.add("freezes", new Freezes(site));
     feedClocks = components.add("feed clocks", new FeedClocks(site));
+    var moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);
+    retirement =
+        components.add("retirement", new Retirement(site, moves, holdings, this::mayYetCharge));
     requests =
         new RequestRouter(
             site,
@@ -315,7 +322,9 @@ public final class Ledger {
             reads,
             quorum,
             membership,
-            handover);
+            handover,
+            moves,
+            retirement);
     messages =
         new MessageRouter(
             site,
@@ -348,6 +357,14 @@ public final class Ledger {
             freezes);
     indexPort =
         new IndexPort(site, redemptionIds, claims, steward, reads, voids, recount, settlement);
+  }
+
+  private void flushSales() {
+    saleCopies.flush();
+  }
+
+  private boolean mayYetCharge() {
+    return holdStore.openHolds() > 0 || !redemptions.parked.isEmpty();
   }
 
   private Holdings holdings() {
@@ -388,6 +405,7 @@ public final class Ledger {
       return;
     }
     site.upgrade.beginEntry(entry.version());
+    boolean mightCharge = mayYetCharge();
     site.nowMillis += entry.elapsedMillis();
     if (entries > 1 && (wasAway || entry.timing() != null)) {
       site.wallClock.mayHaveLostTime(entry.wallMillis() - entry.elapsedMillis());
@@ -433,6 +451,7 @@ public final class Ledger {
         requests::expect,
         request -> requests.decide(nextTicket++, request, entry));
     holdings.reportFreed(asks::isWanted);
+    retirement.advance();
     restate();
     do {
       flushWithinSite();
@@ -450,6 +469,7 @@ public final class Ledger {
     site.streams.sealAll();
     saleBroadcast.endEntry(deferrals.isEmpty());
     refundBroadcast.endEntry(/* allAreQueued= */ true);
+    retirement.endEntry(mightCharge);
     site.congestion.endEntry();
     site.backpressure.endEntry();
   }
@@ -462,6 +482,7 @@ public final class Ledger {
       purchases.flush();
       redemptions.flush();
       receiveFromSelf();
+      retirement.flush();
       steward.flush();
       barriers.flush();
       site.takeGivenBack().forEach(subscriptions::announce);
@@ -551,7 +572,7 @@ public final class Ledger {
   }
 
   private LaneHeader headerFor(int receiver) {
-    return membership.headerFor(receiver);
+    return membership.headerFor(receiver, retirement.hasLeft());
   }
 
   private boolean receiveFromSelf() {
@@ -571,16 +592,16 @@ public final class Ledger {
 
   /** Whether a leader should take this frame in now. If not, its sender will send it again. */
   public boolean isReadyFor(Frame frame) {
-    return membership.isReadyFor(frame);
+    return !retirement.hasLeft() && membership.isReadyFor(frame);
   }
 
   /** The frame without its records, if the ledger is not ready for those but needs its header. */
   public @Nullable Frame headerNews(Frame frame) {
-    return membership.headerNews(frame);
+    return retirement.hasLeft() ? null : membership.headerNews(frame);
   }
 
   private void receive(Frame frame) {
-    if (membership.admit(frame)) {
+    if (!retirement.hasLeft() && membership.admit(frame)) {
       site.streams.receive(
           frame, messages::expect, message -> messages.receive(frame.from(), message));
     }
@@ -706,7 +727,10 @@ public final class Ledger {
 
   /** Whether a change of the roster is still being settled, so that losses are not final. */
   public boolean isCounting() {
-    return !site.reconfiguration.isComplete() || !losses.areFinal() || !handover.hasSentTotals();
+    return !site.reconfiguration.isComplete()
+        || !losses.areFinal()
+        || !handover.hasSentTotals()
+        || handover.isFollowingMoves();
   }
 
   /** Whether this site is the steward of any accounts, and so stores the IDs that it is told of. */
@@ -751,6 +775,10 @@ public final class Ledger {
   /** What a fence of that site would write off, as far as this one can tell. */
   public Loss.Page lastHeldAt(int holder, long from) {
     return losses.lastHeldAt(holder, from);
+  }
+
+  public Retirement.Stage retirement() {
+    return retirement.stage();
   }
 
   public View view() {

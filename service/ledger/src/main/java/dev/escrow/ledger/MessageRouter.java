@@ -87,13 +87,17 @@ record MessageRouter(
       case Message.Return m -> {
         books.onReturn(from, m);
         steward.onReturn(from, m);
+        holdings.takeFormerPool(m.account());
       }
-      case Message.Offer m -> unneededOffers.onOffer(from, m, books.onOffer(from, m));
+      case Message.Offer m -> {
+        unneededOffers.onOffer(from, m, books.onOffer(from, m));
+        holdings.takeFormerPool(m.account());
+      }
       case Message.Bought m -> sales.onBought(from, m);
       case Message.Pong _ -> steward.onPong(from);
       case Message.Barrier m -> pass(from, m);
       case Message.Passed m -> steward.onPassed(from, m);
-      case Message.Lend m -> holdings.onLend(m);
+      case Message.Lend m -> holdings.onLend(from, m);
       case Message.Recall m -> holdings.onRecall(from, m);
       case Message.Race m -> race(m.account());
       case Message.Help m -> help(from, m);
@@ -108,7 +112,7 @@ record MessageRouter(
       case Message.Revoke m -> heldLeases.onRevoke(from, m);
       case Message.Renew m -> givenLeases.onRenew(from, m);
       case Message.Renewed m -> heldLeases.onRenewed(from, m);
-      case Message.Release m -> holdings.onRelease(m);
+      case Message.Release m -> holdings.onRelease(from, m);
       case Message.Borrow m -> lend(from, m);
       case Message.Gift m -> redemptions.onGift(from, m);
       case Message.Grant m -> redemptions.verdicts.onGrant(from, m);
@@ -158,7 +162,10 @@ record MessageRouter(
       case Message.Listed m -> site.listings.record(from, m.sites());
       case Message.Expected m -> site.listings.onExpected(m.sites());
       case Message.Adopted m -> quorum.onAdopted(from, m);
-      case Message.Restated m -> membership.onRestated(from, m);
+      case Message.Restated m -> {
+        steward.onRestated(from, m.slots());
+        membership.onRestated(from, m);
+      }
     }
   }
 

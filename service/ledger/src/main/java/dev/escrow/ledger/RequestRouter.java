@@ -11,7 +11,9 @@ import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.Redemptions;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Membership;
+import dev.escrow.ledger.membership.Moves;
 import dev.escrow.ledger.membership.Quorum;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
@@ -39,7 +41,9 @@ record RequestRouter(
     Reads reads,
     Quorum quorum,
     Membership membership,
-    Handover handover) {
+    Handover handover,
+    Moves moves,
+    Retirement retirement) {
   /** A hint that the request will soon be decided. */
   void expect(Request request) {
     int prefix = Index.prefixOf(request.account());
@@ -58,8 +62,7 @@ record RequestRouter(
       site.answer(ticket, Answer.No.MINTED_FOR_FENCED);
       return;
     }
-    if (!site.reconfiguration.isActive()
-        && !(request instanceof Request.Fence || request instanceof Request.LocalBalance)) {
+    if (!takesNow(request)) {
       site.answer(ticket, Answer.No.UNDECIDED);
       return;
     }
@@ -75,6 +78,8 @@ record RequestRouter(
           site.answer(ticket, redemptions.cancel(cancel, disksFull));
       case Request.HoldCall call -> holds.decide(ticket, call);
       case Request.Refund refund when !refund.id().minted() -> refunds.refundOwn(ticket, refund);
+      case Request.Refund _ when ours && retirement.hasOutlivedItsIds() ->
+          site.answer(ticket, Answer.No.NOT_REFUNDABLE);
       case Request.Refund refund when ours ->
           refunds.refundMinted(
               ticket, refund, lookUpHere(new Request.Lookup(refund.account(), refund.id())));
@@ -90,7 +95,13 @@ record RequestRouter(
           site.answer(
               ticket, quorum.fence(fence, membership.linksOf(entry.view()), membership::adopt));
       case Request.Reconcile order when ours ->
-          site.answer(ticket, suspensions.reconcile(order, handover.isReceived()));
+          site.answer(
+              ticket,
+              suspensions.reconcile(
+                  order, handover.isReceived(site.topology.slotOf(order.account()))));
+      case Request.Move order -> site.answer(ticket, moves.moveAllTo(order.to()));
+      case Request.Retire _ -> site.answer(ticket, retirement.begin());
+      case Request.Leave _ -> site.answer(ticket, retirement.leave());
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
       case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
       case Request.Purchase _,
@@ -108,6 +119,15 @@ record RequestRouter(
       case Request.Balance balance -> site.answer(ticket, reads.partialBalance(balance.account()));
       case Request.LocalBalance local -> site.answer(ticket, localBalance(local.account()));
     }
+  }
+
+  private boolean takesNow(Request request) {
+    if (retirement.hasLeft()) {
+      return request instanceof Request.Leave || request instanceof Request.LocalBalance;
+    }
+    return site.reconfiguration.isActive()
+        || request instanceof Request.Fence
+        || request instanceof Request.LocalBalance;
   }
 
   private void redeem(long ticket, Request.Redeem request, boolean disksFull) {

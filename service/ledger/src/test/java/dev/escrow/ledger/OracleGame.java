@@ -5,6 +5,7 @@ import static dev.escrow.ledger.TrueBooks.SITES;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.ledger.TrueBooks.Fact;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
@@ -45,7 +46,9 @@ final class OracleGame {
     HOLDS,
     BILLING,
     /** Those of {@link #BILLING} too. */
-    CANCELS
+    CANCELS,
+    /** Moves and retirements, and in some games those of {@link #BILLING}. */
+    MOVES
   }
 
   private final SplittableRandom random;
@@ -67,15 +70,20 @@ final class OracleGame {
   private final boolean withHolds;
   private final boolean withBilling;
   private final boolean withCancels;
+  private final boolean withMoves;
 
   /** The fenced sites that have stopped, a bit each. */
   private int destroyed;
+
+  /** The sites that have left after retiring, a bit each. They count as fenced. */
+  private int retired;
 
   private int mintedIds;
 
   OracleGame(long seed, Map<String, Integer> counts, Calls calls, boolean sliced) {
     withCancels = calls == Calls.CANCELS;
-    withBilling = calls == Calls.BILLING || withCancels;
+    withBilling = calls == Calls.BILLING || withCancels || (calls == Calls.MOVES && seed % 3 != 0);
+    withMoves = calls == Calls.MOVES;
     withHolds = calls == Calls.HOLDS || (withBilling && seed % 2 == 0);
     random = new SplittableRandom(seed);
     placement = new Whimsy(random);
@@ -125,6 +133,9 @@ final class OracleGame {
       }
       if (withCancels && pick(6) == 0) {
         billingCallers.cancel(site);
+      }
+      if (withMoves && pick(8) == 0) {
+        rearrange(site);
       }
       int dice = pick(112);
       if (dice < time) {
@@ -228,12 +239,67 @@ final class OracleGame {
     }
   }
 
+  private void rearrange(int site) {
+    int dice = pick(16);
+    if (dice < 12) {
+      order(stewardAt(site), new Request.Move(pick(sites.count())), "moves");
+    } else if (dice == 12) {
+      order(mostlySteward(site), new Request.Retire(), "retirements");
+    } else if (dice == 13) {
+      heal(destroyed);
+      drainAllSlots();
+    } else if (runs(site) && sites.ledger(site).topology().isRetiring(site)) {
+      leave(site);
+    }
+  }
+
+  private boolean order(int site, Request order, String event) {
+    boolean isTaken =
+        runs(site) && sites.send(site, order).answer instanceof Yes yes && !yes.replayed();
+    if (isTaken) {
+      oracle.count(oracle.fenced == 0 ? event : event + " after a fence");
+    }
+    return isTaken;
+  }
+
+  /** The indexes of the other slots have nothing to compare, but must recover and settle. */
+  private void drainAllSlots() {
+    for (int round = 0; round < 3; round++) {
+      drain(/* withIndexes= */ false);
+      indexes.run(IntStream.of(members()).filter(this::isActive).toArray(), 0);
+      for (int from : members()) {
+        for (int to : members()) {
+          sites.deliverCharges(from, to, Integer.MAX_VALUE);
+        }
+      }
+    }
+    drain(/* withIndexes= */ false);
+  }
+
+  private void leave(int site) {
+    heal(destroyed);
+    for (int generation = 0;
+        generation < ChargeRecord.WINDOW + 4
+            && sites.ledger(site).retirement() != Retirement.Stage.CLOSED;
+        generation++) {
+      sites.elapse(GENERATION_MILLIS);
+      drainAllSlots();
+    }
+    if (!oracle.isFenced(site)
+        && members().length > 1
+        && order(site, new Request.Leave(), "departures")) {
+      check(sites.ledger(site).held(account) == 0, "lost: a site has left with rights");
+      retired |= 1 << site;
+      oracle.fenced |= 1 << site;
+    }
+  }
+
   private void fence(int site, int other) {
     int fenced = oracle.fenced | 1 << other;
     if ((fenced >> site & 1) == 0
         && isActive(site)
         && sites.ledger(site).topology().roster().has(other)
-        && Integer.bitCount(fenced) <= mostFences) {
+        && Integer.bitCount(fenced & ~retired) <= mostFences) {
       oracle.fenced = fenced;
       destroyed |= pick(3) == 0 ? 0 : 1 << other;
       sites.see(site, 0, fenced);
@@ -381,7 +447,7 @@ final class OracleGame {
     // Earlier asks for own IDs have the first claim, and wait this long for the index.
     sites.elapse(2 * Ledger.TICK_MILLIS);
     drain(/* withIndexes= */ false);
-    int site = anyMember();
+    int site = anyServing();
     if (free() > 0 && random.nextBoolean()) {
       var all = new Request.Redeem(account, mint(site), free());
       check(
@@ -394,7 +460,7 @@ final class OracleGame {
     drain(/* withIndexes= */ true);
     sites.runUntilSettled(); // The other slots' indexes have had nothing to do but to recover.
     drain(/* withIndexes= */ true);
-    int site = anyMember();
+    int site = anyServing();
     RequestId id = random.nextBoolean() ? mint(site) : Sites.own("audit");
     var tooMuch = new Request.Redeem(account, id, free() + 1);
     check(
@@ -419,9 +485,10 @@ final class OracleGame {
             && balance.reserved() == held() - free()
             && balance.heldBySite().stream().reduce(0L, Long::sum) == held()
             && sold <= oracle.books.soldInAll()
-            && (destroyed != 0 || sold == oracle.books.soldInAll()),
+            && (destroyed != retired || sold == oracle.books.soldInAll()),
         "books: the balance that is read is not the true one");
-    if (destroyed == 0) {
+    check(destroyed != retired || book.lost() == 0, "lost: a retirement has a write-off");
+    if (destroyed == retired) {
       check(
           balance.refunded() == oracle.books.refundedInAll(),
           "books: the balance does not state what was refunded");
@@ -484,7 +551,8 @@ final class OracleGame {
       }
       var again = new Request.Redeem(account, Sites.own("job " + pick(ids)), held() + 1);
       check(
-          settle(site, again, /* withIndexes= */ true) == No.INSUFFICIENT,
+          settle(site, again, /* withIndexes= */ true)
+              == (serves(site) ? No.INSUFFICIENT : No.RETIRING),
           "stall: an ID is not new in time");
     }
   }
@@ -511,6 +579,15 @@ final class OracleGame {
 
   private int anyMember() {
     return members()[pick(members().length)];
+  }
+
+  private boolean serves(int site) {
+    return !sites.ledger(site).topology().isRetiring(site);
+  }
+
+  private int anyServing() {
+    int[] serving = IntStream.of(members()).filter(this::serves).toArray();
+    return serving[pick(serving.length)];
   }
 
   private long held() {

@@ -34,6 +34,15 @@ public interface AdminApi {
   /** Gives up on a site for ever. It must be cut off from this one, and most sites must not be. */
   void fence(String site, boolean asMinority, Consumer<Reply> done);
 
+  /** Gives the accounts that this site stewards to another member. */
+  void moveTo(String site, Consumer<Reply> done);
+
+  /** Has this site take no new work, and hand back all that it has. It cannot be undone. */
+  void retire(Consumer<Reply> done);
+
+  /** Takes this site out of the cluster, once it has finished retiring. */
+  void leave(Consumer<Reply> done);
+
   /** Gives back units that were written off, until so many have been in all. */
   void credit(String account, long totalUnits, Consumer<Reply> done);
 

@@ -114,7 +114,7 @@ public final class Node {
     this.host = host;
     loop = host.loop();
     site = host.self().site();
-    translator = new Translator(cluster);
+    translator = new Translator(cluster, host.self().site());
     RaftLog.Settings logSettings = settings.log().fittedTo(host.disk().totalBytes());
     store =
         new Store(

@@ -50,6 +50,21 @@ record NodeOrders(
     submit(aboutSite(firstSteward, Request.Reopen::new), done);
   }
 
+  @Override
+  public void moveTo(String site, Consumer<Reply> done) {
+    submit(aboutSite(site, Request.Move::new), done);
+  }
+
+  @Override
+  public void retire(Consumer<Reply> done) {
+    submit(new Submission.Valid(new Request.Retire()), done);
+  }
+
+  @Override
+  public void leave(Consumer<Reply> done) {
+    submit(new Submission.Valid(new Request.Leave()), done);
+  }
+
   private Submission aboutSite(String site, IntFunction<Request> order) {
     int position = translator.site(site);
     return position < 0

@@ -110,10 +110,22 @@ final class StatusReporter {
         fenced,
         ledger.isCounting(),
         ledger.site.upgrade.versions(),
+        duties(ledger),
         log.obstacle(),
         alarms,
         usage,
         counters.byName());
+  }
+
+  private NodeStatus.Duties duties(Ledger ledger) {
+    Topology topology = ledger.topology();
+    return new NodeStatus.Duties(
+        IntStream.range(0, topology.slots())
+            .map(topology::stewardOfSlot)
+            .mapToObj(translator::name)
+            .toList(),
+        names(topology.configuration().retiring()),
+        ledger.retirement());
   }
 
   private Readiness readiness(Ledger ledger) {

@@ -87,7 +87,7 @@ class OpenApiTest {
   }
 
   private Response provoke(String method, String path, int status) {
-    if (path.matches("/readyz|.*/(holdings|losses)")) {
+    if (path.matches("/readyz|.*/(holdings|losses|retire|leave)")) {
       server.node.ready = status != 503;
       await(
           "the node's state shows", () -> (http.get("/readyz").status() == 503) == (status == 503));
@@ -111,7 +111,8 @@ class OpenApiTest {
     String target =
         path.replace("{account}", account)
             .replace("{site}/nodes/{names}", status == 400 ? "fra/nodes/fra-0" : "iad/nodes/iad-0")
-            .replace("{site}", account)
+            .replace("{site}/move-to/{to}", "iad/move-to/" + account)
+            .replace("{site}", path.matches(".*/(retire|leave)") && status != 400 ? "iad" : account)
             .replace("{id}", "job-1")
             .replace("{node}", status == 400 ? "fra-0" : "iad-0");
     if (!method.equals("post") && path.matches(".*(redemptions|withdrawals|purchases|freeze)")) {

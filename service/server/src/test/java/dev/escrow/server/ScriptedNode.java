@@ -9,6 +9,7 @@ import dev.escrow.api.FeedReply;
 import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Reach;
@@ -175,6 +176,24 @@ public final class ScriptedNode implements Backend, AdminApi {
   }
 
   @Override
+  public void moveTo(String site, Consumer<Reply> done) {
+    ordered.add("move to " + site);
+    done.accept(reply(Call.purchase(site, "move", 1)));
+  }
+
+  @Override
+  public void retire(Consumer<Reply> done) {
+    ordered.add("retire");
+    done.accept(reply(Call.purchase(ready ? "acme" : "unavailable", "retire", 1)));
+  }
+
+  @Override
+  public void leave(Consumer<Reply> done) {
+    ordered.add("leave");
+    done.accept(reply(Call.purchase(ready ? "acme" : "unavailable", "leave", 1)));
+  }
+
+  @Override
   public void reopen(String firstSteward, Consumer<Reply> done) {
     ordered.add("reopen " + firstSteward);
     done.accept(reply(Call.purchase(firstSteward, "reopen", 1)));
@@ -278,6 +297,7 @@ public final class ScriptedNode implements Backend, AdminApi {
         List.of(),
         false,
         SiteVersions.FIRST,
+        new NodeStatus.Duties(List.of("iad", "fra"), List.of(), Retirement.Stage.NOT_RETIRING),
         Optional.empty(),
         List.of(),
         Store.Usage.NONE,

@@ -82,6 +82,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--cancels", description = "Run only the scenarios with cancels.")
   boolean cancels;
 
+  @Option(names = "--moves", description = "Run only the scenarios in which stewards change.")
+  boolean moves;
+
   @Option(names = "--from", paramLabel = "S", description = "The first of those seeds.")
   long firstSeed = 1;
 
@@ -184,9 +187,10 @@ final class SimulateCommand implements Callable<Integer> {
     if (holds) chosen.add(Seeds.Family.HOLDS);
     if (billing) chosen.add(Seeds.Family.BILLING);
     if (cancels) chosen.add(Seeds.Family.CANCELS);
+    if (moves) chosen.add(Seeds.Family.MOVES);
     if (chosen.size() > 1) {
       throw new IllegalArgumentException(
-          "give at most one of --operations, --holds, --billing and --cancels");
+          "give at most one of --operations, --holds, --billing, --cancels and --moves");
     }
     return chosen.isEmpty() ? List.of(Seeds.Family.values()) : chosen;
   }

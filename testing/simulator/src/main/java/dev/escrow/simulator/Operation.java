@@ -11,6 +11,9 @@ public sealed interface Operation {
   /** Adds the workload's last site, which until then is switched off and in no cluster file. */
   record AddSite(double atS) implements Operation {}
 
+  /** Has the steward of a random slot give its slots to a random member. */
+  record MoveSlots(double atS) implements Operation {}
+
   /**
    * Loses a site for ever, fences it, and reopens the accounts that it stewarded.
    *

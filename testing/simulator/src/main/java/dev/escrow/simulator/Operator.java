@@ -86,6 +86,7 @@ final class Operator {
       steps.until("the operation is due", () -> world.nanos() >= dueNanos);
       switch (operation) {
         case ChangeMembers change -> changeMembers(change, steps, loadEndNanos);
+        case Operation.MoveSlots _ -> moveSlots(steps, loadEndNanos);
         case AddSite _ -> addSite(steps);
         case LoseSite loss -> loseSite(loss, steps);
       }
@@ -171,6 +172,25 @@ final class Operator {
     }
     steps.then(() -> nodesOf(joiner).forEach(this::switchOn));
     awaitRestarts.run();
+  }
+
+  /** It is tried until the load ends, so that the closing audit gets its quiet seconds. */
+  private void moveSlots(Procedure steps, long loadEndNanos) {
+    int slot = dice.between(0, file.topology().slots() - 1);
+    int offset = dice.between(1, file.topology().size() - 1);
+    Consumer<Consumer<Reply>> send =
+        done -> {
+          int from = ledger(0).topology().stewardOfSlot(slot);
+          String to = file.topology().sites().get((from + offset) % file.topology().size());
+          if (world.nanos() < loadEndNanos) {
+            order(from, orders -> orders.moveTo(to, done));
+          } else {
+            done.accept(new Reply.Yes(0, to, true));
+          }
+        };
+    steps.ask(
+        "the move is taken",
+        () -> List.of(new Question(send, reply -> reply instanceof Reply.Yes)));
   }
 
   private Procedure rollingRestart(int site) {

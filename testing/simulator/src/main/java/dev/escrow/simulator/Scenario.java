@@ -98,6 +98,24 @@ public record Scenario(
     return random(seed, dice, wan, nodes, load, faults, List.of(), placement);
   }
 
+  /**
+   * The same, while an operator moves slots between the sites. Most of these have billing calls.
+   */
+  public static Scenario randomWithMoves(long seed, Wan network, Placement placement) {
+    var dice = new Dice(new SplittableRandom(seed).split());
+    int sites = dice.between(2, 5);
+    Wan wan = network.only(dice.someOf(network.sites(), sites));
+    List<Integer> nodes = randomNodeCounts(dice, sites);
+    var load = new RandomLoad(dice, sites, dice.between(6, 16));
+    if (dice.chance(0.7)) load.addBilling();
+    var faults = new RandomFaults(dice, nodes, topology(wan, sites).stewards(), load.durationS);
+    List<Operation> moves =
+        IntStream.range(0, dice.between(1, 8))
+            .<Operation>mapToObj(_ -> new Operation.MoveSlots(dice.upTo(load.durationS)))
+            .toList();
+    return random(seed, dice, wan, nodes, load, faults, moves, placement);
+  }
+
   /** The same, while an operator changes a site's members, adds a site or fences one. */
   public static Scenario randomWithOperations(long seed, Wan network, Placement placement) {
     return randomWithOperations(seed, network, placement, /* withRefundsAndFence= */ false);
@@ -255,7 +273,7 @@ public record Scenario(
         case Operation.ChangeMembers(_, int site, int added, _) ->
             nodes.set(site, nodes.get(site) - added);
         case Operation.AddSite _ -> nodes.removeLast();
-        case Operation.LoseSite _ -> {}
+        case Operation.LoseSite _, Operation.MoveSlots _ -> {}
       }
     }
     return Cluster.of(topology(workload.wan(), nodes.size()), "secret " + workload.seed(), nodes);

@@ -36,7 +36,10 @@ public record Seeds(
     BILLING,
 
     /** Cancels, and the calls of {@link #BILLING} in some seeds. */
-    CANCELS;
+    CANCELS,
+
+    /** Moves of slots, and the calls of {@link #BILLING} in most seeds. */
+    MOVES;
 
     public String text() {
       return name().toLowerCase(Locale.ROOT);
@@ -91,6 +94,7 @@ public record Seeds(
           case OPERATIONS -> Scenario.randomWithOperations(seed, network, placement);
           case BILLING -> Scenario.randomWithBilling(seed, network, placement);
           case CANCELS -> Scenario.randomWithCancels(seed, network, placement);
+          case MOVES -> Scenario.randomWithMoves(seed, network, placement);
           case HOLDS -> Scenario.randomWithHolds(seed, network, placement);
         };
     return scenario.withUdpBlocked(udpBlocked).withMachine(machine);

@@ -43,19 +43,19 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "ledger.context.Entry, ledger.context.Entry, decode, 4b7dd0d7",
-    "ledger.model.Request, ledger.model.Request, decode, b44528d8",
-    "ledger.model.Answer, ledger.model.Answer, decode, 561e39fc",
-    "ledger.model.Message, ledger.channel.MessageCodec, skim, 3c457f3e",
+    "ledger.context.Entry, ledger.context.Entry, decode, 90d3e133",
+    "ledger.model.Request, ledger.model.Request, decode, 195c5d9f",
+    "ledger.model.Answer, ledger.model.Answer, decode, ecabc0e9",
+    "ledger.model.Message, ledger.channel.MessageCodec, skim, 8a14ff6a",
     "store.ids.Findings, store.ids.Findings, decode, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, a88b2409",
     "raft.model.Content, raft.model.Content, read, 2c4737f8",
-    "node.wire.Packet, node.wire.Packet, decode, ed0be4bd",
+    "node.wire.Packet, node.wire.Packet, decode, eb3f99f5",
     "node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, 85e9913f",
     "node.wire.Beacon, node.wire.Beacon, decode, a91df40e",
-    "node.request.Forwarded, node.request.Forwarded, decode, 9b654417",
-    "node.request.Forwarded$News, node.request.Forwarded$News, decode, 2b22b6d1",
-    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, 228807ab",
+    "node.request.Forwarded, node.request.Forwarded, decode, 85f56066",
+    "node.request.Forwarded$News, node.request.Forwarded$News, decode, a9073491",
+    "node.dedup.IndexMessage, node.dedup.IndexMessage, decode, 6fe60002",
     "node.wire.Parcel, node.wire.Parcel, decode, baacab9f",
     "node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, d95e8a2a",
   })

@@ -50,15 +50,23 @@ public final class RefundDebts implements Component {
   }
 
   public void onStatement(int from, RefundOwed owed) {
-    keep(owed, owed);
-    enter(owed.account(), owed.id(), owed.parts(), from == owed.origin());
+    take(from, owed, owed);
   }
 
   /** Returns what was known of the ID before the order. */
   RefundParts onOrder(int from, RefundCharge order) {
-    RefundOwed owed = order.owed();
-    keep(owed, order.withoutReply());
-    return enter(owed.account(), owed.id(), owed.parts(), from == owed.origin());
+    return take(from, order.owed(), order.withoutReply());
+  }
+
+  /** A repeat that was passed on is not kept, or each reconfiguration would multiply the copies. */
+  private RefundParts take(int from, RefundOwed owed, Message message) {
+    boolean isFirstHand = from == owed.origin();
+    RefundParts stored = isFirstHand ? null : records.get(owed.id());
+    RefundParts before = enter(owed.account(), owed.id(), owed.parts(), isFirstHand);
+    if (stored == null || !stored.equals(records.get(owed.id()))) {
+      keep(owed, message);
+    }
+    return before;
   }
 
   /** A reply can overtake its sender's statement, and its caller may read the books at once. */
@@ -142,8 +150,9 @@ public final class RefundDebts implements Component {
     return fenced() != 0 && site.topology.refundRecorderOf(account) == site.self;
   }
 
+  /** A retired site has paid all that it owed, and its totals show that. */
   private int fenced() {
-    return site.topology.roster().fenced();
+    return site.topology.configuration().lost();
   }
 
   private void tellSteward(Key account) {

@@ -73,8 +73,8 @@ public final class AccountAliases {
     return Form.INTRODUCTION;
   }
 
-  void introduced(Key account) {
-    holdings.get().introduce(account);
+  void introduced(int steward, Key account) {
+    holdings.get().introduce(steward, account);
   }
 
   Key resolve(int from, Form form, int alias) {

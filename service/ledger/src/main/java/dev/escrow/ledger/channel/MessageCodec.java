@@ -381,7 +381,7 @@ public final class MessageCodec {
 
     @Override
     public void introduced(Key account) {
-      aliases.introduced(account);
+      aliases.introduced(peer, account);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Reach;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.model.View;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of one ledger share: where they are, what time it is, and who can be reached. */
 public final class LedgerContext {
@@ -123,6 +125,14 @@ public final class LedgerContext {
       }
     }
     return nearest;
+  }
+
+  /** Why this site decides no new request under the ID, or null if it does. */
+  public Answer.@Nullable No objectionToNew(RequestId id) {
+    if (!topology.isRetiring(self)) {
+      return null;
+    }
+    return id.minted() ? Answer.No.MINTED_FOR_RETIRING : Answer.No.RETIRING;
   }
 
   public boolean partitioned() {

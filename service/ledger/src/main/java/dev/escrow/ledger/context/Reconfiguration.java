@@ -32,9 +32,6 @@ public final class Reconfiguration implements Component {
   /** By slot, the members that have yet to restate under the present configuration. */
   private final int[] awaited;
 
-  /** The slots that this site has taken over, and that have not been complete since. */
-  private int inherited;
-
   /** The sites that have been fenced since every slot was last complete. */
   private int newlyFenced;
 
@@ -76,11 +73,6 @@ public final class Reconfiguration implements Component {
     return site.topology.slotsWhere(this::isComplete) == site.topology.allSlots();
   }
 
-  /** Whether this site is the slot's steward, and has had complete books since it took over. */
-  boolean isDeciding(int slot) {
-    return site.topology.stewardOfSlot(slot) == site.self && (inherited >> slot & 1) == 0;
-  }
-
   /** Whether this site has seen any reconfiguration to its end. */
   public boolean hasCompletedAny() {
     return hasCompletedAny;
@@ -106,8 +98,7 @@ public final class Reconfiguration implements Component {
   public void onReconfigured(Topology before) {
     Roster roster = site.topology.roster();
     Arrays.fill(awaited, roster.members());
-    inherited |= site.topology.slotsOf(site.self) & ~before.slotsOf(site.self);
-    newlyFenced |= roster.fenced() & ~before.roster().fenced();
+    newlyFenced |= site.topology.configuration().lost() & ~before.roster().fenced();
     activateIfDue();
   }
 
@@ -123,7 +114,6 @@ public final class Reconfiguration implements Component {
         awaited[slot] &= ~(1 << from);
       }
     }
-    inherited &= ~completed;
     if (completed != 0 && isComplete()) {
       newlyFenced = 0;
       hasCompletedAny = true;
@@ -135,7 +125,6 @@ public final class Reconfiguration implements Component {
   public ReconfigurationProto save() {
     return ReconfigurationProto.newBuilder()
         .addAllAwaited(Arrays.stream(awaited).boxed().toList())
-        .setInherited(inherited)
         .setNewlyFenced(newlyFenced)
         .setHeardFrom(heardFrom)
         .setHeardFromAll(heardFromAll)
@@ -147,7 +136,6 @@ public final class Reconfiguration implements Component {
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     var saved = ReconfigurationProto.parseFrom(bytes);
     Arrays.setAll(awaited, saved::getAwaited);
-    inherited = saved.getInherited();
     newlyFenced = saved.getNewlyFenced();
     heardFrom = saved.getHeardFrom();
     heardFromAll = saved.getHeardFromAll();

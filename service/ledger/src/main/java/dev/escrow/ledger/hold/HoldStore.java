@@ -153,7 +153,7 @@ public final class HoldStore implements HoldIds, Component {
     return least;
   }
 
-  long openHolds() {
+  public long openHolds() {
     return openHolds;
   }
 

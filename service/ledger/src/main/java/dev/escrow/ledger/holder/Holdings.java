@@ -120,8 +120,7 @@ public final class Holdings implements Component {
   public final Table table = new Table(WIDTHS);
   public final Gifts gifts = new Gifts();
 
-  /** A column for each site: its grants, and what was borrowed from it while it was the steward. */
-  private final Table fromStewards = new Table();
+  private final StewardTransfers fromStewards = new StewardTransfers();
 
   private final UnsettledColumns unsettled = new UnsettledColumns();
 
@@ -137,6 +136,12 @@ public final class Holdings implements Component {
   private final List<Key> understated = new ArrayList<>();
 
   private final Sweep sweep;
+
+  /** The slots that this site has stewarded and does not now, a bit each. */
+  private int formerSlots;
+
+  /** The accounts that have gained rights in this entry, if this site is retiring. */
+  private final List<Key> gained = new ArrayList<>();
 
   public Holdings(
       LedgerContext site, Placement placement, RequestIds ids, Books books, Deferrals deferrals) {
@@ -200,9 +205,9 @@ public final class Holdings implements Component {
     return row;
   }
 
-  public void introduce(Key account) {
+  public void introduce(int steward, Key account) {
     Row row = open(account);
-    row.set(INTRODUCED, row.get(INTRODUCED) | bitOf(site.topology.stewardOf(account), account));
+    row.set(INTRODUCED, row.get(INTRODUCED) | bitOf(steward, account));
   }
 
   public boolean isIntroduced(Key account, Row row, int steward) {
@@ -216,14 +221,14 @@ public final class Holdings implements Component {
 
   /** A new steward has lent nothing, and must hear of the holding before any other news of it. */
   private Row movedIfDue(Key account, Row row) {
-    if (site.topology.roster().fenced() == 0) {
+    if (site.topology.configuration().hasFoundingStewards()) {
       return row;
     }
     int steward = site.topology.stewardOf(account);
     int last = stewardOf(account, row);
     if (last != steward) {
-      addFromSteward(account, last, row.get(BORROWED));
-      row.set(BORROWED, 0);
+      fromStewards.addLoan(account, last, row.get(BORROWED));
+      row.set(BORROWED, fromStewards.takeLoans(account, steward));
       row.set(STEWARD, steward + 1L);
       row.set(REQUESTS, 0); // The new steward could not tell which of the spending was theirs.
       raise(row, UNREPORTED);
@@ -347,7 +352,7 @@ public final class Holdings implements Component {
     }
     row.add(RESERVED, -units);
     row.add(OPEN_HOLDS, -1);
-    row.add(HELD, units);
+    gain(account, row, units);
     row.set(DECLARED, Math.min(row.get(DECLARED), row.get(RESERVED)));
     if (capture != null) {
       pay(row, capture);
@@ -425,14 +430,26 @@ public final class Holdings implements Component {
 
   private void addGrant(int granter, Key account, long units) {
     credit(account, units);
-    addFromSteward(account, granter, units);
+    if (granter != site.self) {
+      fromStewards.addGrant(account, granter, units);
+    }
   }
 
-  private void addFromSteward(Key account, int steward, long units) {
-    if (steward != site.self && units != 0) {
-      Row row = fromStewards.findOrAdd(account);
-      row.set(steward, row.get(steward) + units);
+  /** Whether this site has given the account's slot away, and may still have a pool for it. */
+  private boolean isFormerStewardOf(Key account) {
+    return formerSlots != 0 && (formerSlots >> site.topology.slotOf(account) & 1) != 0;
+  }
+
+  /**
+   * A former steward grants its pool to its own holder, from which the new steward can recall it.
+   * The result says whether there were any such rights.
+   */
+  public boolean takeFormerPool(Key account) {
+    long units = isFormerStewardOf(account) ? books.read(account).emptyPool() : 0;
+    if (units > 0) {
+      receive(site.self, account, units);
     }
+    return units > 0;
   }
 
   /** Takes back whatever part of a duplicate has not come back before, and returns that. */
@@ -503,16 +520,21 @@ public final class Holdings implements Component {
         .settledThrough(site.generations.settled(site.topology.slotOf(account)));
   }
 
-  /** What this holder has had from those other sites, less what it has sent them. */
+  /**
+   * What this holder has had from those other sites, less what it has sent them. That includes the
+   * transfers of a former pool.
+   */
   public long netFrom(Key account, int sites) {
     long net = 0;
     for (int rest = sites; rest != 0; rest &= rest - 1) {
       int other = Integer.numberOfTrailingZeros(rest);
       Row row = table.findOrBlank(account);
       net += other == stewardOf(account, row) ? row.get(BORROWED) : 0;
-      net += fromStewards.findOrBlank(account).get(other) + gifts.netFrom(account, other);
+      net += fromStewards.netFrom(account, other) + gifts.netFrom(account, other);
     }
-    return net;
+    return sites != 0 && isFormerStewardOf(account)
+        ? net + books.read(account).poolsNetFrom(sites)
+        : net;
   }
 
   /**
@@ -566,7 +588,19 @@ public final class Holdings implements Component {
 
   @Override
   public List<Restatement> restatements() {
-    return List.of(Restatement.of(table, this::restate));
+    Restatement holdings = Restatement.of(table, this::restate);
+    return List.of(
+        holdings,
+        formerSlots == 0 ? Restatement.NONE : Restatement.of(books.table, this::restatePool));
+  }
+
+  private void restatePool(Key account) {
+    if (!takeFormerPool(account)
+        && isFormerStewardOf(account)
+        && netFrom(account, site.topology.roster().fenced()) != 0) {
+      raise(open(account), UNREPORTED);
+      report(account);
+    }
   }
 
   /** Reports whatever a fence has changed: the account's steward, or its transfers that count. */
@@ -673,25 +707,60 @@ public final class Holdings implements Component {
   /** Adds rights that the steward does not know to be here. */
   private void credit(Key account, long units) {
     Row row = open(account);
-    row.add(HELD, units);
+    gain(account, row, units);
     raise(row, UNREPORTED);
+  }
+
+  private void gain(Key account, Row row, long units) {
+    row.add(HELD, units);
+    if (site.topology.isRetiring(site.self)) {
+      gained.add(account);
+    }
+  }
+
+  /** Sends the steward all of the account's news and free rights. */
+  public void handBack(Key account) {
+    long units = debitForPool(account, Long.MAX_VALUE);
+    report(account);
+    if (units > 0) {
+      site.transfer(site.topology.stewardOf(account), new Offer(account, units, 0), units);
+    }
+  }
+
+  /** Hands back what a retiring site has gained since the last call, and tells if there was any. */
+  public boolean handBackGains() {
+    boolean any = !gained.isEmpty();
+    gained.forEach(this::handBack);
+    gained.clear();
+    return any;
   }
 
   /** No more loans will come from a fenced steward, and no release. */
   @Override
   public void onReconfigured(Topology before) {
-    pledges.dropIf(account -> site.topology.roster().isFenced(before.stewardOf(account)));
+    pledges.dropThoseTo(site.topology.roster().fenced());
+    formerSlots = (formerSlots | before.slotsOf(site.self)) & ~site.topology.slotsOf(site.self);
   }
 
-  public void onLend(Lend loan) {
-    long units = pledges.payFrom(loan.account(), loan.units());
-    Row row = open(loan.account());
-    row.add(HELD, units);
-    row.set(BORROWED, row.get(BORROWED) + units);
+  /** A loan that a move has overtaken is news to the account's new steward. */
+  public void onLend(int lender, Lend loan) {
+    Key account = loan.account();
+    long units = pledges.payFrom(lender, account, loan.units());
+    Row row = open(account);
+    gain(account, row, units);
+    if (lender == site.topology.stewardOf(account)) {
+      row.set(BORROWED, row.get(BORROWED) + units);
+    } else {
+      fromStewards.addLoan(account, lender, units);
+      raise(row, UNREPORTED);
+      report(account, row);
+    }
   }
 
+  /** A recall that a move has overtaken is answered with no rights. */
   public void onRecall(int steward, Recall recall) {
-    long units = debitForPool(recall.account(), recall.units());
+    boolean isCurrent = steward == site.topology.stewardOf(recall.account());
+    long units = isCurrent ? debitForPool(recall.account(), recall.units()) : 0;
     if (units < recall.units()) {
       reportAwaited(recall.account());
     } else {
@@ -713,7 +782,7 @@ public final class Holdings implements Component {
     long units = debitForPool(account, help.units());
     long lacking = help.units() - units;
     if (lacking > 0) {
-      pledges.add(account, lacking);
+      pledges.add(steward, account, lacking);
     }
     report(account);
     site.transfer(steward, new Offer(account, units, lacking), units);
@@ -730,8 +799,8 @@ public final class Holdings implements Component {
     }
   }
 
-  public void onRelease(Release release) {
-    pledges.releaseOldest(release.account());
+  public void onRelease(int steward, Release release) {
+    pledges.releaseOldest(steward, release.account());
   }
 
   /**
@@ -810,12 +879,12 @@ public final class Holdings implements Component {
 
   @Override
   public List<Table> tables() {
-    return List.of(table, gifts.table, fromStewards, unsettled.older);
+    return List.of(table, gifts.table, fromStewards.table, unsettled.older);
   }
 
   @Override
   public HoldingsState save() {
-    var state = HoldingsState.newBuilder().setSweep(sweep.save());
+    var state = HoldingsState.newBuilder().setSweep(sweep.save()).setFormerSlots(formerSlots);
     pledges.save(state);
     return state.build();
   }
@@ -825,5 +894,6 @@ public final class Holdings implements Component {
     var state = HoldingsState.parseFrom(saved);
     sweep.load(state.getSweep());
     pledges.load(state);
+    formerSlots = state.getFormerSlots();
   }
 }

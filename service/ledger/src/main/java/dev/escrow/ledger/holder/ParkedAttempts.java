@@ -60,6 +60,10 @@ public final class ParkedAttempts implements Component {
     return List.copyOf(byId.getOrDefault(id, List.of()));
   }
 
+  public boolean isEmpty() {
+    return byTicket.isEmpty();
+  }
+
   boolean hasId(Key id) {
     return !byTicket.isEmpty() && byId.containsKey(id);
   }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * What this site has promised stewards from loans that are still on their way to it. A steward
@@ -16,17 +15,19 @@ import java.util.function.Predicate;
  * loans that arrive here before its release.
  */
 final class Pledges {
-  /** What is still owed on each pledge that the steward has not released, oldest first. */
-  private final Map<Key, List<Long>> owedByAccount = new LinkedHashMap<>();
+  private record Pool(int steward, Key account) {}
 
-  void add(Key account, long units) {
-    owedByAccount.computeIfAbsent(account, _ -> new ArrayList<>()).add(units);
+  /** What is still owed on each pledge that the steward has not released, oldest first. */
+  private final Map<Pool, List<Long>> owedByPool = new LinkedHashMap<>();
+
+  void add(int steward, Key account, long units) {
+    owedByPool.computeIfAbsent(new Pool(steward, account), _ -> new ArrayList<>()).add(units);
   }
 
   /** Pays the pledges from a loan, and returns what is left of it. */
-  long payFrom(Key account, long loan) {
+  long payFrom(int steward, Key account, long loan) {
     long left = loan;
-    List<Long> owed = owedByAccount.getOrDefault(account, List.of());
+    List<Long> owed = owedByPool.getOrDefault(new Pool(steward, account), List.of());
     for (int i = 0; i < owed.size() && left > 0; i++) {
       long takenBack = Math.min(left, owed.get(i));
       owed.set(i, owed.get(i) - takenBack);
@@ -35,27 +36,33 @@ final class Pledges {
     return left;
   }
 
-  void releaseOldest(Key account) {
-    List<Long> owed = requireNonNull(owedByAccount.get(account));
+  void releaseOldest(int steward, Key account) {
+    List<Long> owed = requireNonNull(owedByPool.get(new Pool(steward, account)));
     owed.removeFirst();
     if (owed.isEmpty()) {
-      owedByAccount.remove(account);
+      owedByPool.remove(new Pool(steward, account));
     }
   }
 
-  void dropIf(Predicate<Key> account) {
-    owedByAccount.keySet().removeIf(account);
+  void dropThoseTo(int stewards) {
+    owedByPool.keySet().removeIf(pool -> (stewards >> pool.steward & 1) != 0);
   }
 
   void save(HoldingsState.Builder state) {
-    owedByAccount.forEach(
-        (account, owed) ->
-            state.addPledgesBuilder().setAccount(account.toProto()).addAllOwed(owed));
+    owedByPool.forEach(
+        (pool, owed) ->
+            state
+                .addPledgesBuilder()
+                .setSteward(pool.steward)
+                .setAccount(pool.account.toProto())
+                .addAllOwed(owed));
   }
 
   void load(HoldingsState state) {
     for (HoldingsState.Pledges each : state.getPledgesList()) {
-      owedByAccount.put(Key.of(each.getAccount()), new ArrayList<>(each.getOwedList()));
+      owedByPool.put(
+          new Pool(each.getSteward(), Key.of(each.getAccount())),
+          new ArrayList<>(each.getOwedList()));
     }
   }
 }

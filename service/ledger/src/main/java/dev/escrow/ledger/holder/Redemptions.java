@@ -95,8 +95,8 @@ public final class Redemptions {
         request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
     long toppedUp = lateRefusals.toppedUp(request.account());
     Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, 0, stale);
-    Answer answer =
-        objection != null ? answerWithoutCharging(request, objection) : answerAtOnce(attempt);
+    No reason = objection != null ? objection : site.objectionToNew(request.id());
+    Answer answer = reason != null ? answerWithoutCharging(request, reason) : answerAtOnce(attempt);
     if (answer != null) {
       outcomes.answer(attempt, answer);
       if (answer == No.CUT_OFF) {
@@ -162,6 +162,9 @@ public final class Redemptions {
   private @Nullable Answer answerAtOnce(Attempt attempt) {
     Redeem request = attempt.request();
     Answer answer = outcomes.decideLocally(attempt, !parked.hasId(attempt.id()));
+    if (answer == null && holdings.takeFormerPool(request.account())) {
+      return answerAtOnce(attempt);
+    }
     if (answer == No.STALE && request.forwarded() && !site.partitioned()) {
       answer = null; // Others could spend these rights before it came again, but not its grant.
     }

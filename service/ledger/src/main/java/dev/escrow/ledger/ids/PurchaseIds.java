@@ -23,6 +23,9 @@ public final class PurchaseIds implements Component {
   private static final long SET = 1;
   private static final long CLEARED = 2;
 
+  /** The key of a note that is stored with each block, and so expires with the last. */
+  private static final Key ANY_BLOCK = new Key(1, 1);
+
   private final LedgerContext site;
   private final TimedIds ids;
   private final LedgerStorage.Charges charges;
@@ -63,6 +66,11 @@ public final class PurchaseIds implements Component {
   /** Keeps a caller's own ID from being credited here, for the retention period. */
   public void block(RequestId id) {
     note(blockedKey(id.key()), true);
+    note(ANY_BLOCK, true);
+  }
+
+  public boolean hasBlocks() {
+    return isNoted(ANY_BLOCK);
   }
 
   public boolean isBlocked(RequestId id) {

@@ -23,6 +23,7 @@ import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.steward.Books;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -39,6 +40,10 @@ import java.util.function.LongConsumer;
  *       if it has inherited a slot.
  *   <li>It sends the members that are not founders the IDs of its accounts' purchases.
  * </ol>
+ *
+ * <p>A move repeats the stages, so that the new steward learns the same of lost sites. Ahead of
+ * them each member sends an empty {@link PassedOn}, behind its last purchases and credits as a
+ * steward.
  *
  * <p>Everything here may be sent twice, so a further change simply starts the stages again.
  */
@@ -61,6 +66,13 @@ public final class Handover implements Component {
 
   /** By site, this one included, the fenced sites whose sales and totals it has passed on. */
   private final int[] passedOn = new int[Topology.MAX_SITES];
+
+  // By site, the moves that it had adopted at its last marker, and at its last that was not empty.
+  private final long[] adoptedMoves = new long[Topology.MAX_SITES];
+  private final long[] passedMoves = new long[Topology.MAX_SITES];
+
+  /** The slots that have moved since all members last passed on under the same moves. */
+  private int movedSlots;
 
   private Stage stage = Stage.DONE;
 
@@ -96,8 +108,10 @@ public final class Handover implements Component {
   @Override
   public void onReconfigured(Topology before) {
     Topology now = site.topology;
-    if (now.isSteward(site.self)) {
-      boolean inherits = (now.slotsOf(site.self) & ~before.slotsOf(site.self)) != 0;
+    movedSlots |= now.slotsChangedSince(before) & now.movedSlots();
+    adoptedMoves[site.self] = 0; // A new member needs the empty marker too.
+    if (now.isSteward(site.self) || now.slotsWhere(suspensions::holdsToken) != 0) {
+      boolean inherits = (now.slotsOf(site.self) & now.slotsChangedSince(before)) != 0;
       int lacking = site.others() & (inherits ? ~0 : ~before.roster().members());
       owedIds |= lacking & -(1 << now.founders());
       // After a fence, this steward may have the only record of what the lost site has spent.
@@ -114,18 +128,43 @@ public final class Handover implements Component {
   }
 
   public void onPassedOn(int from, PassedOn marker) {
-    passedOn[from] = marker.fenced();
+    passedOn[from] |= marker.fenced();
+    adoptedMoves[from] = marker.moves();
+    if (marker.fenced() == passedOn[from]) {
+      passedMoves[from] = marker.moves();
+    }
     wholeSlots |= marker.wholeSlots();
   }
 
-  /** Whether every other member has told this site all that it should know of the lost sites. */
-  public boolean isReceived() {
+  /** The token's last holder may have credited purchases of which new members have not heard. */
+  public void onToken(int slot) {
+    suspensions.takeToken(slot);
+    owedIds |= site.others() & -(1 << site.topology.founders());
+    if (hasSentTotals()) {
+      enter(Stage.PURCHASE_IDS);
+    }
+  }
+
+  /** Whether every other member has told the slot's steward all that it knows of lost sites. */
+  public boolean isReceived(int slot) {
+    return (movedSlots >> slot & 1) == 0 && allOthers(other -> passedOn[other] == fenced());
+  }
+
+  private boolean allOthers(IntPredicate test) {
     for (int rest = site.others(); rest != 0; rest &= rest - 1) {
-      if (passedOn[Integer.numberOfTrailingZeros(rest)] != fenced()) {
+      if (!test.test(Integer.numberOfTrailingZeros(rest))) {
         return false;
       }
     }
     return true;
+  }
+
+  public boolean isFollowingMoves() {
+    return movedSlots != 0;
+  }
+
+  public boolean isDone() {
+    return stage == Stage.DONE;
   }
 
   /** Whether this site has sent all the sales and totals that it owes. */
@@ -138,16 +177,31 @@ public final class Handover implements Component {
    * Its write-offs include all that the lost sites spent after their last sweep.
    */
   public int lostBooks() {
-    Topology topology = site.topology;
-    var founding = Configuration.founding(topology.founders(), topology.stewards());
     int firstStewards = 0;
-    for (int rest = topology.slotsOf(site.self) & ~wholeSlots; rest != 0; rest &= rest - 1) {
-      int slot = Integer.numberOfTrailingZeros(rest);
-      if (founding.stewardOf(slot) != site.self && founding.heirOf(slot) != site.self) {
-        firstStewards |= 1 << founding.stewardOf(slot);
-      }
+    for (int rest = site.topology.slotsOf(site.self) & ~slotsWithBooks();
+        rest != 0;
+        rest &= rest - 1) {
+      firstStewards |= 1 << site.topology.stewards().get(Integer.numberOfTrailingZeros(rest));
     }
     return firstStewards;
+  }
+
+  private int slotsWithBooks() {
+    var founding = Configuration.founding(site.topology.founders(), site.topology.stewards());
+    return wholeSlots
+        | site.topology.slotsWhere(
+            slot -> founding.stewardOf(slot) == site.self || founding.heirOf(slot) == site.self);
+  }
+
+  /**
+   * Precedes this steward's move of a slot. The new steward's books will lack only what these do.
+   */
+  void vouchFor(int slot, int to) {
+    site.sendInBulk(1 << to, new PassedOn(fenced(), slotsWithBooks() & 1 << slot, moves()));
+  }
+
+  private long moves() {
+    return site.topology.configuration().moves();
   }
 
   private int fenced() {
@@ -156,6 +210,9 @@ public final class Handover implements Component {
 
   /** Does an entry's share of the work. */
   public void advance() {
+    if (moves() != 0) {
+      followMoves();
+    }
     if (stage == Stage.LOST_SALES && passOnLostSales()) {
       enter(Stage.LOST_TOTALS);
     }
@@ -163,7 +220,8 @@ public final class Handover implements Component {
     if (stage == Stage.LOST_TOTALS && passOnLostTotals() && deferrals.isEmpty()) {
       passOnSettled();
       passedOn[site.self] = fenced();
-      site.sendInBulk(fenced() == 0 ? 0 : site.others(), new PassedOn(fenced(), 0));
+      passedMoves[site.self] = moves();
+      site.sendInBulk(fenced() == 0 ? 0 : site.others(), new PassedOn(fenced(), 0, moves()));
       enter(Stage.REWIND);
     }
     if (stage == Stage.REWIND && rewindBooks()) {
@@ -171,8 +229,8 @@ public final class Handover implements Component {
       enter(Stage.BOOKS);
     }
     if (stage == Stage.BOOKS && (owedBooks == 0 || copyBooks())) {
-      int whole = site.topology.slotsOf(site.self) & ~lostBooks();
-      site.sendInBulk(owedBooks & heirsIn(site.topology), new PassedOn(fenced(), whole));
+      int whole = site.topology.slotsOf(site.self) & slotsWithBooks();
+      site.sendInBulk(owedBooks & heirsIn(site.topology), new PassedOn(fenced(), whole, moves()));
       owedBooks = 0;
       enter(Stage.PURCHASE_IDS);
     }
@@ -180,8 +238,21 @@ public final class Handover implements Component {
       owedIds = 0;
       enter(Stage.DONE);
     }
-    if (stage == Stage.DONE) {
+    if (moves() != 0 && stage != Stage.LOST_SALES && owedIds == 0) {
       suspensions.passOnTokens();
+    }
+  }
+
+  private void followMoves() {
+    if (adoptedMoves[site.self] != moves()) {
+      adoptedMoves[site.self] = moves();
+      site.sendInBulk(site.others(), new PassedOn(0, 0, moves()));
+    }
+    if (movedSlots != 0 && allOthers(other -> adoptedMoves[other] == moves())) {
+      suspensions.onMovesAdopted();
+      if (allOthers(other -> passedMoves[other] == moves())) {
+        movedSlots = 0;
+      }
     }
   }
 
@@ -203,7 +274,8 @@ public final class Handover implements Component {
   }
 
   private boolean passOnLostTotals() {
-    return passedOn[site.self] == fenced()
+    return fenced() == 0
+        || (passedOn[site.self] == fenced() && passedMoves[site.self] == moves())
         || visit(names.size(), each -> passOnLostTotals(names.get(each)));
   }
 
@@ -212,7 +284,9 @@ public final class Handover implements Component {
    */
   private void passOnLostTotals(AccountNames.Name name) {
     Key account = name.account();
-    boolean isInherited = site.topology.stewardOf(account) != site.topology.firstStewardOf(account);
+    boolean isInherited =
+        site.topology.stewardOf(account) != site.topology.firstStewardOf(account)
+            || site.topology.configuration().versionOf(site.topology.slotOf(account)) != 0;
     var copy = BookCopy.of(books.read(account), fenced(), name.text());
     if (copy.totals().stream()
         .anyMatch(lost -> lost.sold() > 0 || (isInherited && lost.spent() > 0))) {
@@ -232,10 +306,10 @@ public final class Handover implements Component {
 
   private boolean rewindBooks() {
     int slots = site.topology.slotsOf(site.self);
-    int complete = site.topology.slotsWhere(site.reconfiguration::isComplete);
+    int complete =
+        site.topology.slotsWhere(slot -> site.reconfiguration.isComplete(slot) && isReceived(slot));
     return slots == 0
         || ((slots & ~complete) == 0
-            && isReceived()
             && visit(
                 fenced() == 0 ? 0 : books.table.size(),
                 row -> recount.rewind(books.table.key((int) row))));
@@ -296,6 +370,9 @@ public final class Handover implements Component {
         .addAllPassedOn(Arrays.stream(passedOn, 0, site.topology.size()).boxed().toList())
         .setOwedBooks(owedBooks)
         .setOwedIds(owedIds)
+        .addAllAdoptedMoves(Arrays.stream(adoptedMoves).boxed().toList())
+        .addAllPassedMoves(Arrays.stream(passedMoves).boxed().toList())
+        .setMovedSlots(movedSlots)
         .setWholeSlots(wholeSlots)
         .build();
   }
@@ -308,6 +385,11 @@ public final class Handover implements Component {
     Arrays.setAll(passedOn, from -> from < state.getPassedOnCount() ? state.getPassedOn(from) : 0);
     owedBooks = state.getOwedBooks();
     owedIds = state.getOwedIds();
+    for (int from = 0; from < state.getAdoptedMovesCount(); from++) {
+      adoptedMoves[from] = state.getAdoptedMoves(from);
+      passedMoves[from] = state.getPassedMoves(from);
+    }
+    movedSlots = state.getMovedSlots();
     wholeSlots = state.getWholeSlots();
   }
 }

@@ -56,7 +56,7 @@ public final class Losses {
    */
   private boolean isFinal(int slot) {
     return site.reconfiguration.isComplete(slot)
-        && handover.isReceived()
+        && handover.isReceived(slot)
         && site.comparisons.isRecovered(slot)
         && recount.isFinished(slot);
   }
@@ -83,7 +83,7 @@ public final class Losses {
   public @Nullable No objectionTo(Request.Credit order) {
     int slot = site.topology.slotOf(order.account());
     Book book = books.read(order.account());
-    if (!isFinal(slot)) {
+    if (site.topology.stewardOfSlot(slot) != site.self || !isFinal(slot)) {
       return No.UNDECIDED;
     }
     if (addedBy(order) > 0 && order.totalUnits() > book.lost()) {
@@ -123,7 +123,11 @@ public final class Losses {
             .filter(loss -> loss.units() > 0)
             .toList();
     Stream<Loss.Part> inTotals =
-        namesFrom(site.topology.heirOf(holder) == site.self ? from : names.size(), holder)
+        namesFrom(from, holder)
+            .filter(
+                name ->
+                    site.topology.heirsOf(1 << site.topology.slotOf(name.account()))
+                        == 1 << site.self)
             .map(
                 name ->
                     new Loss.Part(

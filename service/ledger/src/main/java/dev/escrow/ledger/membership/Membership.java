@@ -23,16 +23,23 @@ public final class Membership {
   private final LedgerContext site;
   private final Components components;
   private final Quorum quorum;
+  private final Runnable flushSales;
   private final ObjIntConsumer<View> changeView;
 
   /**
+   * @param flushSales sends the copies of this entry's sales, which depend on their stewards
    * @param changeView takes the new view, and the sites that have been out of reach until now
    */
   public Membership(
-      LedgerContext site, Components components, Quorum quorum, ObjIntConsumer<View> changeView) {
+      LedgerContext site,
+      Components components,
+      Quorum quorum,
+      Runnable flushSales,
+      ObjIntConsumer<View> changeView) {
     this.site = site;
     this.components = components;
     this.quorum = quorum;
+    this.flushSales = flushSales;
     this.changeView = changeView;
   }
 
@@ -77,7 +84,7 @@ public final class Membership {
   }
 
   /** Takes in news of a fence, a join or a move: see {@link Reconfiguration}. */
-  private void adopt(Configuration news) {
+  void adopt(Configuration news) {
     Topology before = site.topology;
     Configuration next = before.configuration().merge(news);
     if (next.equals(before.configuration())) {
@@ -86,6 +93,7 @@ public final class Membership {
     check(next.roster().has(site.self), "nothing is sent to a fenced site");
     // Whatever waits for a fenced site first gives up on it, as in a cut.
     changeView.accept(site.view.among(~0, next.roster().fenced() & ~before.roster().fenced()), 0);
+    flushSales.run();
     site.topology = before.with(next);
     components.forEach(part -> part.onReconfigured(before));
     changeView.accept(viewOf(site.view), ~before.roster().members());
@@ -98,12 +106,15 @@ public final class Membership {
     }
   }
 
-  public LaneHeader headerFor(int receiver) {
+  /** A site that has left tells the members to fence it. */
+  public LaneHeader headerFor(int receiver, boolean hasLeft) {
+    Configuration own = site.topology.configuration();
+    Configuration news = quorum.hasAdopted(receiver) ? null : own;
     return new LaneHeader(
         site.generations.current(),
         site.generations.tick(),
         site.topology.founders(),
-        quorum.hasAdopted(receiver) ? null : site.topology.configuration(),
+        hasLeft ? own.retired(site.self) : news,
         site.upgrade.versions());
   }
 
@@ -160,6 +171,9 @@ public final class Membership {
     site.generations.observe(header.generation(), header.tick());
     site.upgrade.observe(from, header.versions());
     site.reconfiguration.onHeader(from);
-    return site.reconfiguration.isActive() && site.upgrade.canRead(header.versions());
+    // The header of a site that has retired fences that site itself.
+    return site.reconfiguration.isActive()
+        && site.upgrade.canRead(header.versions())
+        && site.topology.roster().has(from);
   }
 }

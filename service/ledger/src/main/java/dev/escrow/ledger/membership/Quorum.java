@@ -89,6 +89,9 @@ public final class Quorum implements Component {
 
   @Override
   public void onReconfigured(Topology before) {
+    // A retired site has stopped for good, so it can be part of no other majority.
+    int retired = site.topology.roster().fenced() & ~site.topology.configuration().lost();
+    consent = consent.and(new Consent(0, retired));
     consent = consentAssuming(0);
     announce();
   }

@@ -51,7 +51,7 @@ public final class Restating implements Component {
     unannounced = now.allSlots();
     boolean fencesChanged = now.roster().fenced() != before.roster().fenced();
     for (int slot = 0; slot < now.slots(); slot++) {
-      if (fencesChanged || now.stewardOfSlot(slot) != before.stewardOfSlot(slot)) {
+      if (fencesChanged || (now.slotsChangedSince(before) >> slot & 1) != 0) {
         owed.put(slot, Progress.NONE);
       }
     }

@@ -76,7 +76,20 @@ public sealed interface Answer {
     FOR_THE_STEWARD,
     NO_SUCH_PURCHASE,
     /** The deciding site has a tombstone for the ID. */
-    CANCELLED;
+    CANCELLED,
+    /** This site takes no new request. Another site may. */
+    RETIRING,
+    MINTED_FOR_RETIRING,
+    /** A member is out of reach, or the last change of the configuration is still under way. */
+    UNSETTLED,
+    /** The target of a move is not another member that stays. */
+    CANNOT_STEWARD,
+    /** This steward has suspended accounts or blocked IDs, which no other site would know of. */
+    GUARDS_PURCHASES,
+    /** No other member would be left to serve. */
+    LAST_SITE,
+    /** The site's retirement has yet to reach the stage at which it may leave. */
+    NOT_CLOSED;
 
     static final No[] ALL = values();
   }

@@ -4,6 +4,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.proto.ConfigurationProto;
 import dev.escrow.ledger.proto.PreferencesProto;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -13,27 +14,39 @@ import org.jspecify.annotations.Nullable;
  * The {@link Roster}, and a preference list of sites for each slot of accounts. The first member on
  * a slot's list is its steward. Sites that hear of the same configurations {@linkplain #merge
  * merge} them into the same one, in whatever order they heard.
+ *
+ * <p>A <em>move</em> gives one slot a new list. A <em>retiring</em> site is a member that takes no
+ * new work, and a <em>retired</em> one has fenced itself once it held nothing.
  */
 public final class Configuration {
   /** So many members keep each own-ID charge. The payer is one of them until it is fenced. */
   private static final int COPIES = 3;
 
+  /**
+   * @param version no two lists of a slot have the same
+   * @param first the start of the list. The other sites follow in the roster's order
+   */
+  private record Preferences(long version, List<Integer> first) {}
+
   private final Roster roster;
-  private final long version;
-  private final List<List<Integer>> preferences;
+  private final List<Preferences> preferences;
+
+  /** The sites that have been ordered to retire, a bit each. */
+  private final int retiring;
+
+  private final int retired;
+  private final long moves;
 
   /** Each slot's members, in order of preference. */
   private final int[][] ranked;
 
-  /**
-   * @param version of the preference lists. No two sets of lists may have the same version
-   * @param preferences the start of each slot's list. The other sites follow in the roster's order
-   */
-  public Configuration(Roster roster, long version, List<List<Integer>> preferences) {
+  private Configuration(Roster roster, List<Preferences> preferences, int retiring, int retired) {
     this.roster = roster;
-    this.version = version;
     this.preferences = preferences;
-    ranked = preferences.stream().map(first -> rank(first, roster)).toArray(int[][]::new);
+    this.retiring = retiring;
+    this.retired = retired & roster.fenced();
+    moves = preferences.stream().mapToLong(Preferences::version).sum();
+    ranked = preferences.stream().map(list -> rank(list.first, roster)).toArray(int[][]::new);
   }
 
   private static int[] rank(List<Integer> first, Roster roster) {
@@ -47,15 +60,16 @@ public final class Configuration {
   /** Gives each founding steward one slot, which passes to the other stewards in turn. */
   public static Configuration founding(int sites, List<Integer> stewards) {
     int slots = stewards.size();
-    List<List<Integer>> lists =
+    List<Preferences> lists =
         IntStream.range(0, slots)
             .mapToObj(
                 slot ->
                     IntStream.range(slot, slot + slots)
                         .mapToObj(turn -> stewards.get(turn % slots))
                         .toList())
+            .map(first -> new Preferences(0, first))
             .toList();
-    return new Configuration(new Roster(sites, 0), 0, lists);
+    return new Configuration(new Roster(sites, 0), lists, 0, 0);
   }
 
   public Roster roster() {
@@ -94,58 +108,129 @@ public final class Configuration {
 
   /** Whether nothing has changed since so many sites founded the cluster. */
   public boolean isFounding(int founders) {
-    return version == 0 && roster.equals(new Roster(founders, 0));
+    return roster.equals(new Roster(founders, 0)) && retiring == 0 && moves() == 0;
+  }
+
+  /** It rises with each move of the slot, and is 0 before the first. */
+  public long versionOf(int slot) {
+    return preferences.get(slot).version;
+  }
+
+  /** It rises with each move. So a site has heard of no more moves than a sender with the same. */
+  public long moves() {
+    return moves;
+  }
+
+  /** Whether there has been no fence and no move. */
+  public boolean hasFoundingStewards() {
+    return roster.fenced() == 0 && moves == 0;
+  }
+
+  /** Puts that member first on the slot's list. The slot's steward becomes its heir. */
+  public Configuration moving(int slot, int to) {
+    // Sites that have not heard of the same fences may both take themselves for the steward.
+    long version =
+        (versionOf(slot) / Topology.MAX_SITES + 1) * Topology.MAX_SITES + stewardOf(slot);
+    List<Integer> first =
+        IntStream.concat(IntStream.of(to), ranking(slot)).distinct().boxed().toList();
+    List<Preferences> changed = new ArrayList<>(preferences);
+    changed.set(slot, new Preferences(version, first));
+    return new Configuration(roster, changed, retiring, retired);
+  }
+
+  /** The retiring members, a bit each. If no other member is left, they all serve again. */
+  public int retiring() {
+    return (roster.members() & ~retiring) == 0 ? 0 : roster.members() & retiring;
+  }
+
+  public Configuration retiring(int site) {
+    return new Configuration(roster, preferences, retiring | 1 << site, retired);
+  }
+
+  public Configuration retired(int site) {
+    return new Configuration(roster.fencing(site), preferences, retiring, retired | 1 << site);
+  }
+
+  /** The fenced sites that did not retire, and so may have taken rights and IDs with them. */
+  public int lost() {
+    return roster.fenced() & ~retired;
   }
 
   public Configuration with(Roster changed) {
-    return changed.equals(roster) ? this : new Configuration(changed, version, preferences);
+    return changed.equals(roster)
+        ? this
+        : new Configuration(changed, preferences, retiring, retired);
   }
 
   public Configuration merge(Configuration other) {
-    return (other.version > version ? other : this).with(roster.merge(other.roster));
+    List<Preferences> latest =
+        IntStream.range(0, slots())
+            .mapToObj(
+                slot ->
+                    (slot < other.slots() && other.versionOf(slot) > versionOf(slot) ? other : this)
+                        .preferences.get(slot))
+            .toList();
+    return new Configuration(
+        roster.merge(other.roster), latest, retiring | other.retiring, retired | other.retired);
   }
 
   public Encoder encode(Encoder out) {
     return roster
         .encode(out)
-        .count(version)
-        .all(preferences, list -> out.all(list, site -> out.count(site)));
+        .all(preferences, list -> out.count(list.version).all(list.first, site -> out.count(site)))
+        .count(retiring)
+        .count(retired);
   }
 
   public static Configuration decode(Decoder in) {
     return new Configuration(
-        Roster.decode(in), in.count(), in.all(() -> in.all(() -> in.below(Topology.MAX_SITES))));
+        Roster.decode(in),
+        in.all(() -> new Preferences(in.count(), in.all(() -> in.below(Topology.MAX_SITES)))),
+        in.below(1 << Topology.MAX_SITES),
+        in.below(1 << Topology.MAX_SITES));
   }
 
   public ConfigurationProto toProto() {
-    var proto = ConfigurationProto.newBuilder().setRoster(roster.toProto()).setVersion(version);
-    preferences.forEach(list -> proto.addSlots(PreferencesProto.newBuilder().addAllSites(list)));
-    return proto.build();
+    var proto = ConfigurationProto.newBuilder().setRoster(roster.toProto());
+    preferences.forEach(
+        list -> proto.addSlotsBuilder().setVersion(list.version).addAllSites(list.first));
+    return proto.setRetiring(retiring).setRetired(retired).build();
   }
 
   public static Configuration of(ConfigurationProto proto) {
     return new Configuration(
         Roster.of(proto.getRoster()),
-        proto.getVersion(),
-        proto.getSlotsList().stream()
-            .map(list -> list.getSitesList().stream().map(Topology::checkSite).toList())
-            .toList());
+        proto.getSlotsList().stream().map(Configuration::preferencesOf).toList(),
+        proto.getRetiring(),
+        proto.getRetired());
+  }
+
+  private static Preferences preferencesOf(PreferencesProto list) {
+    return new Preferences(
+        list.getVersion(), list.getSitesList().stream().map(Topology::checkSite).toList());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Configuration that
-        && roster.equals(that.roster)
-        && version == that.version;
+    if (!(other instanceof Configuration that) || slots() != that.slots()) {
+      return false;
+    }
+    for (int slot = 0; slot < slots(); slot++) {
+      if (versionOf(slot) != that.versionOf(slot)) {
+        return false;
+      }
+    }
+    return roster.equals(that.roster) && retiring == that.retiring && retired == that.retired;
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(roster, version);
+    return Objects.hash(roster, moves(), retiring, retired);
   }
 
   @Override
   public String toString() {
-    return roster + " with lists " + preferences + " of version " + version;
+    return "%s with %s, retiring %d and retired %d"
+        .formatted(roster, preferences, retiring, retired);
   }
 }

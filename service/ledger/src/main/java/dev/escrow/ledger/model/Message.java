@@ -475,15 +475,20 @@ public sealed interface Message {
    *
    * @param fenced the sites whose sales and totals the sender has passed on, a bit each
    * @param wholeSlots the slots of which the receiver now has all that an heir needs, a bit each
+   * @param moves the sender's {@link Configuration#moves}
    */
-  record PassedOn(int fenced, int wholeSlots) implements Rare {
+  record PassedOn(int fenced, int wholeSlots, long moves) implements Rare {
     @Override
     public PassedOnProto toProto() {
-      return PassedOnProto.newBuilder().setFenced(fenced).setWholeSlots(wholeSlots).build();
+      return PassedOnProto.newBuilder()
+          .setFenced(fenced)
+          .setWholeSlots(wholeSlots)
+          .setMoves(moves)
+          .build();
     }
 
     public static PassedOn of(PassedOnProto proto) {
-      return new PassedOn(proto.getFenced(), proto.getWholeSlots());
+      return new PassedOn(proto.getFenced(), proto.getWholeSlots(), proto.getMoves());
     }
   }
 

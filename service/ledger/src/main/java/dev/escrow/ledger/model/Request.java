@@ -157,18 +157,30 @@ public sealed interface Request {
   /** The ledger only notes a threshold in its feed, for the archiver to act on. */
   record Threshold(Key account, Label label, long units) implements Request {}
 
+  /** An operator's order that concerns no one account. The site that receives it decides it. */
+  sealed interface SiteOrder extends Request {
+    @Override
+    default Key account() {
+      return new Key(0, 1);
+    }
+  }
+
+  /** An order to give this site's slots to another. */
+  record Move(int to) implements SiteOrder {}
+
+  /** An order to this site to take no new work, and to hand back all that it has. */
+  record Retire() implements SiteOrder {}
+
+  /** An order to this site to leave the cluster, once it has retired. */
+  record Leave() implements SiteOrder {}
+
   /**
-   * An operator's order to give up on a site for ever. It concerns no one account.
+   * An order to give up on a site for ever.
    *
    * @param asMinority the operator's word that the sites out of reach are gone, though they are
    *     most
    */
-  record Fence(int site, boolean asMinority) implements Request {
-    @Override
-    public Key account() {
-      return new Key(0, 1);
-    }
-  }
+  record Fence(int site, boolean asMinority) implements SiteOrder {}
 
   /** An operator's order to give back written-off units, until so many have been in all. */
   record Credit(Key account, long totalUnits) implements Request {
@@ -186,12 +198,7 @@ public sealed interface Request {
   record Reconcile(Key account, RequestId id, boolean block) implements Request {}
 
   /** An operator's order to this site to end the suspension of a first steward's accounts. */
-  record Reopen(int firstSteward) implements Request {
-    @Override
-    public Key account() {
-      return new Key(0, 1);
-    }
-  }
+  record Reopen(int firstSteward) implements SiteOrder {}
 
   /**
    * Whether a caller asks for a change, so that an attempt without an answer may have counted. A
@@ -216,8 +223,7 @@ public sealed interface Request {
       return topology.roster().isFenced(id.mintedFor()) ? here : id.mintedFor();
     }
     return switch (this) {
-      case Redeem _, Cancel _, Refund _, Threshold _, Freeze _, LocalBalance _, Fence _, Reopen _ ->
-          here;
+      case Redeem _, Cancel _, Refund _, Threshold _, Freeze _, LocalBalance _, SiteOrder _ -> here;
       case HoldCall call -> topology.roster().isFenced(call.site) ? here : call.site;
       case Purchase _, PurchaseLookup _, Lookup _, Balance _, Credit _, Reconcile _ ->
           topology.stewardOf(account());
@@ -241,10 +247,9 @@ public sealed interface Request {
       case Lookup _,
           Balance _,
           LocalBalance _,
-          Fence _,
+          SiteOrder _,
           Credit _,
           Reconcile _,
-          Reopen _,
           HoldCall _,
           Cancel _,
           Refund _,
@@ -288,6 +293,9 @@ public sealed interface Request {
       case Balance _ -> out.tag(3);
       case LocalBalance _ -> out.tag(4);
       case Fence f -> out.tag(6).count(f.site).flag(f.asMinority);
+      case Move m -> out.tag(17).count(m.to);
+      case Retire _ -> out.tag(18);
+      case Leave _ -> out.tag(19);
       case Credit c -> out.tag(7).count(c.totalUnits);
       case Reconcile r -> r.id.encode(out.tag(8).flag(r.block));
       case Reopen r -> out.tag(9).count(r.firstSteward);
@@ -355,6 +363,9 @@ public sealed interface Request {
       case 14 -> new Freeze(account, in.flag(), in.count());
       case 15 -> new PurchaseLookup(account, RequestId.decode(in));
       case 16 -> new Cancel(account, RequestId.decode(in));
+      case 17 -> new Move(in.below(Topology.MAX_SITES));
+      case 18 -> new Retire();
+      case 19 -> new Leave();
       default -> throw new MalformedException("unknown kind of request");
     };
   }

@@ -102,6 +102,11 @@ public record Topology(
     return ranked.stream().filter(site -> cost.applyAsInt(site) <= most).toList();
   }
 
+  /** The travel of the slowest request that this site would have to gather as a steward. */
+  public int slowestGatherMillis(int steward) {
+    return slowestGatherMillis(rttMillis, steward);
+  }
+
   /** The longest trip from an asker to a holder, on to the steward, and back to the asker. */
   private static int slowestGatherMillis(int[][] rtt, int steward) {
     int slowest = 0;
@@ -164,6 +169,23 @@ public record Topology(
     return slotsWhere(slot -> stewardOfSlot(slot) == steward);
   }
 
+  /** The slots that have had another steward since then, even if the same one has them again. */
+  public int slotsChangedSince(Topology before) {
+    return slotsWhere(
+        slot ->
+            stewardOfSlot(slot) != before.stewardOfSlot(slot)
+                || configuration.versionOf(slot) != before.configuration.versionOf(slot));
+  }
+
+  /** The slots that an operator has ever moved, a bit each. */
+  public int movedSlots() {
+    return slotsWhere(slot -> configuration.versionOf(slot) != 0);
+  }
+
+  public boolean isRetiring(int site) {
+    return (configuration.retiring() >> site & 1) != 0;
+  }
+
   /** The {@linkplain Configuration#heirOf heirs} of these slots. Both are a bit each. */
   public int heirsOf(int slots) {
     int heirs = 0;
@@ -197,11 +219,13 @@ public record Topology(
   }
 
   /**
-   * The site that takes over from this one, or {@link #NOBODY}. The founding preference lists give
-   * all of a steward's slots the same heir.
+   * The site that takes over from this one, or {@link #NOBODY}. After a move a steward's slots can
+   * have different heirs, and this is the first one's.
    */
   public int heirOf(int steward) {
-    int slot = Math.max(0, stewards.indexOf(steward));
+    int moved = configuration.moves() == 0 ? 0 : slotsOf(steward);
+    int slot =
+        moved != 0 ? Integer.numberOfTrailingZeros(moved) : Math.max(0, stewards.indexOf(steward));
     return configuration.ranking(slot).filter(site -> site != steward).findFirst().orElse(NOBODY);
   }
 

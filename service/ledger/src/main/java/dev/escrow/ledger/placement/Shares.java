@@ -164,7 +164,7 @@ final class Shares {
     for (int site = 0; site < book.sites(); site++) {
       if (book.reachable(site)) {
         inReach++;
-      } else if (book.isMember(site) && has(site) == 0) {
+      } else if (book.takesLoans(site) && has(site) == 0) {
         absent++;
       }
     }

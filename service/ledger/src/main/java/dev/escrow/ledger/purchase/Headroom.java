@@ -190,8 +190,10 @@ public final class Headroom implements Component {
   @Override
   public void onReconfigured(Topology before) {
     int sites = site.others() & ~before.roster().members();
-    if (sites != 0) {
+    if (sites != 0 || site.topology.configuration().moves() != before.configuration().moves()) {
       giveUpAsking();
+    }
+    if (sites != 0) {
       listeners |= sites;
       named = 0;
       nameSomeAccounts();

@@ -245,7 +245,10 @@ public final class Purchases implements Component {
   }
 
   private Answer credit(Purchase request, boolean disksFull) {
-    Answer objection = suspensions.objectionTo(request.account(), request.id());
+    Answer objection =
+        request.id().minted()
+            ? site.objectionToNew(request.id())
+            : suspensions.objectionTo(request.account(), request.id());
     if (objection != null) {
       return objection;
     }

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps two stewards of one slot from both crediting a purchase under a caller's own ID.
  *
  * <p>Only the holder of the slot's {@link Message.Token} decides such purchases. A steward that
- * gives a slot up sends the token behind the purchases' IDs, so its holder knows them all. A
- * steward without the token has its accounts <em>suspended</em>: they take no own ID that it does
- * not know.
+ * gives a slot up sends the token behind its purchases' IDs. Earlier holders' IDs take other lanes,
+ * so the new steward also waits until every member has adopted the move. A steward without the
+ * token has its accounts <em>suspended</em>: they take no own ID that it does not know.
  *
  * <p>A token is lost with its site, and so perhaps are some IDs. An operator then compares the
  * payments with what the heir knows, <em>blocks</em> the IDs that the lost site may have credited,
@@ -43,6 +43,9 @@ public final class Suspensions implements Component {
   /** The slots whose tokens are here. */
   private int tokens;
 
+  /** The moved slots for which some purchases' IDs may still be on their way here. */
+  private int awaitingIds;
+
   /** When this site became the steward of each slot whose token it lacks. */
   private final Map<Integer, Long> sinceMillis = new TreeMap<>();
 
@@ -55,6 +58,7 @@ public final class Suspensions implements Component {
 
   @Override
   public void onReconfigured(Topology before) {
+    awaitingIds |= site.topology.slotsChangedSince(before) & site.topology.movedSlots();
     int lacking = site.topology.slotsOf(site.self) & ~tokens;
     sinceMillis.keySet().removeIf(slot -> (lacking >> slot & 1) == 0);
     for (int rest = lacking; rest != 0; rest &= rest - 1) {
@@ -64,6 +68,25 @@ public final class Suspensions implements Component {
 
   public boolean holdsToken(int slot) {
     return (tokens >> slot & 1) != 0;
+  }
+
+  /** Every member's bulk lane has shown the present moves. */
+  public void onMovesAdopted() {
+    awaitingIds = 0;
+  }
+
+  /** Whether this site may credit the slot's purchases under own IDs. */
+  public boolean isOpen(int slot) {
+    return holdsToken(slot) && !awaitsIds(slot) && site.topology.stewardOfSlot(slot) == site.self;
+  }
+
+  private boolean awaitsIds(int slot) {
+    return (awaitingIds >> slot & 1) != 0;
+  }
+
+  /** Whether any ID is blocked here. No other site knows of that. */
+  public boolean hasBlocks() {
+    return ids.hasBlocks();
   }
 
   public void takeToken(int slot) {
@@ -97,7 +120,10 @@ public final class Suspensions implements Component {
 
   /** The first stewards, by which operators know the slots, of those that are suspended here. */
   public List<Integer> suspended() {
-    return sinceMillis.keySet().stream().map(site.topology.stewards()::get).toList();
+    return sinceMillis.keySet().stream()
+        .filter(slot -> !awaitsIds(slot))
+        .map(site.topology.stewards()::get)
+        .toList();
   }
 
   /** Why a purchase that this site has no record of must not be credited, or null if it may be. */
@@ -105,11 +131,17 @@ public final class Suspensions implements Component {
     if (id.minted()) {
       return null;
     }
-    if (site.topology.roster().isFenced(site.topology.firstStewardOf(account))
-        && ids.isBlocked(id)) {
+    int slot = site.topology.slotOf(account);
+    boolean hasChangedHands =
+        site.topology.configuration().versionOf(slot) != 0
+            || site.topology.roster().isFenced(site.topology.firstStewardOf(account));
+    if (hasChangedHands && ids.isBlocked(id)) {
       return No.BLOCKED;
     }
-    return holdsToken(site.topology.slotOf(account)) ? null : No.SUSPENDED;
+    if (isOpen(slot)) {
+      return null;
+    }
+    return sinceMillis.containsKey(slot) && !awaitsIds(slot) ? No.SUSPENDED : No.UNDECIDED;
   }
 
   /**
@@ -125,7 +157,7 @@ public final class Suspensions implements Component {
     if (ids.isBlocked(order.id())) {
       return No.BLOCKED;
     }
-    boolean suspended = !holdsToken(site.topology.slotOf(order.account()));
+    boolean suspended = !isOpen(site.topology.slotOf(order.account()));
     if (suspended && !knowsLostSales) {
       return No.UNDECIDED;
     }
@@ -140,13 +172,16 @@ public final class Suspensions implements Component {
   }
 
   /**
-   * A site inherits a slot at most once, so an order that is late or repeated cannot end a later
-   * suspension.
+   * Unless a slot moves, a site inherits it at most once, so an order that is late or repeated
+   * cannot end a later suspension.
    */
   public Answer reopen(int firstSteward) {
     int slot = site.topology.stewards().indexOf(firstSteward);
     if (slot < 0 || site.topology.stewardOfSlot(slot) != site.self) {
       return No.NOT_SUSPENDED;
+    }
+    if (awaitsIds(slot)) {
+      return No.UNDECIDED;
     }
     boolean wasOpen = holdsToken(slot);
     takeToken(slot);
@@ -155,7 +190,7 @@ public final class Suspensions implements Component {
 
   @Override
   public SuspensionsState save() {
-    var state = SuspensionsState.newBuilder().setTokens(tokens);
+    var state = SuspensionsState.newBuilder().setTokens(tokens).setAwaitingIds(awaitingIds);
     sinceMillis.forEach(
         (slot, millis) ->
             state.addSuspensions(Suspension.newBuilder().setSlot(slot).setSinceMillis(millis)));
@@ -166,6 +201,7 @@ public final class Suspensions implements Component {
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     SuspensionsState state = SuspensionsState.parseFrom(saved);
     tokens = state.getTokens();
+    awaitingIds = state.getAwaitingIds();
     for (Suspension each : state.getSuspensionsList()) {
       sinceMillis.put(each.getSlot(), each.getSinceMillis());
     }

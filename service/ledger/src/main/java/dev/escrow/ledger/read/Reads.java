@@ -171,14 +171,18 @@ public final class Reads implements Component {
   /** Every open read starts again, so that it asks the present members. */
   @Override
   public void onReconfigured(Topology before) {
-    if ((before.roster().members() & site.topology.roster().fenced()) != 0) {
+    if ((before.roster().members() & site.topology.configuration().lost()) != 0) {
       // That site may have been a generation ahead of this one.
       lostIdsEndGeneration = site.generations.current() + 1 + ChargeRecord.WINDOW + 1;
       lostIdsEndMillis = site.nowMillis + 1000 * (site.wallClock.retentionSeconds() + 1);
     }
     for (Read read : List.copyOf(open.values())) {
       remove(read);
-      begin(read.ticket, read.request);
+      if (site.topology.stewardOfSlot(slotOf(read)) == site.self) {
+        begin(read.ticket, read.request);
+      } else {
+        site.answer(read.ticket, No.UNDECIDED);
+      }
     }
   }
 
@@ -313,10 +317,14 @@ public final class Reads implements Component {
 
   private @Nullable Answer balance(Read read, boolean mayWait) {
     Book book = books.read(read.request.account());
-    if (read.reachesAll && !handover.isReceived() && mayWait) {
+    boolean knowsFencedSites =
+        handover.isReceived(slotOf(read))
+            && (site.topology.roster().fenced() == 0
+                || site.reconfiguration.isComplete(slotOf(read)));
+    if (read.reachesAll && !knowsFencedSites && mayWait) {
       return null; // A member may yet pass on a lost site's sale.
     }
-    if (!read.reachesAll || !handover.isReceived()) {
+    if (!read.reachesAll || !knowsFencedSites) {
       long here = rightsHere(book.account);
       return new Answer.Balance(book.purchased(), read.heldAsReported(book, here), false);
     }

@@ -14,6 +14,8 @@ import java.util.function.LongSupplier;
  * @param restate sends the item at that position in the urgent lane
  */
 public record Restatement(LongSupplier size, LongFunction<Key> account, LongConsumer restate) {
+  public static final Restatement NONE = of(new Table(), _ -> {});
+
   public static Restatement of(Table table, Consumer<Key> restate) {
     LongFunction<Key> account = row -> table.key((int) row);
     return new Restatement(table::size, account, row -> restate.accept(account.apply(row)));

@@ -149,8 +149,9 @@ public final class Book {
     return site.congestion.queued();
   }
 
-  public boolean isMember(int holder) {
-    return site.topology.roster().has(holder);
+  /** Whether the site may be lent rights. */
+  public boolean takesLoans(int holder) {
+    return site.topology.roster().has(holder) && !site.topology.isRetiring(holder);
   }
 
   public boolean reachable(int holder) {
@@ -170,7 +171,7 @@ public final class Book {
   /** Lends up to this many units from the pool. */
   public void lend(int holder, long units) {
     long lent = Math.min(units, pool());
-    if (lent > 0 && site.topology.roster().has(holder)) {
+    if (lent > 0 && takesLoans(holder)) {
       takeBack(holder, -lent);
       site.transfer(holder, new Message.Lend(account, lent), lent);
     }
@@ -229,6 +230,13 @@ public final class Book {
     if (asker != site.self) {
       setRare(GRANTED, asker, getRare(GRANTED, asker) + units);
     }
+  }
+
+  /** Gives up all of the pool's rights, and returns how many. */
+  public long emptyPool() {
+    long units = row.get(POOL);
+    grant(site.self, units);
+    return units;
   }
 
   void setTransfers(int holder, Report report) {
@@ -446,7 +454,12 @@ public final class Book {
   }
 
   private long poolsNetFromFenced() {
-    return -sum(site.topology.roster().fenced(), at -> get(LENT, at) + getRare(GRANTED, at));
+    return poolsNetFrom(site.topology.roster().fenced());
+  }
+
+  /** What the pool has had from these sites, less what it has sent them. */
+  public long poolsNetFrom(int sites) {
+    return -sum(sites, at -> get(LENT, at) + getRare(GRANTED, at));
   }
 
   private int members() {

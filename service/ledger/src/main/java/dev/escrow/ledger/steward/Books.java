@@ -211,7 +211,10 @@ public final class Books implements Component {
 
   /** Lets placement move the rights that no waiting request needs. */
   void place(Book book) {
-    if (!expectsAsk(book.account) && book.hasRightsToPlace() && !isOnlyRestated(book)) {
+    if (site.topology.stewardOf(book.account) == site.self
+        && !expectsAsk(book.account)
+        && book.hasRightsToPlace()
+        && !isOnlyRestated(book)) {
       placement.place(book);
     }
   }

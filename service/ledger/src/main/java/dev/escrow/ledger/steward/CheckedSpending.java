@@ -106,6 +106,7 @@ public final class CheckedSpending implements Component {
 
   private boolean needsNoRow(Highest each) {
     return site.topology.roster().isFenced(each.getPayer())
+        || site.topology.stewardOfSlot(each.getSlot()) != site.self
         || site.comparisons.isChecked(each.getSlot(), each.getPayer(), each.getPosition());
   }
 

@@ -332,9 +332,10 @@ public final class Claims implements Component {
         all.addAll(batch.own);
       }
     }
+    int changed = site.topology.slotsChangedSince(before);
     for (Claim claim : all) {
       if (site.topology.roster().has(claim.site())
-          && site.topology.stewardOf(claim.account) == site.self) {
+          && (changed >> site.topology.slotOf(claim.account) & 1) == 0) {
         continue;
       }
       if (claim.waiting()) {

@@ -97,6 +97,23 @@ public final class Steward implements Component {
     claims.onPassed(member, reply, changed::add);
   }
 
+  /**
+   * A member that passed a barrier while the slot was elsewhere sent its totals there. They have
+   * come here by now, so the claims must be compared with the charges in them.
+   */
+  public void onRestated(int member, int slots) {
+    int moved = slots & site.topology.movedSlots();
+    claims.lines.forEach(
+        (account, line) -> {
+          for (AskBatch batch : line.batches.values()) {
+            if ((moved >> site.topology.slotOf(account) & 1) != 0
+                && batch.isPassedBy(1 << member)) {
+              batch.pass(member, books.read(account));
+            }
+          }
+        });
+  }
+
   public void onConfirm(int from, Confirm confirm) {
     change(claims.of(from, confirm.ticket()), claims::confirm);
   }

@@ -7,16 +7,12 @@ import dev.escrow.ledger.EvenSplit;
 import dev.escrow.ledger.LossStories;
 import dev.escrow.ledger.RosterGame;
 import dev.escrow.ledger.Sites;
-import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
-import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
-import dev.escrow.ledger.model.LaneHeader;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
-import dev.escrow.ledger.model.SiteVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -136,14 +132,10 @@ class SuspensionsTest {
     Sites four = new Sites(4, 50, new LossStories.NoLoans());
     four.send(STEWARD, purchase("order", 40));
     four.runUntilQuiet(List.of(Lane.URGENT));
-    var moved = new Configuration(four.topology.roster(), 1, List.of(List.of(next)));
-    var news =
-        new Frame(
-            HEIR, Lane.URGENT, 0, List.of(), 0, new LaneHeader(0, 0, 4, moved, SiteVersions.FIRST));
-    four.apply(STEWARD, 0, List.of(), List.of(news), List.of());
+    four.send(STEWARD, new Request.Move(next));
     four.runUntilQuiet(List.of(Lane.URGENT));
     four.reload(STEWARD);
-    assertThat(four.send(next, purchase("new", 7)).answer).isEqualTo(No.SUSPENDED);
+    assertThat(four.send(next, purchase("new", 7)).answer).isEqualTo(No.UNDECIDED);
     four.runUntilSettled();
 
     assertThat(four.settle(next, purchase("order", 40))).isEqualTo(new Yes(40, STEWARD, true));

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns callers' names into the ledger's keys, and its answers into replies. Thread-safe. */
 public final class Translator {
-  private final Topology topology;
+  /** The site whose callers it serves. */
+  private final int home;
+
   private final Fingerprints fingerprints;
   private final Reply[] problems =
       Arrays.stream(No.values()).map(Translator::problem).toArray(Reply[]::new);
@@ -37,9 +39,14 @@ public final class Translator {
   /** Those in the cluster file, and then any later ones that the log names. It only grows. */
   private volatile List<String> sites;
 
+  /** For tools that make keys and submit nothing. */
   public Translator(Cluster cluster) {
-    topology = cluster.topology();
-    sites = topology.sites();
+    this(cluster, 0);
+  }
+
+  public Translator(Cluster cluster, int home) {
+    this.home = home;
+    sites = cluster.topology().sites();
     fingerprints = new Fingerprints(cluster.secret());
   }
 
@@ -119,7 +126,9 @@ public final class Translator {
     return new Submission.Valid(
         switch (call.kind()) {
           case REDEEM -> new Request.Redeem(account, id(account, call, minted), call.units());
-          case PURCHASE -> purchase(account, call, id(account, call, minted));
+          case PURCHASE ->
+              new Request.Purchase(
+                  account, call.account(), id(account, call, minted), call.units(), home);
           case LOOKUP, LOOKUP_WITHDRAWAL -> new Request.Lookup(account, id(account, call, minted));
           case BALANCE -> new Request.Balance(account);
           case LOCAL_BALANCE -> new Request.LocalBalance(account);
@@ -156,12 +165,6 @@ public final class Translator {
   /** An operator may be shown a site that neither this node's file nor its log names yet. */
   public String name(int site) {
     return site < sites.size() ? sites.get(site) : "site-" + site;
-  }
-
-  /** It counts as made at the site that decides it, unless it is forwarded there. */
-  private Request purchase(Key account, Call call, RequestId id) {
-    int decider = id.minted() ? id.mintedFor() : topology.stewardOf(account);
-    return new Request.Purchase(account, call.account(), id, call.units(), decider);
   }
 
   /** An operator's order about a purchase under an own ID. */
@@ -291,7 +294,7 @@ public final class Translator {
       case MINTED_FOR_FENCED ->
           new Reply.Problem(
               Code.EXPIRED,
-              "this ID was minted for a site that is lost; it may have counted there, and will count nowhere else");
+              "this ID was minted for a site that is lost or retired; it may have counted there, and will count nowhere else");
       case NOT_CUT_OFF ->
           new Reply.Problem(
               Code.INVALID, "only a site that is cut off can be fenced; stop its nodes first");
@@ -333,7 +336,8 @@ public final class Translator {
               "the site or this account has as many holds as it may; there is room again as they close");
       case HOLD_AT_FENCED ->
           new Reply.Problem(
-              Code.EXPIRED, "this hold's site is lost, and its units have been written off");
+              Code.EXPIRED,
+              "this hold's site is lost or retired; any units that it still held have been written off");
       case FROZEN ->
           new Reply.Problem(Code.FROZEN, "the account takes no new redemptions or holds");
       case CANCELLED ->
@@ -346,6 +350,29 @@ public final class Translator {
           new Reply.Problem(
               Code.EXPIRED,
               "this charge is too old or was migrated; some or all of this refund may have been paid, which its events in the feed show");
+      case RETIRING ->
+          new Reply.Problem(
+              Code.UNAVAILABLE,
+              "this site is retiring, and takes no new request; send it to another site with the same ID");
+      case MINTED_FOR_RETIRING ->
+          new Reply.Problem(
+              Code.EXPIRED,
+              "this ID was minted for a site that is retiring, and has not counted; mint one for another site");
+      case UNSETTLED ->
+          new Reply.Problem(
+              Code.UNAVAILABLE,
+              "a site is out of reach, or the last fence, join or move is still being settled");
+      case CANNOT_STEWARD ->
+          new Reply.Problem(
+              Code.INVALID, "accounts can move only to another member that is not retiring");
+      case GUARDS_PURCHASES ->
+          new Reply.Problem(
+              Code.INVALID,
+              "this site guards a lost steward's purchases; run ./escrow reopen, and wait until any IDs that it blocks have expired");
+      case LAST_SITE -> new Reply.Problem(Code.INVALID, "no other site would be left to serve");
+      case NOT_CLOSED ->
+          new Reply.Problem(
+              Code.INVALID, "this site has not finished retiring; see ./escrow retire");
       case NO_SUCH_PURCHASE -> Reply.Problem.NO_SUCH_PURCHASE;
       case STALE, UNDECIDED, FOR_THE_STEWARD ->
           new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");

@@ -1,5 +1,6 @@
 package dev.escrow.node.status;
 
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.ledger.model.SiteVersions;
 import dev.escrow.node.Node;
@@ -39,10 +40,20 @@ public record NodeStatus(
     List<String> fenced,
     boolean counting,
     SiteVersions versions,
+    Duties duties,
     Optional<ReplicatedLog.Obstacle> obstacle,
     List<String> alarms,
     Store.Usage store,
     Map<String, Long> counters) {
+  /**
+   * What the sites do for the cluster.
+   *
+   * @param stewards the steward of each slot
+   * @param retiring the members that are retiring
+   * @param retirement how far this node's site has come with that
+   */
+  public record Duties(List<String> stewards, List<String> retiring, Retirement.Stage retirement) {}
+
   /** The counter of callers who were told to retry for trouble on a link, while connected. */
   public static final String LINK_RETRIES = "escrow_link_retries_total";
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The requests with which an operator deals with a lost site or node. */
+/** The requests with which an operator changes the sites, or deals with a lost site or node. */
 final class AdminRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(AdminRoutes.class);
 
@@ -39,6 +39,34 @@ final class AdminRoutes {
             site,
             asMinority,
             reply -> respond.accept(logged(reply, "fenced site " + site, Responses::done)));
+  }
+
+  static Errand move(String site, String to, View view) throws InvalidRequestException {
+    requireOwn(site, view);
+    String deed = "moved this site's accounts to " + to;
+    return (orders, respond) ->
+        orders.moveTo(to, reply -> respond.accept(logged(reply, deed, Responses::done)));
+  }
+
+  static Errand retire(String site, View view) throws InvalidRequestException {
+    requireOwn(site, view);
+    return (orders, respond) ->
+        orders.retire(
+            reply -> respond.accept(logged(reply, "begun to retire this site", Responses::done)));
+  }
+
+  static Errand leave(String site, View view) throws InvalidRequestException {
+    requireOwn(site, view);
+    return (orders, respond) ->
+        orders.leave(reply -> respond.accept(logged(reply, "removed this site", Responses::done)));
+  }
+
+  /** An order that has reached the wrong site must not act on that one. */
+  private static void requireOwn(String site, View view) throws InvalidRequestException {
+    if (!site.equals(view.site())) {
+      throw new InvalidRequestException(
+          "this is a node of " + view.site() + "; send the order to the site that it names");
+    }
   }
 
   static Errand reopen(String firstSteward) {

@@ -240,6 +240,10 @@ public final class Responses {
     out.writeObjectField("relayed", view.status().relayed());
     out.writeObjectField("fenced", view.status().fenced());
     out.writeBooleanField("counting", view.status().counting());
+    var duties = view.status().duties();
+    out.writeObjectField("stewards", duties.stewards());
+    out.writeObjectField("retiring", duties.retiring());
+    out.writeStringField("retirement", duties.retirement().name().toLowerCase(Locale.ROOT));
     out.writeObjectField("alarms", view.alarms());
     out.writeObjectField("counters", view.counters());
   }
@@ -255,7 +259,8 @@ public final class Responses {
             ClusterFile.Site site = file.sites().get(number);
             out.writeStartObject();
             out.writeStringField("name", site.name());
-            out.writeBooleanField("steward", topology.isSteward(number));
+            out.writeBooleanField(
+                "steward", view.status().duties().stewards().contains(site.name()));
             out.writeBooleanField("fenced", topology.roster().isFenced(number));
             out.writeObjectField("rtt_ms", topology.rttMillis()[number]);
             out.writeArrayFieldStart("nodes");

@@ -147,7 +147,13 @@ final class Router {
               AdminRoutes.confirmNodes(
                   site, names, RequestBodies.newestEntry(request.body), ingress.view()));
     }
+    if (request.depth() == 3 && request.action().equals("move-to")) {
+      return order(
+          request, () -> AdminRoutes.move(site, request.target.segment(4), ingress.view()));
+    }
     return switch (request.depth() == 2 ? request.action() : "") {
+      case "retire" -> order(request, () -> AdminRoutes.retire(site, ingress.view()));
+      case "leave" -> order(request, () -> AdminRoutes.leave(site, ingress.view()));
       case "holdings" -> survey(site, request);
       case "fence" -> order(request, () -> AdminRoutes.fence(site, false));
       case "fence-as-minority" -> order(request, () -> AdminRoutes.fence(site, true));

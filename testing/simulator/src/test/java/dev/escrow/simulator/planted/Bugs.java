@@ -16,6 +16,7 @@ final class Bugs {
               HoldBugs.ALL,
               FeedBugs.ALL,
               BillingBugs.ALL,
+              MoveBugs.ALL,
               ReplicationBugs.ALL)
           .flatMap(List::stream)
           .toList();

@@ -92,8 +92,8 @@ final class FenceBugs {
               "no-suspension",
               "An heir credits an own ID that the lost steward may have credited",
               "ledger/purchase/Suspensions",
-              "? null : No.SUSPENDED",
-              "? null : null",
+              "if (isOpen(slot)) {",
+              "if (slot >= 0) {",
               ORACLE),
           new Bug(
               "token-ahead-of-ids",
