@@ -39,6 +39,13 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- testing/tools/long-tests runs these, and the tests on real processes. -->
     <excludedGroups>long</excludedGroups>
+    <!-- For the modules whose tests keep virtual time, and so can share a JVM and its cores. -->
+    <classesSideBySide>
+      -Djunit.jupiter.execution.parallel.enabled=true
+      -Djunit.jupiter.execution.parallel.mode.classes.default=concurrent
+      -Djunit.jupiter.execution.parallel.config.strategy=fixed
+      -Djunit.jupiter.execution.parallel.config.fixed.parallelism=4
+    </classesSideBySide>
     <!-- Leaves out the tarballs, and the library's sources and Javadoc. -->
     <skipPackages>false</skipPackages>
     <grpc.version>1.85.1</grpc.version>

@@ -10,6 +10,10 @@
   <artifactId>escrow-ledger</artifactId>
   <description>The ledger of one site: pure decisions, with no I/O, threads or clocks.</description>
 
+  <properties>
+    <argLine>${classesSideBySide}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>
@@ -34,18 +38,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores.
-         Maven must then load their classes itself. -->
-    <profile>
-      <id>several-jvms</id>
-      <activation>
-        <jdk>[25,)</jdk>
-      </activation>
-      <properties>
-        <forkCount>0.1C</forkCount>
-      </properties>
-    </profile>
-  </profiles>
 </project>

@@ -10,6 +10,10 @@
   <artifactId>escrow-raft</artifactId>
   <description>A site's replicated log, on MicroRaft.</description>
 
+  <properties>
+    <argLine>${classesSideBySide}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>

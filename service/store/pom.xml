@@ -10,6 +10,10 @@
   <artifactId>escrow-store</artifactId>
   <description>What outgrows memory: request IDs, backlogs and checkpoints.</description>
 
+  <properties>
+    <argLine>${classesSideBySide}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.escrow</groupId>

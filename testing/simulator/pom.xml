@@ -12,7 +12,7 @@
 
   <properties>
     <!-- The simulated disks are in the heap, and RecoveryTest's hold over 3 GB. -->
-    <argLine>-XX:MaxRAMPercentage=40</argLine>
+    <argLine>-XX:MaxRAMPercentage=40 ${classesSideBySide}</argLine>
   </properties>
 
   <dependencies>
@@ -33,18 +33,4 @@
       <artifactId>escrow-world</artifactId>
     </dependency>
   </dependencies>
-
-  <profiles>
-    <!-- These tests keep virtual time, so they can share a machine: one JVM for every ten cores.
-         Maven must then load their classes itself. -->
-    <profile>
-      <id>several-jvms</id>
-      <activation>
-        <jdk>[25,)</jdk>
-      </activation>
-      <properties>
-        <forkCount>0.1C</forkCount>
-      </properties>
-    </profile>
-  </profiles>
 </project>
