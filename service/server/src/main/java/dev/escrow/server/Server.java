@@ -47,7 +47,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node on a real machine. On one core it has two busy threads: the loop, which also carries the
- * peers' sockets, and one for both doors. Others sleep in syncs or do offloaded work.
+ * peers' sockets, and one for the two <em>doors</em>, which are the HTTP and gRPC listeners. Others
+ * sleep in syncs or do offloaded work.
  */
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
