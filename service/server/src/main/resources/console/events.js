@@ -49,7 +49,7 @@ export class Events {
 
   draw() {
     show(byId("events"), this.#latest.map(({ time, site, type, units, id }) =>
-      html("li", {}, ...[new Date(time).toLocaleString("en-GB"), site, type.replaceAll("_", " "), whole(units), id ?? ""].map((text) => html("span", {}, text)))));
+      html("li", {}, ...[new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" }), site, type.replaceAll("_", " "), whole(units), id ?? ""].map((text) => html("span", {}, text)))));
     say(byId("events-note"), ...this.#note);
   }
 }
