@@ -29,6 +29,7 @@ class RandomFaultsTest {
   }
 
   @Test
+  @Tag("long")
   void everyPromiseHoldsOnWorseDisks() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()

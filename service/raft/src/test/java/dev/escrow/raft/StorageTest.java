@@ -6,6 +6,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,6 +131,7 @@ class StorageTest {
   }
 
   @Test
+  @Tag("long")
   void entriesOfAMegabyteSurviveAPausedFollowerAndARestart() {
     Site site = new Site(5, 3);
     site.settings = RaftLog.Settings.DEFAULT.checkpointingEvery(16 << 20);

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -30,6 +31,7 @@ class DiskStormTest {
   private static final long SEEDS = Long.getLong("seeds", 60);
 
   @Test
+  @Tag("long")
   void noYesIsLostAndTheSiteRecovers() {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(DiskStormTest::run);
   }

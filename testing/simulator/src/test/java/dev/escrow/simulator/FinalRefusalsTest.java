@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -783,6 +784,7 @@ class FinalRefusalsTest {
   }
 
   @Test
+  @Tag("long")
   void noFaultGetsARefusedIdCharged() {
     int refused = 0;
     for (int seed = 0; seed < Integer.getInteger("seeds", 30); seed++) {
@@ -792,6 +794,7 @@ class FinalRefusalsTest {
   }
 
   @Test
+  @Tag("long")
   void noFaultGetsARefusedIdChargedForACallerWhoHungUp() {
     int refused = 0;
     for (int seed = 0; seed < Integer.getInteger("seeds", 30); seed++) {

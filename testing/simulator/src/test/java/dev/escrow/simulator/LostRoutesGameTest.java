@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,7 @@ class LostRoutesGameTest {
   private static final int RECOVERY_MILLIS = 2_500;
 
   @Test
+  @Tag("long")
   void aMinorityOfEachSiteCannotCutItOff() {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(LostRoutesGameTest::play);
   }

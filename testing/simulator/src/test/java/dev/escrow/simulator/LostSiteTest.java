@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class LostSiteTest {
@@ -13,6 +14,7 @@ class LostSiteTest {
   private static final long SEEDS = Long.getLong("seeds", 24);
 
   @Test
+  @Tag("long")
   void theOtherSitesSettleWithoutItAndItStopsWhenItReturns() {
     var failures =
         LongStream.rangeClosed(1, SEEDS)

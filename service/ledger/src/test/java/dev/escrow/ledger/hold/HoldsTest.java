@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -312,6 +313,7 @@ class HoldsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 2_047, 2_048, 3_600, Request.MAX_HOLD_SECONDS})
+  @Tag("long")
   void aLedgerThatGetsOnlyTheEntriesItAsksForTimesAHoldOutWithinASecondAndNeverEarly(int seconds) {
     sites.elapse(300);
     hold(EAST, JOB, 50, seconds);
