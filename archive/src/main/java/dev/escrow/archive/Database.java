@@ -1,6 +1,7 @@
 package dev.escrow.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
@@ -30,6 +32,7 @@ final class Database implements AutoCloseable {
   private static final int VERSION = 4;
 
   private static final int WRITER_CACHE_KIB = 256 << 10;
+  private static final int ROWS_PER_STATEMENT = 64;
 
   interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
@@ -63,6 +66,8 @@ final class Database implements AutoCloseable {
     settings.setJournalMode(SQLiteConfig.JournalMode.WAL);
     settings.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
     settings.setCacheSize(-WRITER_CACHE_KIB);
+    // A statement of many rows keeps a journal, which would otherwise spill to a file.
+    settings.setTempStore(SQLiteConfig.TempStore.MEMORY);
     var database = new Database(folder, settings);
     if (database.number("SELECT count(*) FROM sqlite_schema") == 0) {
       try (var schema = requireNonNull(Database.class.getResourceAsStream("schema.sql"));
@@ -97,16 +102,31 @@ final class Database implements AutoCloseable {
     attempt(() -> bind(prepare(sql), values).executeUpdate());
   }
 
-  /** Runs the statement once for each row of values. */
+  /** Runs a statement that has {@code %s} in place of its list of rows. */
   void updateAll(String sql, List<Object[]> rows) {
-    attempt(
-        () -> {
-          PreparedStatement statement = prepare(sql);
-          for (Object[] values : rows) {
-            bind(statement, values).addBatch();
-          }
-          return statement.executeLargeBatch();
-        });
+    inGroups(sql, rows, this::update);
+  }
+
+  /** The same for a query. */
+  <T> void forEachOfAll(String sql, List<Object[]> rows, RowReader<T> reader, Consumer<T> action) {
+    inGroups(sql, rows, (query, values) -> forEach(query, reader, action, values));
+  }
+
+  /** Running a statement costs more than adding a row to it, so each takes many rows. */
+  private static void inGroups(String sql, List<Object[]> rows, BiConsumer<String, Object[]> run) {
+    int next = 0;
+    for (int size = ROWS_PER_STATEMENT; next < rows.size(); size = 1) {
+      int width = rows.getFirst().length;
+      String row = "(" + String.join(",", nCopies(width, "?")) + ")";
+      String statement = sql.formatted(String.join(",", nCopies(size, row)));
+      var values = new Object[size * width];
+      for (; next + size <= rows.size(); next += size) {
+        for (int i = 0; i < size; i++) {
+          System.arraycopy(rows.get(next + i), 0, values, i * width, width);
+        }
+        run.accept(statement, values);
+      }
+    }
   }
 
   <T> void forEach(String sql, RowReader<T> reader, Consumer<T> action, Object... values) {

@@ -5,11 +5,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Appends events to an archive. An index by account would cost a random write for each event. So an
@@ -27,12 +27,6 @@ record Events(Database database) {
   /** Each statement scans the events that the totals lack. */
   private static final int MOST_UNTOTALLED = 1_000_000;
 
-  private record Chain(long minute, String account) {
-    /** That of the table, whose pages are then visited once each. */
-    static final Comparator<Chain> ORDER =
-        Comparator.comparingLong(Chain::minute).thenComparing(Chain::account);
-  }
-
   static long minuteOf(long millis) {
     return Math.floorDiv(millis, MINUTE_MILLIS);
   }
@@ -42,41 +36,54 @@ record Events(Database database) {
   }
 
   void append(List<Event> events) {
-    Map<Chain, List<Event>> chains = new HashMap<>();
+    Map<Long, Map<String, List<Event>>> byMinute = new TreeMap<>();
     for (Event event : events) {
-      var chain = new Chain(minuteOf(event.time().toEpochMilli()), event.account());
-      chains.computeIfAbsent(chain, _ -> new ArrayList<>()).add(event);
+      byMinute
+          .computeIfAbsent(minuteOf(event.time().toEpochMilli()), _ -> new HashMap<>())
+          .computeIfAbsent(event.account(), _ -> new ArrayList<>(2))
+          .add(event);
     }
+    byMinute.forEach(this::extendChains);
+    long untotalled = lastPosition() - database.number("SELECT totalled_position FROM progress");
+    if (untotalled > Math.min(MOST_UNTOTALLED, BATCHES_PER_TOTAL * events.size())) {
+      addToTotals();
+    }
+  }
+
+  /** Accounts go in the order of the table of heads, whose pages are then visited once each. */
+  private void extendChains(long minute, Map<String, List<Event>> byAccount) {
+    List<String> accounts = byAccount.keySet().parallelStream().sorted().toList();
+    Map<String, Long> lastPositions = headsOf(minute, accounts);
     List<Object[]> rows = new ArrayList<>();
     List<Object[]> heads = new ArrayList<>();
     long position = lastPosition();
-    for (var each :
-        chains.entrySet().stream().sorted(Map.Entry.comparingByKey(Chain.ORDER)).toList()) {
-      Chain chain = each.getKey();
-      long previous =
-          database.number(
-              "SELECT last_position FROM minutes WHERE minute = ? AND account = ?",
-              chain.minute,
-              chain.account);
+    for (String account : accounts) {
+      long previous = lastPositions.getOrDefault(account, 0L);
       long change = 0;
-      for (Event event : each.getValue()) {
+      for (Event event : byAccount.getOrDefault(account, List.of())) {
         rows.add(rowOf(++position, event, previous));
         previous = position;
         change += event.change();
       }
-      heads.add(new Object[] {chain.minute, chain.account, change, position});
+      heads.add(new Object[] {minute, account, change, position});
     }
-    database.updateAll("INSERT INTO events VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", rows);
+    database.updateAll("INSERT INTO events VALUES %s", rows);
     database.updateAll(
         """
-        INSERT INTO minutes VALUES (?, ?, ?, ?) ON CONFLICT DO UPDATE
+        INSERT INTO minutes VALUES %s ON CONFLICT DO UPDATE
         SET change = change + excluded.change, last_position = excluded.last_position
         """,
         heads);
-    long untotalled = position - database.number("SELECT totalled_position FROM progress");
-    if (untotalled > Math.min(MOST_UNTOTALLED, BATCHES_PER_TOTAL * events.size())) {
-      addToTotals();
-    }
+  }
+
+  private Map<String, Long> headsOf(long minute, List<String> accounts) {
+    Map<String, Long> heads = HashMap.newHashMap(accounts.size());
+    database.forEachOfAll(
+        "SELECT account, last_position FROM (VALUES %s) CROSS JOIN minutes ON minute = column1 AND account = column2",
+        accounts.stream().map(account -> new Object[] {minute, account}).toList(),
+        row -> Map.entry(row.getString(1), row.getLong(2)),
+        head -> heads.put(head.getKey(), head.getValue()));
+    return heads;
   }
 
   void addToTotals() {

@@ -52,7 +52,7 @@ final class PageWriter implements Task {
         });
     archive.commit();
     pages.forEach(page -> page.onStored.run());
-    return PAUSE;
+    return waiting.size() > MOST_WAITING_PAGES / 2 ? Duration.ZERO : PAUSE;
   }
 
   private static void cover(Page page, Coverage coverage) {

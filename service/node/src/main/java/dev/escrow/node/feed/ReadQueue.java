@@ -43,7 +43,10 @@ final class ReadQueue {
     }
   }
 
-  /** Each turn is followed by a rest of the same length, so readers get half a core at most. */
+  /**
+   * Unless a processor is idle, each turn is followed by a rest of the same length. So readers get
+   * at most half a core of a busy node.
+   */
   private void runFirst() {
     Work work = jobs.getFirst().prepare();
     var sequel = new AtomicReference<Runnable>();
@@ -56,7 +59,8 @@ final class ReadQueue {
         },
         () -> {
           requireNonNull(sequel.get()).run();
-          loop.schedule(Math.min(workedNanos.get(), LONGEST_REST_NANOS), this::endTurn);
+          long restNanos = loop.idleProcessors() >= 1 ? 0 : workedNanos.get();
+          loop.schedule(Math.min(restNanos, LONGEST_REST_NANOS), this::endTurn);
         });
   }
 
