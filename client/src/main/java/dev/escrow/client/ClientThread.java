@@ -2,8 +2,8 @@ package dev.escrow.client;
 
 import dev.escrow.client.core.Timers;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,7 @@ final class ClientThread implements Timers, Executor {
               var thread = new Thread(work, name);
               thread.setDaemon(true);
               return thread;
-            },
-            new ThreadPoolExecutor.DiscardPolicy());
+            });
     executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     executor.execute(() -> owner = Thread.currentThread());
   }
@@ -44,7 +43,25 @@ final class ClientThread implements Timers, Executor {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    var unused = executor.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+    var unused = offer(delayNanos, task);
+  }
+
+  /**
+   * Once this thread has stopped, the caller runs the task. gRPC frees its buffers in such tasks.
+   */
+  void executeEvenIfStopped(Runnable task) {
+    if (!offer(0, task)) {
+      run(task);
+    }
+  }
+
+  private boolean offer(long delayNanos, Runnable task) {
+    try {
+      var unused = executor.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+      return true;
+    } catch (RejectedExecutionException stopped) {
+      return false;
+    }
   }
 
   @Override

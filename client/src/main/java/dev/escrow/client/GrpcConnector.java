@@ -25,7 +25,6 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -39,13 +38,13 @@ final class GrpcConnector implements Connector {
   private final NodeAddresses addresses;
   private final ChannelCredentials credentials;
   private final TokenSource tokens;
-  private final Executor clientThread;
+  private final ClientThread clientThread;
 
   GrpcConnector(
       NodeAddresses addresses,
       ChannelCredentials credentials,
       TokenSource tokens,
-      Executor clientThread) {
+      ClientThread clientThread) {
     this.addresses = addresses;
     this.credentials = credentials;
     this.tokens = tokens;
@@ -65,9 +64,16 @@ final class GrpcConnector implements Connector {
     ClientCall<CallBatch, ReplyBatch> call =
         channel.newCall(
             EscrowGrpc.getExchangeMethod(),
-            CallOptions.DEFAULT.withExecutor(clientThread).withOnReadyThreshold(CONGESTED_BYTES));
+            CallOptions.DEFAULT
+                .withExecutor(clientThread::executeEvenIfStopped)
+                .withOnReadyThreshold(CONGESTED_BYTES));
     String authorization = tokens.header();
-    start(call, headers(authorization), () -> !tokens.header().equals(authorization), listener);
+    start(
+        call,
+        headers(authorization),
+        () -> !tokens.header().equals(authorization),
+        clientThread::isCurrent,
+        listener);
     return new Outbound(channel, call);
   }
 
@@ -76,8 +82,9 @@ final class GrpcConnector implements Connector {
       ClientCall<CallBatch, ReplyBatch> call,
       Metadata headers,
       BooleanSupplier hasNewerToken,
+      BooleanSupplier isOnClientThread,
       Listener listener) {
-    call.start(new Inbound(call, hasNewerToken, listener), headers);
+    call.start(new Inbound(call, hasNewerToken, isOnClientThread, listener), headers);
     call.request(BATCHES_ASKED_FOR);
   }
 
@@ -183,18 +190,29 @@ final class GrpcConnector implements Connector {
   private static final class Inbound extends ClientCall.Listener<ReplyBatch> {
     private final ClientCall<CallBatch, ReplyBatch> call;
     private final BooleanSupplier hasNewerToken;
+
+    /** False for what comes after the client has closed, which is dropped. */
+    private final BooleanSupplier isOnClientThread;
+
     private final Listener listener;
     private boolean accepted;
 
     Inbound(
-        ClientCall<CallBatch, ReplyBatch> call, BooleanSupplier hasNewerToken, Listener listener) {
+        ClientCall<CallBatch, ReplyBatch> call,
+        BooleanSupplier hasNewerToken,
+        BooleanSupplier isOnClientThread,
+        Listener listener) {
       this.hasNewerToken = hasNewerToken;
+      this.isOnClientThread = isOnClientThread;
       this.call = call;
       this.listener = listener;
     }
 
     @Override
     public void onMessage(ReplyBatch batch) {
+      if (!isOnClientThread.getAsBoolean()) {
+        return;
+      }
       accepted = true;
       call.request(1);
       listener.hint(ReplyBatches.hint(batch));
@@ -207,6 +225,9 @@ final class GrpcConnector implements Connector {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+      if (!isOnClientThread.getAsBoolean()) {
+        return;
+      }
       if (accepted
           && status.getCode() == Status.Code.UNAUTHENTICATED
           && hasNewerToken.getAsBoolean()) {

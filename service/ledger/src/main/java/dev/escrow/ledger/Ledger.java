@@ -6,6 +6,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.billing.FeedClocks;
 import dev.escrow.ledger.billing.Freezes;
+import dev.escrow.ledger.billing.FrozenRetries;
 import dev.escrow.ledger.billing.RefundDebts;
 import dev.escrow.ledger.billing.RefundPayer;
 import dev.escrow.ledger.billing.Refunds;
@@ -315,6 +316,7 @@ public final class Ledger {
             holds,
             refunds,
             freezes,
+            components.add("frozen retries", new FrozenRetries(site, redemptions.parked)),
             purchases,
             heldLeases,
             headroom,
@@ -456,6 +458,7 @@ public final class Ledger {
     do {
       flushWithinSite();
       reads.flush(refunds::onFound);
+      requests.flushFrozenRetries();
     } while (receiveFromSelf());
     redemptions.endEntry();
     saleCopies.flush();

@@ -113,6 +113,9 @@ record MessageRouter(
       case Message.Renew m -> givenLeases.onRenew(from, m);
       case Message.Renewed m -> heldLeases.onRenewed(from, m);
       case Message.Release m -> holdings.onRelease(from, m);
+      case Message.HoldsUncounted m ->
+          holdings.onHoldsUncounted(from, m.account(), redemptions.verdicts.isAheadOfGrants());
+      case Message.UncountedSeen m -> steward.onUncountedSeen(from, m.account());
       case Message.Borrow m -> lend(from, m);
       case Message.Gift m -> redemptions.onGift(from, m);
       case Message.Grant m -> redemptions.verdicts.onGrant(from, m);

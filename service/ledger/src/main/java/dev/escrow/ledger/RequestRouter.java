@@ -1,6 +1,7 @@
 package dev.escrow.ledger;
 
 import dev.escrow.ledger.billing.Freezes;
+import dev.escrow.ledger.billing.FrozenRetries;
 import dev.escrow.ledger.billing.Refunds;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
@@ -24,6 +25,7 @@ import dev.escrow.ledger.purchase.Suspensions;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.state.Index;
 import dev.escrow.ledger.steward.Books;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each request of an entry to the part of the ledger that decides it. */
 record RequestRouter(
@@ -34,6 +36,7 @@ record RequestRouter(
     Holds holds,
     Refunds refunds,
     Freezes freezes,
+    FrozenRetries frozenRetries,
     Purchases purchases,
     HeldLeases heldLeases,
     Headroom headroom,
@@ -71,9 +74,12 @@ record RequestRouter(
     }
     boolean ours = request.decidedBy(site.topology, site.self) == site.self;
     switch (request) {
-      case Request.Redeem hold when ours && hold.isHold() ->
-          holds.reserve(ticket, hold, freezes.isFrozen(hold.account()));
-      case Request.Redeem redeem when ours -> redeem(ticket, redeem, disksFull);
+      case Request.Redeem redeem when ours -> {
+        boolean isFrozen = freezes.isFrozen(redeem.account()) && !redeem.withdrawal();
+        if (!isFrozen || !frozenRetries.keep(ticket, redeem)) {
+          redeem(ticket, redeem, isFrozen ? Answer.No.FROZEN : null, disksFull);
+        }
+      }
       case Request.Cancel cancel when ours ->
           site.answer(ticket, redemptions.cancel(cancel, disksFull));
       case Request.HoldCall call -> holds.decide(ticket, call);
@@ -130,15 +136,34 @@ record RequestRouter(
         || request instanceof Request.LocalBalance;
   }
 
-  private void redeem(long ticket, Request.Redeem request, boolean disksFull) {
+  /**
+   * Such a retry came while the account was frozen, so it is not charged even if that has ended.
+   */
+  void flushFrozenRetries() {
+    frozenRetries.flush(
+        (retry, ticket) -> {
+          if (!holds.hideCapture(ticket, retry, retry.id())) {
+            boolean isFrozen = freezes.isFrozen(retry.account());
+            redeem(
+                ticket,
+                retry,
+                isFrozen ? Answer.No.FROZEN : Answer.No.UNDECIDED,
+                /* disksFull= */ false);
+          }
+        });
+  }
 
+  private void redeem(
+      long ticket, Request.Redeem request, Answer.@Nullable No objection, boolean disksFull) {
+    if (request.isHold()) {
+      holds.reserve(ticket, request, objection);
+      return;
+    }
     Answer.No shortage = disksFull ? Answer.No.DISKS_FULL : null;
-    boolean isFrozen = freezes.isFrozen(request.account()) && !request.withdrawal();
-    redemptions.redeem(ticket, request, isFrozen ? Answer.No.FROZEN : shortage);
+    redemptions.redeem(ticket, request, objection != null ? objection : shortage);
   }
 
   private Answer localBalance(Key account) {
-
     long announced = holds.announcedUnits(account);
     return new Answer.Held(
         reads.rightsHere(account) + announced,

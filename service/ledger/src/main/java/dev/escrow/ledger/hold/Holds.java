@@ -136,7 +136,7 @@ public final class Holds {
   }
 
   /** Decides a new hold, now or once it has its rights. */
-  public void reserve(long ticket, Redeem request, boolean isFrozen) {
+  public void reserve(long ticket, Redeem request, @Nullable No objection) {
     Close close = unheard.find(request.id().key());
     if (close != null) {
       Answer replay = new Answer.Yes(close.units(), site.self, true, close.status());
@@ -148,7 +148,7 @@ public final class Holds {
         store.openHolds() >= limits.openAtSite()
             || holdings.openHolds(request.account()) >= limits.openInAccount();
     No shortage = isAtLimit ? No.TOO_MANY_HOLDS : lackOfRoomForATimer();
-    redemptions.redeem(ticket, request, isFrozen ? No.FROZEN : shortage);
+    redemptions.redeem(ticket, request, objection != null ? objection : shortage);
   }
 
   private @Nullable No lackOfRoomForATimer() {

@@ -24,6 +24,7 @@ import dev.escrow.ledger.model.Message.Recall;
 import dev.escrow.ledger.model.Message.Release;
 import dev.escrow.ledger.model.Message.Report;
 import dev.escrow.ledger.model.Message.Return;
+import dev.escrow.ledger.model.Message.UncountedSeen;
 import dev.escrow.ledger.model.Message.VoidCharge;
 import dev.escrow.ledger.model.Message.Voided;
 import dev.escrow.ledger.model.Position;
@@ -363,6 +364,22 @@ public final class Holdings implements Component {
     site.leaveTrace();
     sweep.schedule();
     return freed;
+  }
+
+  /**
+   * Takes back what has been declared, so that closes need not wait for the steward.
+   *
+   * @param mayBeOutdated whether a later grant may have been taken, which the steward counts
+   */
+  public void onHoldsUncounted(int from, Key account, boolean mayBeOutdated) {
+    Row row = open(account);
+    site.send(from, new UncountedSeen(account));
+    if (from == site.topology.stewardOf(account) && !mayBeOutdated) {
+      row.set(DECLARED, 0);
+    } else {
+      raise(row, UNREPORTED);
+      report(account, row);
+    }
   }
 
   /** Lets the steward count what is reserved here, from the next report on. */

@@ -64,7 +64,7 @@ public final class ParkedAttempts implements Component {
     return byTicket.isEmpty();
   }
 
-  boolean hasId(Key id) {
+  public boolean hasId(Key id) {
     return !byTicket.isEmpty() && byId.containsKey(id);
   }
 

@@ -389,6 +389,11 @@ public final class Verdicts implements Component {
     }
   }
 
+  /** Whether a grant that was taken from its copy has yet to arrive. */
+  public boolean isAheadOfGrants() {
+    return !takenFromCopies.isEmpty();
+  }
+
   /** Whether a bound ask at a fenced steward may yet be paid by a copy of its grant. */
   public boolean awaitsGrantCopies() {
     return !asks.atFencedStewards().isEmpty();

@@ -933,6 +933,12 @@ public sealed interface Message {
    */
   record FeedTime(long millis, long latestExpiryMillis) implements Message {}
 
+  /** The steward counts none of the receiver's holds from now until it has the reply. */
+  record HoldsUncounted(Key account) implements About, Leisurely {}
+
+  /** The reply to {@link HoldsUncounted}. What the sender's later reports declare counts again. */
+  record UncountedSeen(Key account) implements About, Leisurely {}
+
   /** To the steward: these fenced sites together owe so many units of own IDs' refunds. */
   record LostRefunds(Key account, int fenced, long units) implements About, Leisurely {
     public void encode(Encoder out) {

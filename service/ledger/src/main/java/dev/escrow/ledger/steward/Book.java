@@ -76,7 +76,10 @@ public final class Book {
   /** See {@link #noteReplayed}. */
   private static final int REPLAYED_POSITION = 1;
 
-  private static final int RARE_COLUMNS_PER_SITE = 2;
+  /** How many of the site's replies to {@link #stopCountingHolds} are on their way. */
+  private static final int UNSEEN_STOPS = 2;
+
+  private static final int RARE_COLUMNS_PER_SITE = 3;
 
   // The columns of the lost refunds.
   private static final int OWING_SITES = 0;
@@ -243,7 +246,20 @@ public final class Book {
     setOut(holder, report.totals().unspent() + report.received() + get(LENT, holder));
     set(FROM_FENCED, holder, report.fromFenced());
     set(IN_HOLDS, holder, report.reserved());
-    set(DECLARED, holder, report.declared());
+    set(
+        DECLARED,
+        holder,
+        report.declared() > 0 && getRare(UNSEEN_STOPS, holder) == 0 ? report.declared() : 0);
+  }
+
+  /** Ignores what the site declares until it has {@linkplain #onStopSeen seen} this. */
+  void stopCountingHolds(int holder) {
+    set(DECLARED, holder, 0);
+    setRare(UNSEEN_STOPS, holder, getRare(UNSEEN_STOPS, holder) + 1);
+  }
+
+  void onStopSeen(int holder) {
+    setRare(UNSEEN_STOPS, holder, getRare(UNSEEN_STOPS, holder) - 1);
   }
 
   private void setOut(int holder, long units) {

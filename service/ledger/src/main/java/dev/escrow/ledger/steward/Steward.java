@@ -38,6 +38,7 @@ public final class Steward implements Component {
   private final Placement placement;
   private final Claims claims;
   private final Gathering gathering;
+  private final Declarations declarations;
   private final Refusals refusals;
   private final RemainderHints hints;
   private final UnneededOffers unneededOffers;
@@ -71,6 +72,7 @@ public final class Steward implements Component {
     this.hints = hints;
     this.unneededOffers = unneededOffers;
     gathering = new Gathering(site, placement, claims);
+    declarations = new Declarations(site, claims.grants);
   }
 
   public void onReport(int from, Report report) {
@@ -78,8 +80,19 @@ public final class Steward implements Component {
     if (report.announcement() != null) {
       site.send(from, new Heard(report.announcement()));
     }
+    if (report.declared() > 0 && from != site.self) {
+      declarations.recent.add(report.account());
+    }
     if (report.reserved() > report.declared() && claims.lines.containsKey(report.account())) {
       claims.barrierWaits.askForDeclarations(books.read(report.account()));
+    }
+  }
+
+  public void onUncountedSeen(int from, Key account) {
+    Book book = books.read(account);
+    book.onStopSeen(from);
+    if (claims.lines.containsKey(account)) {
+      claims.barrierWaits.askForDeclarations(book);
     }
   }
 
@@ -250,6 +263,11 @@ public final class Steward implements Component {
     hints.review(book);
     if (line != null) {
       decide(book, line);
+    } else {
+      declarations.review(book);
+    }
+    if (largestUncovered > 0) {
+      declarations.recent.remove(account); // It has run short, so its holds go on counting.
     }
     unneededOffers.giveBack(book, largestUncovered);
     books.place(book);
@@ -294,6 +312,7 @@ public final class Steward implements Component {
   public StewardProto save() {
     var saved = StewardProto.newBuilder().setLastReviewMillis(lastReviewMillis);
     behind.forEach(account -> saved.addBehind(account.toProto()));
+    declarations.recent.forEach(account -> saved.addDeclaring(account.toProto()));
     awaitingIndex.forEach(account -> saved.addAwaitingIndex(account.toProto()));
     return saved.build();
   }
@@ -304,5 +323,6 @@ public final class Steward implements Component {
     lastReviewMillis = saved.getLastReviewMillis();
     saved.getAwaitingIndexList().forEach(account -> awaitingIndex.add(Key.of(account)));
     saved.getBehindList().forEach(account -> behind.add(Key.of(account)));
+    saved.getDeclaringList().forEach(account -> declarations.recent.add(Key.of(account)));
   }
 }

@@ -49,6 +49,25 @@ class FreezesTest {
   }
 
   @Test
+  void aRetryThatMeetsAFreezeWhileItsFirstAttemptWaitsForRightsReplaysThat() {
+    Sites.Pending first = sites.send(EAST, new Redeem(ACME, JOB, 80));
+    sites.send(WEST, new Request.Freeze(ACME, true));
+    for (int other : List.of(STEWARD, EAST)) {
+      sites.deliver(WEST, other, Lane.URGENT);
+      sites.deliver(other, WEST, Lane.URGENT);
+    }
+    sites.deliver(WEST, EAST, Lane.URGENT);
+    assertThat(sites.send(EAST, new Redeem(ACME, own("new"), 1)).answer).isEqualTo(No.FROZEN);
+
+    Sites.Pending retry = sites.send(EAST, new Redeem(ACME, JOB, 80));
+    sites.reload(EAST);
+    sites.runUntilQuiet();
+
+    assertThat(first.answer).isEqualTo(new Answer.Yes(80, EAST, false));
+    assertThat(retry.answer).isEqualTo(new Answer.Yes(80, EAST, true));
+  }
+
+  @Test
   void aFrozenAccountRefusesNewRedemptionsAndHoldsAndServesEverythingElse() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     sites.settle(EAST, Redeem.hold(ACME, own("held"), 20, 60));

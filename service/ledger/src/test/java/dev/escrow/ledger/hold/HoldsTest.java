@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What each call does to a hold, and to the refusals of other calls. */
 class HoldsTest {
@@ -175,9 +174,6 @@ class HoldsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A site declares its holds whenever it asks for rights",
-      withExceptions = AssertionError.class)
   void aCloseOnAnAmpleAccountIsLocalThoughItsSiteHasAskedForRights() {
     hold(WEST, JOB, 10, 60);
     redeem(WEST, own("next"), 10);

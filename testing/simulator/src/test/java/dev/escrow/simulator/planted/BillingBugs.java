@@ -155,14 +155,14 @@ final class BillingBugs {
               "freeze-stops-withdrawals",
               "A frozen account cannot be withdrawn from",
               "ledger/RequestRouter",
-              "&& !request.withdrawal()",
+              "&& !redeem.withdrawal()",
               "",
               BILLING_ORACLE),
           new Bug(
               "freeze-spares-holds",
               "A frozen account makes new holds",
               "ledger/hold/Holds",
-              "isFrozen ? No.FROZEN : shortage",
+              "objection != null ? objection : shortage",
               "shortage",
               BILLING_ORACLE),
           new Bug(
