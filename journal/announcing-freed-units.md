@@ -46,6 +46,15 @@ It must, since a cut-off site serves its own holds. But the steward went on coun
 A site is silent after 140 ms, and a cut takes at least 700 ms to prove. So this rests on the steward's view being no more than about half a second old, and a wrong view can cost a refusal but never a right.
 A purchase or a refund that a site makes in a cut still counts for its steward only after the heal.
 
+## Holds of an ample account
+
+A site declares its holds at every ask and barrier, before anybody knows whether the account is short. They then stayed declared, so [a capture waited for the steward](checking-billing.md#a-close-that-waits-needlessly) long after an ask that was paid.
+
+Declaring only when the steward finds the account short would end every such wait. But the first refusal would then take four hops, and miss its 500 ms at far sites (argued). So sites declare as before, and the steward stops counting once the asks are paid (`Declarations`).
+It ignores reports until the holder has replied, since one on its way may declare what the holder is about to take back. A close can still wait while an ask is open.
+
+The first version also stopped counting after a refusal, which the oracle caught in 7 of 2,000 games. In the first 60 seeds of `escrow simulate --holds`, 9 had a late answer that is no proven limit before the change, and 8 after it.
+
 ## Checks
 
 The exact oracle now counts a hold only until its site stops hiding its close, where it used to count it until a caller had been told.

@@ -39,6 +39,17 @@ In the second run's profile, finding and updating the heads was about 45% of the
 So pages now gather while the writer works, up to 400,000 events, and each batch is sorted by account. That should about halve the heads, and it lets the next pages be fetched meanwhile. 
 The store now takes **113,000 to 125,000 events a second, against a target of 107,000.** The machine was quieter for those runs, so not all of the gain is the change's. They leave out fetching and decoding the pages.
 
+A whole archiver was then timed as it caught up with a real node: 4.46 million events with UUIDs, on 200,000 skewed accounts. The two shared four cores of a crowded machine.
+
+| Version | Events a second, by run | Limited by |
+|---|---|---|
+| As above | 98,000; 92,000 and 82,000 in runs of 20 and 15 s | The node, whose reader rests for half of the time and hashes each event twice. A second archiver may have shared it |
+| The reader does not rest while a core is idle | 101,000; 83,000 | The store's thread |
+| Each SQL statement also takes 64 rows | 128,000; 86,000; 108,000 with a profiler | The same |
+
+The first two runs of the last two rows were made in turns. **So the target is met in some runs and missed in others,** and a quiet machine has not been tried.
+Of the store's time, about a quarter is binding values through JNI, a fifth is inserting, and a seventh is adding to the totals. The sort has since been made parallel and the writer no longer pauses behind a backlog, which has not been timed.
+
 ## A statement's opening balance
 
 The first version asked the view `balances` for one account. SQLite did not push that condition into the view, so each statement added up every account: 320 ms at 812,000 events, and 60 callers starved each other.

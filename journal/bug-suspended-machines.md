@@ -137,4 +137,4 @@ That design could keep a third statement: no attempt is charged unless an entry 
 
 A design can only narrow the gap, as the checks at followers do. What a caller can rely on is kept by order alone: after a 404 or a refusal, the attempt is never charged.
 
-**An independent reading** could not refute the three steps, and found that they hold for a majority and for a paused process too. It noted that they prove only the gap before the write. The test suspends its node before it reads the call, which one question to the library would catch. The known issue therefore says that the wider gap is kept by choice.
+**An independent reading** could not refute the three steps, and found that they hold for a majority and for a paused process too. It noted that they prove only the gap before the write. The test suspends its node before it reads the call, which one question to the library would catch. The wider gap is kept by choice, so it stays among the open bugs.

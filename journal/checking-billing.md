@@ -41,7 +41,7 @@ In run 406, none of the audit's 1,827 requests for a statement was answered. The
 But SQLite did not push the account into the view `balances`, so each statement summed every account. That took 320 ms of processor time at 812,000 events.
 After the cure, all 479 were answered in run 410, whose archive was half as large.
 
-The archiver also logged Netty's warning of a leaked buffer, in runs 402 and 406. That is not traced. The launcher's flag that turns the detector off does not reach the copy of Netty inside gRPC.
+The archiver also logged Netty's warning of a leaked buffer, in runs 402 and 406. Killing nodes did not repeat it, but 792 statements gave 70 warnings. Each statement's token is tried by a new client, and a closed client dropped the tasks in which gRPC frees a late reply. It now runs them.
 
 ## A close that waits needlessly
 
@@ -86,7 +86,17 @@ At the same commit, 300 fresh seeds of each family from 830,000, and 300 more wi
 | Holds | 300 | 1 (830182) | 47 |
 | Billing | 600 | 17, such as 830010 and 840289 | 107 |
 
-None of the 19 failures is traced.
+None of the 19 failures was traced then.
+
+## The late seeds
+
+Six failing seeds with billing were traced later.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 71, 147, 830010 | A retry met a freeze while its first attempt waited for rights, and was told `unavailable` at once | Cured: it waits for that attempt (`FrozenRetries`) |
+| 102, 840289 | An empty account lives on refunds, so its rights are always on their way | Open, as for top-ups. This is read from the seeds' loads, and is not proven |
+| 7 | A freeze's two rounds among far sites outlasted the caller's timeout of one second | Open. The caller's guide says to allow two |
 
 ## What the check got wrong
 

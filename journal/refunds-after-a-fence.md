@@ -35,6 +35,19 @@ These were argued, and only the last was built.
 
 The sums are by *set* of payers because two sites can both claim a unit until a void decides. With a sum for each site, a fenced site's refunded duplicate would count beside the survivor's charge, which was the third bug.
 
+## A yes that is ahead of its payment
+
+Saying yes while the payer is cut off was a new wrong answer, which the independent check found within minutes. After the heal, the steward's poll reached the payer ahead of the order. For about 150 ms, 8 of 30 accounts were refused the refunded units, or had a complete balance without them.
+Neither the model nor the oracle saw it, since both counted a refund only once it was paid. The oracle now counts it from its yes. The model still does not.
+
+| Option | Verdict |
+|---|---|
+| Say `unavailable` again | It breaks the documented `complete: false`. It also leaves a refund that was paid on a duplicate, whose void can overtake the order (argued) |
+| Pass no barrier until the bulk lane has drained | Every account would wait behind a cut's backlog (argued) |
+| **Report the units as promised, until a marker has gone round** | Only the accounts with such a refund wait, and only for requests that it could cover (`RefundPromises`) |
+
+The marker goes through the steward because a payer that still takes its steward for cut off does not wait for it. A reply straight to the origin could then end the promise before the steward had the units.
+
 ## A site that joins
 
 A new site has missed the earlier orders, and stored IDs cannot be listed for it. So the figure comes from the steward only if that is a founder, and otherwise from the oldest member.
@@ -55,7 +68,12 @@ A paid refund used to be acknowledged after a second even if no site had replied
 The model got the rule first. It passed 200,000 games, in which 8,283 IDs' refunds were checked to the unit after a fence, 2,177 of them written off.
 Each of seven planted bugs was caught within 12,000 games. One of them is the earlier rule, which fails in game 19.
 
-`BillingOracleTest` now checks `refunded` after fences, which it did to the unit in 290 of its 2,000 games. Every fourth seed of `escrow simulate --billing` has refunds and a fence, and repeats the acknowledged refunds afterwards. `BillingBugs` plants six mistakes in the rule.
+`BillingOracleTest` now checks `refunded` after fences, which it did to the unit in 290 of its 2,000 games. Every fourth seed of `escrow simulate --billing` has refunds and a fence, and repeats the acknowledged refunds afterwards. `BillingBugs` plants eight mistakes.
+
+Further games of the oracle found two more faults, at about one game in 3,000.
+
+- A lost site's charge had been voided by another lost site's, of which no copy survived. A later rise of the refund named only the voided charge, and nobody was left to pass it on. A part now remembers how much it has voided, and follows such a rise by itself.
+- A lost site had paid a refund and passed the rights on, and its order was lost. The record then took the refund off, and the rights counted as a forgotten sale. The record now takes off no more than the write-off has.
 
 ## What is left
 

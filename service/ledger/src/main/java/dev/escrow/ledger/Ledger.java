@@ -9,6 +9,7 @@ import dev.escrow.ledger.billing.Freezes;
 import dev.escrow.ledger.billing.FrozenRetries;
 import dev.escrow.ledger.billing.RefundDebts;
 import dev.escrow.ledger.billing.RefundPayer;
+import dev.escrow.ledger.billing.RefundPromises;
 import dev.escrow.ledger.billing.Refunds;
 import dev.escrow.ledger.channel.AccountAliases;
 import dev.escrow.ledger.channel.Frame;
@@ -297,11 +298,22 @@ public final class Ledger {
     RefundDebts refundDebts =
         components.add(
             "refund debts", new RefundDebts(site, redemptionIds.refundRecords, refundBroadcast));
+    var refundPromises =
+        components.add(
+            "refund promises",
+            new RefundPromises(
+                site,
+                holdings,
+                account -> {
+                  steward.onPromiseKept(account);
+                  reads.onPromiseKept(account);
+                }));
     RefundPayer refundPayer =
         components.add("refund payer", new RefundPayer(site, holdings, redemptionIds, refundDebts));
     refunds =
         components.add(
-            "refunds", new Refunds(site, redemptionIds, reads, refundPayer, refundDebts));
+            "refunds",
+            new Refunds(site, redemptionIds, reads, refundPayer, refundDebts, refundPromises));
     freezes = components.add("freezes", new Freezes(site));
     feedClocks = components.add("feed clocks", new FeedClocks(site));
     var moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);

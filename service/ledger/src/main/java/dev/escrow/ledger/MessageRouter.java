@@ -134,6 +134,7 @@ record MessageRouter(
       case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
       case Message.ChargeRefunded m -> refunds.onReply(from, m);
       case Message.RefundOwed m -> refundDebts.onStatement(from, m);
+      case Message.RefundMarker m -> refunds.promises.onMarker(m);
       case Message.FeedTime m -> feedClocks.onFeedTime(from, m);
       case Message.LostRefunds m -> {
         books.onLostRefunds(from, m);

@@ -59,6 +59,7 @@ final class Oracle {
     final int steward;
     final long acknowledgedBefore = acknowledged;
     final int chargesBefore = books.facts.size();
+    final Map<Key, Long> refundsBefore = billing.acknowledgedTotals();
     final long closingsBefore = holds.closings();
     final int fencedBefore = fenced;
     final boolean wasFrozen;
@@ -514,6 +515,9 @@ final class Oracle {
             - (books.creditedInAll() - call.acknowledgedBefore)
             - holds.setAsideSince(call.closingsBefore, ~fenced)
             - holds.freedSince(call.closingsBefore, fenced & ~call.fencedBefore);
+    if (fenced == 0 && sites.ledger(call.site).site.generations.current() < ChargeRecord.WINDOW) {
+      balance += books.unpaidOf(call.refundsBefore);
+    }
     if (holds.reservedAt(~fenced) > 0 && balanceWithout(fenced) >= units) {
       count("refusals because of holds");
     }

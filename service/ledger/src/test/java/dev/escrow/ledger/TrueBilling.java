@@ -44,6 +44,7 @@ final class TrueBilling {
   private final Map<Key, Long> freed = new HashMap<>();
   private final Map<Key, Long> acknowledged = new HashMap<>();
   private final Map<Key, Long> mintedCharges = new HashMap<>();
+  private final Map<Key, Long> acknowledgedTotals = new HashMap<>();
   private final Set<Key> withdrawals = new HashSet<>();
 
   /** The open calls about the freeze, and whether each has overlapped an opposite one. */
@@ -128,12 +129,20 @@ final class TrueBilling {
         !request.id().minted() || freedOf(id) >= yes.totalUnits(),
         "lost: a refund has freed too little");
     count.accept(yes.complete() ? "complete refunds" : "incomplete refunds");
+    if (!request.id().minted()) {
+      acknowledgedTotals.merge(id, request.totalUnits(), Math::max);
+    }
     if (!yes.complete() || request.totalUnits() < most) {
       return 0;
     }
     long before = acknowledged.getOrDefault(id, 0L);
     acknowledged.put(id, freedOf(id));
     return freedOf(id) - before;
+  }
+
+  /** By own ID, the highest total that has had a yes. */
+  Map<Key, Long> acknowledgedTotals() {
+    return Map.copyOf(acknowledgedTotals);
   }
 
   void judge(Request.Freeze request, Answer answer) {

@@ -113,6 +113,18 @@ final class TrueBooks {
         + facts.stream().mapToLong(fact -> fact.returned - covered(fact, 0, Set.of())).sum();
   }
 
+  /** What the payers have yet to give back of these totals. No ID may have expired or been lost. */
+  long unpaidOf(Map<Key, Long> refundTotals) {
+    long unpaid = 0;
+    for (var refund : refundTotals.entrySet()) {
+      for (Fact fact : of(refund.getKey())) {
+        long back = Math.max(fact.returned, covered(fact, 0, Set.of()));
+        unpaid += Math.max(0, Math.min(refund.getValue(), fact.charge.units()) - back);
+      }
+    }
+    return unpaid;
+  }
+
   /** How much of the charge an earlier, known duplicate has paid. */
   private long covered(Fact fact, int lost, Set<ChargeRecord> copies) {
     List<Fact> same = of(fact.charge.id());

@@ -46,7 +46,7 @@ class EncodingsTest {
     "ledger.context.Entry, ledger.context.Entry, decode, 90d3e133",
     "ledger.model.Request, ledger.model.Request, decode, 195c5d9f",
     "ledger.model.Answer, ledger.model.Answer, decode, ecabc0e9",
-    "ledger.model.Message, ledger.channel.MessageCodec, skim, 8a14ff6a",
+    "ledger.model.Message, ledger.channel.MessageCodec, skim, 61b707ac",
     "store.ids.Findings, store.ids.Findings, decode, c9289ad5",
     "raft.wire.Message, raft.wire.Wire, decode, a88b2409",
     "raft.model.Content, raft.model.Content, read, 2c4737f8",

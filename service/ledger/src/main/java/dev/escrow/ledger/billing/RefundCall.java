@@ -63,6 +63,10 @@ final class RefundCall {
     isFull |= reply.isFull();
   }
 
+  int unrepliedSites() {
+    return unrepliedSites;
+  }
+
   void awaitOnly(int sites) {
     awaitedSites &= sites;
   }

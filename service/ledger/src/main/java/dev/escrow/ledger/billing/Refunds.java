@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * is told to refund its own, and the call waits for those in reach. See journal/refunds.md.
  */
 public final class Refunds implements Component {
+  public final RefundPromises promises;
+
   private final LedgerContext site;
   private final RequestIds ids;
   private final Reads reads;
@@ -47,12 +49,18 @@ public final class Refunds implements Component {
   private final Map<Long, RefundCall> open = new LinkedHashMap<>();
 
   public Refunds(
-      LedgerContext site, RequestIds ids, Reads reads, RefundPayer payer, RefundDebts debts) {
+      LedgerContext site,
+      RequestIds ids,
+      Reads reads,
+      RefundPayer payer,
+      RefundDebts debts,
+      RefundPromises promises) {
     this.site = site;
     this.ids = ids;
     this.reads = reads;
     this.payer = payer;
     this.debts = debts;
+    this.promises = promises;
   }
 
   /**
@@ -174,6 +182,7 @@ public final class Refunds implements Component {
 
   public void beginEntry() {
     payer.endForMissingStewards();
+    promises.advance();
     if (!open.isEmpty()) {
       open.values().stream()
           .takeWhile(call -> call.isOverdue(site.nowMillis))
@@ -199,6 +208,9 @@ public final class Refunds implements Component {
     if (answer != null) {
       open.remove(call.ticket);
       quota.release(call.account);
+      if (answer instanceof Answer.Refunded yes && !yes.complete()) {
+        promises.add(call.account, yes.totalUnits(), call.unrepliedSites() & site.others());
+      }
       site.answer(call.ticket, answer);
     }
   }

@@ -170,6 +170,7 @@ public final class MessageCodec {
       case Message.ChargeRefunded m -> m.encode(out.tag(RARE).tag(51));
       case Message.RefundOwed m -> m.encode(begin(RARE, m).tag(52));
       case Message.LostRefunds m -> m.encode(begin(RARE, m).tag(53));
+      case Message.RefundMarker m -> m.encode(begin(RARE, m).tag(57));
       case Message.HoldsUncounted m -> begin(RARE, m).tag(55);
       case Message.UncountedSeen m -> begin(RARE, m).tag(56);
       case Message.FeedTime m ->
@@ -340,6 +341,7 @@ public final class MessageCodec {
       case 54 -> new Message.FeedTime(in.count(), in.count());
       case 55 -> new Message.HoldsUncounted(named(account));
       case 56 -> new Message.UncountedSeen(named(account));
+      case 57 -> Message.RefundMarker.decode(named(account), in);
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();

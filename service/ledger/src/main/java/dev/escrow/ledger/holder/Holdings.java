@@ -97,8 +97,11 @@ public final class Holdings implements Component {
   private static final int MINTED_REFUNDS = 16;
   private static final int WITHDRAWN = 17;
 
+  /** See {@link Report#promised}. */
+  private static final int PROMISED = 18;
+
   /** The first of the {@link UnsettledColumns}. */
-  private static final int UNSETTLED = 18;
+  private static final int UNSETTLED = 19;
 
   /** The steward lacks something other than the latest requests. */
   private static final int UNREPORTED = 1;
@@ -520,6 +523,17 @@ public final class Holdings implements Component {
     return false;
   }
 
+  public void setPromised(Key account, long units) {
+    Row row = open(account);
+    if (row.get(PROMISED) != units) {
+      row.set(PROMISED, units);
+      raise(row, UNREPORTED);
+      if (!defer(account)) {
+        report(account, row);
+      }
+    }
+  }
+
   public Totals totals(Key account) {
     return totalsIn(account, table.findOrBlank(account));
   }
@@ -658,6 +672,7 @@ public final class Holdings implements Component {
             has(row, BOUGHT),
             row.get(RESERVED),
             row.get(DECLARED),
+            row.get(PROMISED),
             announcement);
     row.set(SPENT_LATELY, 0);
     row.set(REQUESTS, 0);

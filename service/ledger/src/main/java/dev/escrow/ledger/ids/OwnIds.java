@@ -260,7 +260,9 @@ public final class OwnIds {
     var own = RefundParts.NONE.with(new RefundPart(site.self, generation, note.voided(), upTo));
     long earlier = generation - note.earlierAge();
     return note.voided() > 0 && isRefundable(account, earlier, foundGeneration)
-        ? own.with(new RefundPart(note.earlierPayer(), earlier, 0, Math.min(note.voided(), upTo)))
+        ? own.with(
+            new RefundPart(
+                note.earlierPayer(), earlier, 0, Math.min(note.voided(), upTo), note.voided()))
         : own;
   }
 

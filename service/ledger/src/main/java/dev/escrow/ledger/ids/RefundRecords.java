@@ -12,7 +12,7 @@ import java.util.List;
  * Stores the {@link RefundParts} of every own ID that any site has refunded. They lie among the
  * {@link OwnIds}, and are stored after their charges, so they are kept for at least as long.
  *
- * <p>A part takes one record in the fields of a charge, and a second if it has a void.
+ * <p>A part takes one record in the fields of a charge, and a second if a void bears on it.
  */
 public final class RefundRecords {
   // A part's record has these flags in place of a sequence number.
@@ -39,7 +39,11 @@ public final class RefundRecords {
       Charge voided = (flags & VOID_FOLLOWS) == 0 ? null : storage.get(first, ++rank);
       parts.add(
           new RefundPart(
-              next.site(), next.generation(), voided == null ? 0 : voided.units(), next.units()));
+              next.site(),
+              next.generation(),
+              voided == null ? 0 : voided.units(),
+              next.units(),
+              voided == null ? 0 : voided.position()));
       next = (flags & PART_FOLLOWS) == 0 ? null : storage.get(first, ++rank);
     }
     return new RefundParts(parts);
@@ -50,10 +54,11 @@ public final class RefundRecords {
     int rank = 0;
     int left = parts.all().size();
     for (RefundPart part : parts.all()) {
-      int flags = (part.voided() > 0 ? VOID_FOLLOWS : 0) | (--left > 0 ? PART_FOLLOWS : 0);
+      boolean hasVoid = part.voided() > 0 || part.covered() > 0;
+      int flags = (hasVoid ? VOID_FOLLOWS : 0) | (--left > 0 ? PART_FOLLOWS : 0);
       storage.put(first, rank++, part.upTo(), part.payer(), Position.of(part.generation(), flags));
-      if (part.voided() > 0) {
-        storage.put(first, rank++, part.voided(), part.payer(), Position.of(part.generation(), 0));
+      if (hasVoid) {
+        storage.put(first, rank++, part.voided(), part.payer(), part.covered());
       }
     }
   }

@@ -72,6 +72,7 @@ public sealed interface Message {
    * @param bought whether it has sold under a minted ID since then
    * @param reserved its rights that are in open holds. They count as sent away in {@code received}
    * @param declared the part of those that the steward may count as unavailable
+   * @param promised the most that refunds which it has acknowledged may yet free at other sites
    * @param announcement the key of the {@link Heard} that the holder waits for, if it is freeing
    *     units
    */
@@ -84,6 +85,7 @@ public sealed interface Message {
       boolean bought,
       long reserved,
       long declared,
+      long promised,
       @Nullable Key announcement)
       implements About, Leisurely {
     private static final int RECEIVED = 1;
@@ -95,14 +97,18 @@ public sealed interface Message {
     private static final int FLAG_BITS = 3;
 
     public void encode(Encoder out) {
-      boolean hasMore = fromFenced != 0 || reserved != 0 || announcement != null;
+      boolean hasMore = fromFenced != 0 || reserved != 0 || promised != 0 || announcement != null;
       int flags = (received == 0 ? 0 : RECEIVED) | (hasMore ? MORE : 0) | (bought ? BOUGHT : 0);
       totals.encode(out.count(requests << FLAG_BITS | flags));
       if (received != 0) {
         out.anySigned(received);
       }
       if (hasMore) {
-        out.anySigned(fromFenced).count(reserved).count(declared).flag(announcement != null);
+        out.anySigned(fromFenced)
+            .count(reserved)
+            .count(declared)
+            .count(promised)
+            .flag(announcement != null);
         if (announcement != null) {
           announcement.encode(out);
         }
@@ -119,6 +125,7 @@ public sealed interface Message {
           hasMore ? in.anySigned() : 0,
           head >> FLAG_BITS,
           (head & BOUGHT) != 0,
+          hasMore ? in.count() : 0,
           hasMore ? in.count() : 0,
           hasMore ? in.count() : 0,
           hasMore && in.flag() ? Key.decode(in) : null);
@@ -938,6 +945,39 @@ public sealed interface Message {
 
   /** The reply to {@link HoldsUncounted}. What the sender's later reports declare counts again. */
   record UncountedSeen(Key account) implements About, Leisurely {}
+
+  /**
+   * Goes from a site that has promised refunds to a member, on to the steward, and back. It follows
+   * the orders and then the member's report, so its return shows that the steward counts them.
+   *
+   * @param total all that the origin had promised for the account
+   */
+  record RefundMarker(Key account, int origin, int member, long total, Hop hop) implements About {
+    public enum Hop {
+      TO_MEMBER,
+      TO_STEWARD,
+      TO_ORIGIN;
+
+      static final List<Hop> ALL = List.of(values());
+    }
+
+    public RefundMarker on(Hop next) {
+      return new RefundMarker(account, origin, member, total, next);
+    }
+
+    public void encode(Encoder out) {
+      out.count(origin).count(member).anySigned(total).count(Hop.ALL.indexOf(hop));
+    }
+
+    public static RefundMarker decode(Key account, Decoder in) {
+      return new RefundMarker(
+          account,
+          in.below(Topology.MAX_SITES),
+          in.below(Topology.MAX_SITES),
+          in.anySigned(),
+          Hop.ALL.get(in.below(Hop.ALL.size())));
+    }
+  }
 
   /** To the steward: these fenced sites together owe so many units of own IDs' refunds. */
   record LostRefunds(Key account, int fenced, long units) implements About, Leisurely {

@@ -34,6 +34,9 @@ public record RefundParts(List<RefundPart> all) {
       }
     }
     merged.add(latest);
+    for (RefundPart each : List.copyOf(merged)) {
+      merged.replaceAll(part -> part.following(each));
+    }
     merged.sort(comparingLong(RefundPart::generation).thenComparingInt(RefundPart::payer));
     return new RefundParts(merged);
   }

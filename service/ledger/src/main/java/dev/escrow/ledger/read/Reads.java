@@ -186,6 +186,19 @@ public final class Reads implements Component {
     }
   }
 
+  /** The account's open balances may have polled a payer before it applied a promised refund. */
+  public void onPromiseKept(Key account) {
+    if (!recentVoids.containsKey(account)) {
+      return;
+    }
+    for (Read read : List.copyOf(open.values())) {
+      if (read.request instanceof Request.Balance && read.request.account().equals(account)) {
+        remove(read);
+        begin(read.ticket, read.request);
+      }
+    }
+  }
+
   public void onPoll(int from, Poll poll, boolean undecided) {
     Key account = poll.account();
     if (poll.id() == null) {
@@ -328,7 +341,7 @@ public final class Reads implements Component {
       long here = rightsHere(book.account);
       return new Answer.Balance(book.purchased(), read.heldAsReported(book, here), false);
     }
-    long unchecked = uncomparedUnits(read, book);
+    long unchecked = uncomparedUnits(read, book) + book.promised();
     if (unchecked == 0 || !mayWait) {
       unchecked += unvoidedUnits(read);
     }

@@ -60,7 +60,8 @@ public final class Book {
   private static final int REFUNDED = 8;
   private static final int WITHDRAWN = 9;
   private static final int MINTED_REFUNDS = 10;
-  private static final int UNSETTLED = 11;
+  private static final int PROMISED = 11;
+  private static final int UNSETTLED = 12;
 
   private static final int COLUMNS_PER_SITE = UNSETTLED + UnsettledColumns.COLUMNS;
 
@@ -246,6 +247,7 @@ public final class Book {
     setOut(holder, report.totals().unspent() + report.received() + get(LENT, holder));
     set(FROM_FENCED, holder, report.fromFenced());
     set(IN_HOLDS, holder, report.reserved());
+    set(PROMISED, holder, report.promised());
     set(
         DECLARED,
         holder,
@@ -378,9 +380,21 @@ public final class Book {
     return remainder() - declaredAt(~0);
   }
 
-  /** What is available, and all that duplicates could add to it. Claims are yet to be taken off. */
+  /**
+   * What is available, and all that duplicates and promised refunds could add to it. Claims are yet
+   * to be taken off.
+   */
   public long ceiling() {
-    return available() + unchecked(members());
+    return available() + unchecked(members()) + promised();
+  }
+
+  /** The most that acknowledged refunds may add to what the members have reported. */
+  public long promised() {
+    return sum(members(), this::promisedBy);
+  }
+
+  long promisedBy(int holder) {
+    return get(PROMISED, holder);
   }
 
   /** The most that duplicates could bring back of the spending that these members have reported. */
@@ -428,7 +442,8 @@ public final class Book {
     Table.Row owed = books.lostRefunds.findOrBlank(account);
     long paid = sum((int) owed.get(OWING_SITES), at -> totals(at).ownIdRefunds());
     long room = Units.MAX - sum((1 << sites()) - 1, this::sold) - reportedRefunds();
-    return Math.min(owed.get(OWED_UNITS) - paid, Math.max(0, room));
+    // Rights that a member has had from a refund show that it was made, even if its order is lost.
+    return Math.clamp(owed.get(OWED_UNITS) - paid, Math.min(0, -lostByTotals()), Math.max(0, room));
   }
 
   public long withdrawn() {
@@ -460,9 +475,11 @@ public final class Book {
    * passed on more than they are known to have had.
    */
   public long lost() {
-    return sum(site.topology.roster().fenced(), at -> totals(at).unspent())
-        + unpaidRefunds()
-        - netFromFenced();
+    return lostByTotals() + unpaidRefunds();
+  }
+
+  private long lostByTotals() {
+    return sum(site.topology.roster().fenced(), at -> totals(at).unspent()) - netFromFenced();
   }
 
   private long netFromFenced() {

@@ -161,6 +161,13 @@ public final class Claims implements Component {
   }
 
   /** Names the accounts that have claims for which this was the last member to pass. */
+  /** No claim that is waiting may be refused by a ceiling from before now. */
+  void doubtPastCeilings(Key account) {
+    if (lines.containsKey(account)) {
+      lastDoubt = arrivals++;
+    }
+  }
+
   void onPassed(int member, Passed reply, Consumer<Key> completed) {
     if (reply.wasCut()) {
       lastDoubt = arrivals++;

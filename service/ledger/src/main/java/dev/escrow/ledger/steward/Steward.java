@@ -76,6 +76,10 @@ public final class Steward implements Component {
   }
 
   public void onReport(int from, Report report) {
+    if (report.promised() > 0
+        && report.promised() > books.read(report.account()).promisedBy(from)) {
+      claims.doubtPastCeilings(report.account());
+    }
     books.onReport(from, report);
     if (report.announcement() != null) {
       site.send(from, new Heard(report.announcement()));
@@ -94,6 +98,11 @@ public final class Steward implements Component {
     if (claims.lines.containsKey(account)) {
       claims.barrierWaits.askForDeclarations(book);
     }
+  }
+
+  /** The promise may never have been reported, so an earlier ceiling may lack these refunds. */
+  public void onPromiseKept(Key account) {
+    claims.doubtPastCeilings(account);
   }
 
   public void onAsk(int from, Ask ask) {

@@ -142,6 +142,25 @@ class RefundsTest {
   }
 
   @Test
+  void afterAHealARefusalAndABalanceWaitForARefundThatIsStillOnItsWayToItsPayer() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    sites.isolate(WEST);
+    refund(WEST, JOB, 4);
+    sites.reload(WEST);
+    sites.heal();
+
+    Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+    Pending all = sites.send(WEST, new Redeem(ACME, sites.minted("all", WEST), 94));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(List.of(read, all)).allMatch(call -> call.answer == null);
+    sites.runUntilQuiet();
+
+    assertThat(all.isYes()).isTrue();
+    assertThat(((Answer.Balance) requireNonNull(read.answer)).refunded()).isEqualTo(4);
+  }
+
+  @Test
   void nothingShowsARefundBeforeTheStewardHasHeardOfIt() {
     RequestId id = sites.minted("job", EAST);
     sites.settle(EAST, new Redeem(ACME, id, 50));

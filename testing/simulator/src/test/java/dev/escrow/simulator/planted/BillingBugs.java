@@ -145,6 +145,20 @@ final class BillingBugs {
               "true",
               REFUNDS),
           new Bug(
+              "ceiling-omits-promises",
+              "A refusal overtakes a refund that was acknowledged in a cut",
+              "ledger/steward/Book",
+              "unchecked(members()) + promised()",
+              "unchecked(members())",
+              BILLING_ORACLE),
+          new Bug(
+              "balance-omits-promises",
+              "A complete balance overtakes a refund that was acknowledged in a cut",
+              "ledger/read/Reads",
+              " + book.promised()",
+              "",
+              REFUNDS),
+          new Bug(
               "duplicate-stays-withdrawn",
               "A voided withdrawal still counts as withdrawn",
               "ledger/holder/Holdings",

@@ -56,8 +56,8 @@ final class HoldBugs {
               "undeclared-holds-count",
               "A refusal counts holds whose closes will not wait for the steward",
               "ledger/holder/Holdings",
-              "row.get(DECLARED), announcement",
-              "row.get(RESERVED), announcement",
+              "row.get(DECLARED), row.get(PROMISED)",
+              "row.get(RESERVED), row.get(PROMISED)",
               HOLD_ORACLE),
           new Bug(
               "freed-rights-stay",
