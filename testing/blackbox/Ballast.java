@@ -12,9 +12,13 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -27,7 +31,7 @@ import java.util.stream.Collectors;
  * recorder.py does. It judges nothing.
  *
  * <p>ballast.py starts it. Each line of its input lists the sites that callers use from then on.
- * An empty line keeps callers away, and the load stops when the input ends.
+ * An empty line keeps callers away, and a full stop ends the load.
  */
 final class Ballast {
   static final long TIMEOUT_NANOS = 3_000_000_000L;
@@ -42,6 +46,7 @@ final class Ballast {
   static final double HOT_SHARE = 0.3;
 
   static final double HOT_TURN_S = 8;
+  static final int HOT_TURNS_AHEAD = 6;
   static final double MEAN_UNITS = 1.6;
   static final Set<String> NO_ANSWER =
       Set.of("unavailable", "overloaded", "timeout", "broken", "unsent");
@@ -86,6 +91,7 @@ final class Ballast {
   final List<Account> ordinary = new ArrayList<>();
   final List<Account> ample = new ArrayList<>();
   final List<Request> requests = Collections.synchronizedList(new ArrayList<>());
+  final Queue<Account> nextHot = new ConcurrentLinkedQueue<>();
   final AtomicLong serial = new AtomicLong();
   volatile List<String> sites = List.of(IO.readln().split(","));
   volatile Account hot;
@@ -124,7 +130,7 @@ final class Ballast {
   }
 
   void followInput() {
-    for (String line = IO.readln(); line != null; line = IO.readln()) {
+    for (String line = IO.readln(); line != null && !line.equals("."); line = IO.readln()) {
       drained = line.isEmpty();
       sites = drained ? sites : List.of(line.split(","));
     }
@@ -143,17 +149,20 @@ final class Ballast {
     each(ample, ACCOUNTS_AUDITED_AT_ONCE, account -> buy(account, 1_000_000_000));
     // Some of these run dry in the first seconds, and a few more throughout.
     each(ordinary, ACCOUNTS_AUDITED_AT_ONCE, a -> buy(a, 20 + (long) (rate / 4 * random())));
-    heatAnotherAccount();
+    each(Collections.nCopies(HOT_TURNS_AHEAD, "hot"), HOT_TURNS_AHEAD, _ -> openHotAccount());
+    hot = nextHot.remove();
   }
 
-  void heatAnotherAccount() {
+  void openHotAccount() {
     Account next = account("hot");
     if (buy(next, (long) (0.9 * HOT_TURN_S * rate * HOT_SHARE * MEAN_UNITS)).counted) {
-      hot = next;
+      nextHot.add(next);
     }
   }
 
+  /** A story is left out while two seconds' worth are open, or an outage would fill the heap. */
   void load() {
+    var room = new Semaphore((int) (2 * rate));
     phase = "load";
     double due = now();
     try (var stories = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -164,11 +173,18 @@ final class Ballast {
           continue;
         }
         for (; due < now(); due += ThreadLocalRandom.current().nextExponential() / rate) {
-          stories.execute(this::story);
+          if (room.tryAcquire()) {
+            stories.execute(
+                () -> {
+                  story();
+                  room.release();
+                });
+          }
         }
         if (due > turnEnds) {
           turnEnds += HOT_TURN_S;
-          stories.execute(this::heatAnotherAccount);
+          hot = Objects.requireNonNullElse(nextHot.poll(), hot);
+          stories.execute(this::openHotAccount);
         }
       }
     }
@@ -256,7 +272,7 @@ final class Ballast {
 
   // Calls and their record.
 
-  Account account(String kind) {
+  synchronized Account account(String kind) {
     long number = serial.getAndIncrement();
     Writer file = files.get(accounts.size() % files.size());
     var account = new Account("ballast." + kind + number, any(sites), file, new AtomicLong());

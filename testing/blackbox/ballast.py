@@ -24,7 +24,7 @@ class Ballast:
         nodes = [f"{site}={','.join(f'{lab.address(site, node)}:8200' for node in range(size))}" for site, size in lab.sizes.items()]
         with open(folder / "ballast.log", "w") as log:
             self.process = subprocess.Popen(
-                [f"{jdk}/bin/java", "-Xmx4g", "-XX:+UseZGC", "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow",
+                [f"{jdk}/bin/java", "-Xmx6g", "-XX:SoftMaxHeapSize=3g", "-XX:+UseZGC", "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow",
                  *(f"-D{name}={value}" for name, value in settings.items()), "-cp", f"{ESCROW.parent}/cli/target/lib/*",
                  Path(__file__).resolve().with_name("Ballast.java"), *nodes], cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                 stderr=log, text=True, env={**os.environ, "ESCROW_TOKEN": lab.cluster["token"]})
@@ -38,3 +38,4 @@ class Ballast:
             while not self.omens.over.wait(0.1):
                 sites = ",".join(site for site in self.lab.names if self.lab.members(site))
                 print("" if self.omens.drained.is_set() else sites, file=orders, flush=True)
+            print(".", file=orders)  # The other recorders have inherited the pipe, so closing it would not end it.

@@ -1,4 +1,4 @@
-"""Whether the answers on an account with refunds, withdrawals or freezes were right. Each check yields (promise, call, why)."""
+"""Whether the answers on an account with cancels, refunds, withdrawals or freezes were right. Each check yields (promise, call, why)."""
 
 import math
 from collections.abc import Iterator
@@ -17,6 +17,7 @@ DEBITS = ("redeem", "capture", "withdraw")
 LOOKUPS = ("lookup", "lookup_withdrawal")
 BROADCASTS = ("refund", "freeze", "unfreeze")
 BROADCAST_S = 2
+CANCEL_S = 1
 
 
 def request_of(call: Call) -> tuple[str, str]:
@@ -67,6 +68,8 @@ class BillingAccount:
                     yield "wrong_refusal", call, "`expired`, though its ID is neither old nor a fenced site's"
             elif call["op"] == "refund":
                 yield from self.refund(call)
+            elif call["op"] == "cancel":
+                yield from self.cancel(call)
             elif call["op"] in (*DEBITS, *LOOKUPS):
                 yield from self.debit(call)
                 if call["op"] in ("redeem", "withdraw"):
@@ -134,6 +137,22 @@ class BillingAccount:
         elif not call["reply"]["replayed"] and total <= before:
             yield "refunded_twice", call, f"a fresh yes, after {before} had been refunded everywhere"
 
+    def at_its_site(self, call: Call, *ops: str) -> list[Call]:
+        return [c for c in self.attempts(*ops) if (request_of(c), decider(c)) == (request_of(call), decider(call))]
+
+    def cancel(self, call: Call) -> Findings:
+        """At one site an ID is cancelled or told yes, and never both, in either order."""
+        if not is_yes(call):
+            if call["code"] in ANSWERS:
+                yield "wrong_refusal", call, f"a cancel is never {call['code']}"
+        elif call["reply"]["cancelled"]:
+            for other in self.at_its_site(call, "redeem", "capture", "cancel"):
+                if is_yes(other) and not other["reply"].get("cancelled"):
+                    yield "cancelled_and_charged", other, f"a cancel at {decider(call)} said that this ID was not charged"
+        elif not any(request_of(c) == request_of(call) and c["units"] == call["reply"]["units"] <= part_of(self.spent_sent, c, call["got"])
+                     for c in self.attempts(*DEBITS)):
+            yield "false_replay", call, "it answers with a yes that was not charged"
+
     def debit(self, call: Call) -> Findings:
         code, charge = call["code"], self.known_charge(call)
         if code == "yes" and self.most_left(call["got"], call["got"]) < 0:
@@ -142,6 +161,8 @@ class BillingAccount:
             yield "lost", call, f"a lookup denies the {charge} units that were charged"
         elif call["op"] in LOOKUPS and code == "yes" and call["reply"]["units"] > part_of(self.spent_sent, call, call["got"]):
             yield "charged_twice", call, "a charge that no attempt can have made"
+        elif code == "cancelled" and not any(c["sent"] < call["got"] for c in self.at_its_site(call, "cancel")):
+            yield "wrong_refusal", call, "cancelled, though nobody had asked its site for that"
         elif code == "cut_off" and not self.may_seem_partitioned(call):
             yield "cut_off_while_connected", call, "no partition, and no heal too recent to count"
         elif code == "insufficient" and self.least_left(call) >= call["units"]:
@@ -164,7 +185,7 @@ class BillingAccount:
 
     def refusals_are_final(self) -> Findings:
         """`frozen` counts too, since its caller is told to refuse the job."""
-        refusals = [c for c in self.calls if c["code"] in ("insufficient", "cut_off", "frozen") or c["op"] in LOOKUPS and c["code"] == "not_found"]
+        refusals = [c for c in self.calls if c["code"] in ("insufficient", "cut_off", "frozen", "cancelled") or c["op"] in LOOKUPS and c["code"] == "not_found"]
 
         def terms(call: Call) -> tuple[str, int, str]:
             return call["op"], call["units"], decider(call)
@@ -253,6 +274,12 @@ class BillingAccount:
                 yield "excused: only a fenced site can know of its charge", call, ""
             elif waited > BROADCAST_S or is_calm and (call["code"] not in ANSWERS or is_yes(call) and not is_complete(call)):
                 yield "late_refund_or_freeze", call, f"{call.get('reply', call['code'])} after {1000 * waited:.0f} ms"
+        for call in (c for c in load if c["op"] == "cancel"):
+            attempts = [c for c in self.calls if c["op"] == "redeem" and (c["id"], decider(c)) == (call["id"], decider(call))]
+            meets_an_attempt = any(c["sent"] < call["got"] and (c["got"] > call["sent"] or c["code"] not in ANSWERS) for c in attempts)
+            if outcome := lateness.outcome_of(call, self.timeline):
+                is_excused = meets_an_attempt and call["got"] - call["sent"] <= CANCEL_S
+                yield "excused: an attempt under its ID was being decided" if is_excused else outcome, call, f"{call['code']} to a cancel"
         for request in {(c["op"], c["id"]) for c in load if c["op"] in ("redeem", "withdraw")}:
             for call, outcome in lateness.judge([c for c in load if (c["op"], c["id"]) == request], self.timeline):
                 if outcome in lateness.UNDECIDED and call["got"] - call["sent"] <= lateness.CONNECTED_S and self.is_overtaken(call):

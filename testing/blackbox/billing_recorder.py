@@ -1,4 +1,4 @@
-"""Plays stories about refunds, withdrawals and freezes on accounts of their own, and reads the feeds and statements.
+"""Plays stories about cancels, refunds, withdrawals and freezes on accounts of their own, and reads the feeds and statements.
 
 billing_answers.py and feed_answers.py judge the record.
 """
@@ -135,6 +135,31 @@ class BillingRecorder(Recorder):
             await asyncio.gather(self.insist("redeem", self.site(), account, self.new_id(site), units, roam=0), self.insist("freeze", site, account))
             await self.insist("unfreeze", self.site(), account)
 
+    async def cancel_races_a_redemption(self) -> None:
+        """One or two sites get the ID, for units that they may have to gather. Each is asked to cancel it, and then gets it again."""
+        account, units = await self.new_account()
+        await self.perhaps_near_a_fault()
+        request_id, want = self.new_id(self.site()), self.random.choice([1, units // 2, units])
+
+        async def soon(op: str, site: str, units: int | None = None) -> None:
+            await asyncio.sleep(self.random.uniform(0, 0.25))
+            await (self.insist(op, site, account, request_id, roam=0) if op == "cancel" else self.once(op, site, account, request_id, units))
+
+        async def race(site: str) -> None:
+            await asyncio.gather(soon("redeem", site, want), soon("cancel", site))
+            await self.linger()
+            await asyncio.gather(soon("redeem", site, want), soon("cancel", site))
+
+        await asyncio.gather(*map(race, {self.site(), self.site()}))
+        await self.request("redeem", account, units)
+
+    async def cancel_races_a_capture(self) -> None:
+        account, units = await self.new_account()
+        site = self.site(but=self.omens.lost_site)
+        hold = await self.insist("hold", site, account, self.new_id(site), units // 6, roam=0)
+        calls = [self.insist("capture", site, account, hold["id"], 1, at=site, roam=0), self.insist("cancel", site, account, hold["id"], roam=0)]
+        await asyncio.gather(*self.random.sample(calls, 2))
+
     async def read_a_statement(self) -> None:
         """The audit asks for the same span again."""
         if self.wire.archive and self.attempts:
@@ -145,7 +170,8 @@ class BillingRecorder(Recorder):
 
     def stories(self) -> dict[Callable[[], Awaitable[None]], float]:
         return {self.refund_a_duplicate: 10, self.spend_each_refund: 3, self.refund_races_its_charge: 2, self.refund_a_capture: 1,
-                self.withdraw_in_a_race: 2, self.freeze_and_unfreeze: 3, self.freeze_overtakes_a_redemption: 2, self.read_a_statement: 4}
+                self.withdraw_in_a_race: 2, self.freeze_and_unfreeze: 3, self.freeze_overtakes_a_redemption: 2, self.read_a_statement: 4,
+                self.cancel_races_a_redemption: 8, self.cancel_races_a_capture: 1}
 
     async def page(self, site: str, node: int, after: int, limit: int) -> dict[str, Any]:
         call = await self.wire.call("events", site, node, f"{self.name}.feed", query=dict(after=after, limit=limit), keep=f"{self.name}.")

@@ -17,6 +17,7 @@ def event(seq: int, kind: str, units: int, ref: str, **more: str) -> dict[str, A
 EVENTS = [event(1, "purchase", 10, "1", id="p"), event(2, "redemption", 6, "2", id="job"), event(3, "refund", 4, "2"),
           event(4, "withdrawal", 3, "3", id="job")]
 VIEW = dict(complete=True, purchased=14, redeemed=9, remaining=5, refunded=4, withdrawn=3)
+CANCELLED = dict(cancelled=True, units=0, site="a")
 
 
 def refunded(units: int, replayed: bool) -> dict[str, Any]:
@@ -49,6 +50,9 @@ def honest() -> dict[str, Call]:
         frozen=call(8, "redeem", "late", 1, "frozen"),
         withdraw=call(9, "withdraw", "job", 3),
         unfreeze=call(10, "unfreeze", reply=applied),
+        too_late=call(10.2, "cancel", "job", reply=dict(cancelled=False, units=6, site="a")),
+        cancel=call(10.3, "cancel", "dropped", reply=CANCELLED),
+        dropped=call(10.4, "redeem", "dropped", 1, "cancelled"),
         early=call(11, "statement", query={}, reply=statement(EVENTS[:2], 4)),
         lookup=call(30, "lookup", "big", code="not_found", phase="resolve"),
         local=call(31, "local", phase="resolved", reply=dict(site="a", held=5, frozen=False)),
@@ -74,6 +78,11 @@ class Billing(unittest.TestCase):
             ("wrong_refusal", "retry", dict(code="id_reused", status=422)),
             ("false_replay", "withdraw", dict(reply=dict(units=3, site="a", replayed=True))),
             ("wrong_read", "read", dict(reply=VIEW | dict(purchased=10, redeemed=6, remaining=4, refunded=0))),
+            ("cancelled_and_charged", "too_late", dict(reply=CANCELLED)),
+            ("cancelled_and_charged", "dropped", dict(code="yes", status=200)),
+            ("false_replay", "cancel", dict(reply=dict(cancelled=False, units=1, site="a"))),
+            ("wrong_refusal", "dropped", dict(site="b")),
+            ("late_connected_slow", "cancel", dict(got=11.4)),
             ("refund_lost", "again", dict(reply=refunded(2, True))),
             ("refunded_twice", "again", dict(reply=refunded(4, False))),
             ("late_refund_or_freeze", "again", dict(got=7.1)),

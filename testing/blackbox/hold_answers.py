@@ -12,7 +12,7 @@ from wire import ANSWERS, decider
 
 Call = dict[str, Any]
 Findings = Iterator[tuple[str, Call, str]]
-STATUSES = STATUS | dict(closed=409, frozen=409, exceeds=422)
+STATUSES = STATUS | dict(closed=409, frozen=409, cancelled=409, exceeds=422)
 TIMEOUT_WITHIN_S = 2
 ALLOWED = dict(hold={"yes", "insufficient", "cut_off", "id_reused"}, capture={"yes", "not_found", "closed", "exceeds", "id_reused"},
                release={"yes", "not_found", "closed"}, extend={"yes", "not_found", "closed"}, get_hold={"yes", "not_found"})

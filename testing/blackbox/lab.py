@@ -126,6 +126,7 @@ class Lab(Demo):
         """`nodes` is the size of every site, or a list with each site's size. A newcomer gets the last. `release` is the command to run."""
         self.folder, self.tls, self.disks, self.release, self.attended = folder, tls, disks, release, True
         self.prod, self.names = folder / "prod", sites.split(",") + [newcomer] * bool(newcomer)
+        self.releases = {}  # By node, for those that run another release.
         sizes = nodes if isinstance(nodes, list) else [nodes]
         self.sizes = dict(itertools.zip_longest(self.names, sizes, fillvalue=sizes[-1]))
         self.spaces, self.processes, self.chains, self.lock = {}, {}, itertools.count(), threading.RLock()
@@ -358,8 +359,8 @@ class Lab(Demo):
                "LD_PRELOAD": str(self.folder / "shim.so"), "LAB_KNOBS": str(home / "knobs")}
         with open(home / "node.log", "a") as log:
             self.processes[site, node] = subprocess.Popen(
-                ["nsenter", "-t", str(self.space(site, node)), "-n", self.release, "node", "--config", home / "cluster.json",
-                 "--name", f"{site}-{node}", "--data", self.data(site, node), "--runtime", self.runtime(site, node),
+                ["nsenter", "-t", str(self.space(site, node)), "-n", self.releases.get((site, node), self.release), "node",
+                 "--config", home / "cluster.json", "--name", f"{site}-{node}", "--data", self.data(site, node), "--runtime", self.runtime(site, node),
                  "--token-keys", home / "token-keys.json", *["--found"] * (not has_run),
                  *(["--tls", home / "tls"] if self.tls else ["--insecure"])], stdout=log, stderr=log, env=env)
         if has_run and not self.runtime(site, node).exists():
@@ -393,7 +394,7 @@ class Lab(Demo):
             done = self.escrow(*words, "--config", self.prod / "cluster.json", *(["--ca", self.prod / "tls" / "ca.pem"] if self.tls else ["--insecure"]))
             if done.returncode != UNDECIDED:
                 break
-        print(f"  escrow {' '.join(words[:4])}: {done.stderr.strip()[:200] or 'done'}", flush=True)
+        print(f"  escrow {' '.join(words[:4])}: {done.stderr.strip()[:200] or done.returncode or 'done'}", flush=True)
         return done.stdout if done.returncode == 0 else None
 
     def stop(self):

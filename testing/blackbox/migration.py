@@ -16,6 +16,7 @@ from wire import now
 PREVIOUS_RELEASE = ESCROW.parent / "target/previous-release/escrow"
 DRAIN_S = 15
 STEPS = ["export", "manifest", "convert", "compare", "finish"]
+RUN_ONCE = ("manifest", "compare", "abort")
 Node = tuple[str, int]
 
 
@@ -34,7 +35,7 @@ class Migration:
 
     def run(self, step: str, node: Node, *words: str, killed_after_s: float | None = None) -> str:
         """Returns the step's refusal, or nothing if it succeeded."""
-        own = [f"--name={node[0]}-{node[1]}", f"--data={self.lab.data(*node)}"] * (step not in ("manifest", "compare"))
+        own = [f"--name={node[0]}-{node[1]}", f"--data={self.lab.data(*node)}"] * (step not in RUN_ONCE)
         command = [str(ESCROW), "migrate", step, f"--config={self.lab.home(*node)}/cluster.json", f"--work={self.work(node)}", *own, *words,
                    *[f"--from={PREVIOUS_RELEASE.parent}"] * (step == "export")]
         try:
@@ -60,6 +61,8 @@ class Migration:
             self.carry(self.nodes, first, "NODE.digest")
         elif step == "finish":
             self.carry(first, self.nodes, "approval")
+        elif step == "cancel":
+            self.carry(first, self.nodes, "cancellation")
 
     def take(self, step: str, *words: str, interrupted: bool = False) -> str:
         """Runs a step wherever it belongs, and returns the first refusal. If `interrupted`, each machine's run is killed twice first."""
@@ -72,7 +75,7 @@ class Migration:
         start, refusal = now(), self.run(step, self.nodes[0], *words)
         lasts_s = now() - start
         print(f"  escrow migrate {step}: {refusal[:300] or f'{lasts_s:.1f} s'}", flush=True)
-        machines = self.nodes[0 if interrupted else 1:1 if step in ("manifest", "compare") else None]
+        machines = self.nodes[0 if interrupted else 1:1 if step in RUN_ONCE else None]
         with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 2)) as pool:
             return next(filter(None, [refusal, *pool.map(on, machines)]), "")
 

@@ -41,7 +41,7 @@ def migration_is_cancelled_and_repeated(c: Cluster) -> None:
         c.do("restart", "sin")
         expect(until(lambda: not c.pid("sin", 0)), "neither release starts on a sealed folder")
     expect(migration.run("finish", ("sin", 0)), "finish needs the approval")
-    take(migration, "cancel")
+    take(migration, "abort", "cancel")
     expect(start(c, c.names), "the old release starts after a cancel")
     c.surely(c.redeem, "acme", "between", 200, "sin")
     stop(c, c.names)
@@ -62,6 +62,7 @@ def migration_is_cancelled_after_its_approval(c: Cluster) -> None:
     take(migration, "export", "manifest", "convert", "compare")
     assert not migration.run("finish", ("iad", 0))
     expect(migration.run("cancel", ("sin", 0)), "cancel is refused, also on a machine that has no copy of the approval yet")
+    expect(migration.take("abort"), "so is abort")
 
 
 @spot(release=PREVIOUS_RELEASE)

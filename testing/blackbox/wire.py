@@ -9,7 +9,7 @@ import time
 from urllib.parse import quote, urlencode, urlsplit
 
 TIMEOUT_S = 3
-REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid", "frozen")
+REFUSALS = ("insufficient", "cut_off", "id_reused", "expired", "invalid", "frozen", "cancelled")
 ANSWERS = ("yes", "not_found", "closed", "exceeds", *REFUSALS)
 HOLD_HAS = {"site", "units", "state", "captured"}
 SUCCESS_HAS = dict(buy={"units", "replayed"}, redeem={"units", "site", "replayed"}, lookup={"units", "site"},
@@ -17,6 +17,7 @@ SUCCESS_HAS = dict(buy={"units", "replayed"}, redeem={"units", "site", "replayed
                    **dict.fromkeys(["hold", "capture", "release"], HOLD_HAS | {"replayed"}),
                    withdraw={"units", "site", "replayed"}, lookup_withdrawal={"units", "site"}, lookup_purchase={"units"},
                    refund={"units", "complete", "replayed"}, freeze={"sites", "complete"}, unfreeze={"sites", "complete"},
+                   cancel={"cancelled", "units", "site"},
                    events={"events", "next", "more", "through"}, statement={"opening", "closing", "events", "until", "complete"})
 PHASE: contextvars.ContextVar[str | None] = contextvars.ContextVar("phase", default=None)  # For a task that is ahead of the others.
 _MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
@@ -119,6 +120,8 @@ class Wire:
             path += f"/holds/{call['at']}/{quote(call['id'], safe='')}"
             return f"GET {path} {headers}\r\n" if call["op"] == "get_hold" else f"POST {path}/{call['op']} {headers}{with_body}"
         key = quote(call.get("sent_as", call["id"]) or "", safe="")
+        if call["op"] == "cancel":
+            return f"POST {path}/redemptions/{key}/cancel {headers}Content-Length: 0\r\n\r\n"
         if call["op"] == "refund":
             return f"PUT {path}/redemptions/{key}/refund {headers}{with_body}"
         tail = dict(read="", local="?view=local", lookup=f"/redemptions/{key}", lookup_withdrawal=f"/withdrawals/{key}",
