@@ -265,7 +265,8 @@ public final class Recount implements Component, RecountInput {
     }
     countGatheredSums();
     int slots = site.topology.slotsOf(site.self);
-    for (int rest = slots; rest != 0; rest &= rest - 1) {
+    // Such a void may be for a charge that no index has any more, and so must follow the sums.
+    for (int rest = slots & finishedSlots; rest != 0; rest &= rest - 1) {
       books.voids.takeDueToFenced(Integer.numberOfTrailingZeros(rest), this::takeOff);
     }
     int settled =

@@ -3,6 +3,7 @@ package dev.escrow.ledger.steward;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Counted;
 import dev.escrow.ledger.model.Message.GrantCopy;
 import dev.escrow.ledger.model.Message.Ping;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -35,6 +37,8 @@ public final class Refusals implements Component {
 
   /** The sites that have been sent a {@link Counted} since the last {@link #endReviews}. */
   private int toldWhatIsCounted;
+
+  Consumer<Key> onRunShort = _ -> {};
 
   public Refusals(LedgerContext site, Claims claims, RemainderHints hints) {
     this.site = site;
@@ -196,6 +200,7 @@ public final class Refusals implements Component {
     }
     if (largestFirst.size() < waited) {
       hints.renew(book);
+      onRunShort.accept(book.account);
     }
   }
 

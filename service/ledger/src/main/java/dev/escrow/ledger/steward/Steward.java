@@ -73,6 +73,7 @@ public final class Steward implements Component {
     this.unneededOffers = unneededOffers;
     gathering = new Gathering(site, placement, claims);
     declarations = new Declarations(site, claims.grants);
+    refusals.onRunShort = declarations.recent::remove; // Its holds go on counting.
   }
 
   public void onReport(int from, Report report) {
@@ -274,9 +275,6 @@ public final class Steward implements Component {
       decide(book, line);
     } else {
       declarations.review(book);
-    }
-    if (largestUncovered > 0) {
-      declarations.recent.remove(account); // It has run short, so its holds go on counting.
     }
     unneededOffers.giveBack(book, largestUncovered);
     books.place(book);
