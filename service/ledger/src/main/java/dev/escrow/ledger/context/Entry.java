@@ -2,19 +2,17 @@ package dev.escrow.ledger.context;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
-import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.channel.Frame;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.model.Confirmation;
 import dev.escrow.ledger.model.Digest;
-import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Receipt;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestCodec;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.View;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -142,7 +140,7 @@ public record Entry(
       timing.encode(out);
     }
     out.all(receipts, receipt -> receipt.encode(out)).all(frames, frame -> frame.encode(out));
-    encodeRequests(out);
+    RequestCodec.encode(requests, out);
     out.count(disks.ordinal()).flag(agreedDigest != null);
     if (agreedDigest != null) {
       agreedDigest.encode(out);
@@ -163,7 +161,7 @@ public record Entry(
         in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),
         in.all(() -> Frame.decode(in)),
-        decodeRequests(in),
+        RequestCodec.decode(in),
         in.oneOf(Disks.ALL),
         in.flag() ? Digest.decode(in) : null,
         decodeDepartures(in),
@@ -171,35 +169,6 @@ public record Entry(
         in.all(() -> Confirmation.decode(in)),
         in.count(),
         version);
-  }
-
-  /** Consecutive requests for one account, such as a job array's, name it only once. */
-  private void encodeRequests(Encoder out) {
-    out.count(requests.size());
-    Key account = null;
-    for (Request request : requests) {
-      boolean repeated = request.account().equals(account);
-      out.flag(repeated);
-      if (!repeated) {
-        account = request.account();
-        account.encode(out);
-      }
-      request.encodeWithoutAccount(out);
-    }
-  }
-
-  private static List<Request> decodeRequests(Decoder in) {
-    List<Request> requests = new ArrayList<>();
-    in.repeat(
-        () -> {
-          boolean repeated = in.flag();
-          if (repeated && requests.isEmpty()) {
-            throw new MalformedException("the first request names no account");
-          }
-          Key account = repeated ? requests.getLast().account() : Key.decode(in);
-          requests.add(Request.decodeFor(account, in));
-        });
-    return requests;
   }
 
   private static Map<Integer, Long> decodeDepartures(Decoder in) {

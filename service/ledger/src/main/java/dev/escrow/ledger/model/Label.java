@@ -15,6 +15,12 @@ public final class Label {
   /** The label of a request that can lead to no event. */
   public static final Label NONE = new Label(new byte[0]);
 
+  /**
+   * A node judges the growth of its disk by its log, so no request may be far shorter than its
+   * event in the feed.
+   */
+  private static final int MOST_SHARED_BYTES = 20;
+
   private final byte[] packed;
 
   /**
@@ -52,6 +58,21 @@ public final class Label {
 
   public static Label decode(Decoder in) {
     return new Label(in.blob());
+  }
+
+  /** Leaves out the bytes with which the other label begins too. */
+  void encodeAfter(Label earlier, Encoder out) {
+    int mismatch = Arrays.mismatch(packed, earlier.packed);
+    int shared = Math.min(MOST_SHARED_BYTES, mismatch < 0 ? packed.length : mismatch);
+    out.count(shared).blob(packed, shared, packed.length - shared);
+  }
+
+  static Label decodeAfter(Label earlier, Decoder in) {
+    int shared = in.below(earlier.packed.length + 1);
+    byte[] rest = in.blob();
+    byte[] packed = Arrays.copyOf(earlier.packed, shared + rest.length);
+    System.arraycopy(rest, 0, packed, shared, rest.length);
+    return new Label(packed);
   }
 
   @Override

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.View;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class EntryTest {
@@ -50,10 +53,43 @@ class EntryTest {
   }
 
   @Test
-  void consecutiveRequestsForOneAccountNameItOnce() {
-    byte[] same = encode(List.of(redeem(ONE, 1), redeem(ONE, 2)));
-    byte[] different = encode(List.of(redeem(ONE, 1), redeem(OTHER, 2)));
+  void aLaterRedemptionOfAnAccountRepeatsNeitherItsKeyNorItsName() {
+    List<Request> requests = List.of(labelled("job-1"), redeem(OTHER, 2), labelled("job-2"));
 
-    assertThat(same).hasSize(different.length - 2 * Long.BYTES);
+    assertThat(encode(requests).length - encode(requests.subList(0, 2)).length).isEqualTo(18);
+  }
+
+  private static Request labelled(String id) {
+    return new Request.Redeem(
+        ONE, new RequestId(new Key(7, 7), RequestId.OWN, 0, Label.of("an-account", id)), 1);
+  }
+
+  @Test
+  void randomRedemptionsOfEveryFormComeBackUnchanged() {
+    var random = new SplittableRandom(1);
+    List<Request> requests = new ArrayList<>();
+    for (int i = 0; i < 5_000; i++) {
+      int account = random.nextInt(1 + random.nextInt(2_000));
+      var key = new Key(random.nextLong(), random.nextLong());
+      boolean minted = random.nextBoolean();
+      var id =
+          new RequestId(
+              random.nextInt(10) == 0 ? key : key.shortened(),
+              minted ? random.nextInt(12) : RequestId.OWN,
+              minted ? random.nextLong(1L << 48) : 0,
+              random.nextInt(10) == 0
+                  ? Label.NONE
+                  : Label.of("account-" + account, "job-" + random.nextInt(120)));
+      requests.add(
+          new Request.Redeem(
+              new Key(account, new SplittableRandom(account).nextLong()),
+              id,
+              1 + random.nextInt(3),
+              random.nextInt(10) == 0,
+              random.nextInt(300),
+              random.nextInt(10) == 0 ? -5 : 0));
+    }
+
+    assertThat(Entry.decode(new Decoder(encode(requests))).requests()).isEqualTo(requests);
   }
 }
