@@ -8,6 +8,9 @@ public interface Pipes {
   /** Whether the site is in reach, and little is waiting to be sent to it. */
   boolean hasRoom(int site);
 
+  /** A caller may now be waiting for what has been written, so it must go with the next packet. */
+  void stopGathering(int site);
+
   /** How many processors that site's leader last said that it had idle. */
   double idleProcessorsAt(int site);
 

@@ -37,6 +37,10 @@ final class StreamSender {
   private final BacklogPace pace;
   private final BatchCodec codec = new BatchCodec();
   private long sentUnasked;
+
+  /** No charge up to this position is still being gathered in the pipe. */
+  private long hurriedThrough;
+
   private long dueNanos;
 
   StreamSender(int site, int slot, int author, ChargeSource source, Pipes pipes, Loop loop) {
@@ -77,11 +81,15 @@ final class StreamSender {
   boolean sendBatch(boolean toSteward, long nowNanos) {
     long end = source.end(slot);
     long after = feeds.isEmpty() ? sentUnasked : nextStart(end);
+    // No charge of a new generation is checked until every stream has reached that generation.
+    long awaited = Math.max(source.awaited(slot), Position.of(Position.generation(end), 0));
+    if (toSteward && hurriedThrough < Math.min(awaited, sentUnasked)) {
+      hurriedThrough = sentUnasked;
+      pipes.stopGathering(site);
+    }
     if (after >= end) {
       return false;
     }
-    // No charge of a new generation is checked until every stream has reached that generation.
-    long awaited = Math.max(source.awaited(slot), Position.of(Position.generation(end), 0));
     boolean hurried = toSteward && after < awaited;
     boolean gathering = dueNanos - nowNanos > 0 && end - after < GATHER_RECORDS;
     if ((gathering && !hurried) || pace.holdsBack(after, end) || !pipes.hasRoom(site)) {
@@ -99,6 +107,7 @@ final class StreamSender {
     pipes.write(site, letter.encode(), hurried);
     pace.sent(batch.records().size(), end, pipes.idleProcessorsAt(site));
     skipUnaskedThrough(batch.through());
+    hurriedThrough = hurried ? sentUnasked : hurriedThrough;
     if (nextStart(end) >= end && batch.through() >= end) {
       dueNanos = nowNanos + GATHER_NANOS;
     }

@@ -3,6 +3,7 @@ package dev.escrow.node.wan;
 import dev.escrow.host.Loop;
 import dev.escrow.node.config.Millis;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Has a link's next packet leave before its heartbeat is due, if someone waits for it. */
 public final class Pacer {
@@ -18,13 +19,18 @@ public final class Pacer {
   private static final long RUSH_GAP_NANOS = Millis.toNanos(3);
 
   private final Loop loop;
+  private final LongSupplier leastGapNanos;
   private final LongConsumer send;
   private long hurriedNanos;
   private boolean scheduled;
   private long dueNanos;
   private boolean stopped;
 
-  Pacer(Loop loop, LongConsumer send) {
+  /**
+   * @param leastGapNanos for how long even the most pressing messages may be gathered
+   */
+  Pacer(Loop loop, LongSupplier leastGapNanos, LongConsumer send) {
+    this.leastGapNanos = leastGapNanos;
     this.loop = loop;
     this.send = send;
     hurriedNanos = loop.nanos() - HEARTBEAT_NANOS;
@@ -45,7 +51,9 @@ public final class Pacer {
 
   void sendWithin(long spareNanos) {
     long now = loop.nanos();
-    long gapNanos = Math.clamp(spareNanos, RUSH_GAP_NANOS, HURRY_GAP_NANOS);
+    long gapNanos =
+        Math.max(
+            leastGapNanos.getAsLong(), Math.clamp(spareNanos, RUSH_GAP_NANOS, HURRY_GAP_NANOS));
     long waitNanos = Math.max(0, hurriedNanos + gapNanos - now);
     if (scheduled && dueNanos - now <= waitNanos) {
       return;
@@ -68,7 +76,8 @@ public final class Pacer {
     if (scheduled && dueNanos == wasDueNanos && !stopped) {
       long now = loop.nanos();
       // A quiet link has a packet in hand, so that two in a row need not wait.
-      hurriedNanos = now - Math.clamp(now - hurriedNanos - HURRY_GAP_NANOS, 0, HURRY_GAP_NANOS);
+      long gapNanos = Math.max(leastGapNanos.getAsLong(), HURRY_GAP_NANOS);
+      hurriedNanos = now - Math.clamp(now - hurriedNanos - gapNanos, 0, gapNanos);
       send.accept(now);
     }
   }

@@ -127,6 +127,7 @@ public final class SiteLink {
   final Notices notices;
   final Symptom losesDatagrams;
   final Symptom losesLongDatagrams;
+  private final Thrift thrift;
   private final Pacer pacer;
   private final Home home;
   private final Reachability reachability;
@@ -180,7 +181,8 @@ public final class SiteLink {
     notices = new Notices(Millis.toNanos(usualMillis) / 2, now);
     losesDatagrams = new Symptom(UDP_ALARM_NANOS, now);
     losesLongDatagrams = new Symptom(MTU_ALARM_NANOS, now);
-    pacer = new Pacer(home.host.loop(), this::send);
+    thrift = Thrift.of(cluster, home.host.self().site(), site);
+    pacer = new Pacer(home.host.loop(), this::leastGapNanos, this::send);
     lanes =
         new OutboundLanes(home.streams, site, new Pipe(home.host.loop().random().nextInt(), now));
     frames = new InboundFrames(site, home.inbox);
@@ -305,10 +307,28 @@ public final class SiteLink {
     notices.applied(home.streams.cursor(site, Lane.URGENT));
   }
 
-  /** The ledger has written something that a caller waits for, and that may rest on its IDs. */
+  /**
+   * The ledger has written something that a caller waits for. IDs that nobody waits for take a
+   * second packet and its acknowledgement, so a busy link goes on gathering those.
+   */
   void hurry(long spareNanos) {
-    packer.stopGatheringIds(home.host.loop().nanos());
+    if (!isBusy() || lanes.of(Lane.BULK).hasMore()) {
+      stopGatheringIds();
+    }
     pacer.sendWithin(spareNanos);
+  }
+
+  void stopGatheringIds() {
+    packer.stopGatheringIds(home.host.loop().nanos());
+  }
+
+  private boolean isBusy() {
+    return thrift.isNeeded(home.host.loop(), farIdleProcessors);
+  }
+
+  /** A partitioned site's callers have no time to spare, even on its shortest links. */
+  private long leastGapNanos() {
+    return reachability.view().cut() == 0 && isBusy() ? thrift.gapNanos() : 0;
   }
 
   boolean pipeHasRoom() {

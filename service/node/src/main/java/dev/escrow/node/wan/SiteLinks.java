@@ -225,8 +225,16 @@ public final class SiteLinks implements Pipes {
     if (site < links.size()) {
       links.get(site).writeToPipe(message);
       if (awaited) {
+        links.get(site).stopGatheringIds();
         links.get(site).hurry(0);
       }
+    }
+  }
+
+  @Override
+  public void stopGathering(int site) {
+    if (site < links.size()) {
+      links.get(site).stopGatheringIds();
     }
   }
 
