@@ -2,10 +2,12 @@ package dev.escrow.node.dedup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.wire.Outboxes;
+import dev.escrow.raft.model.ReplicatedLog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,18 +20,21 @@ import java.util.function.ObjIntConsumer;
  * its streams again, so such a hop waits a moment for the earlier ones.
  */
 final class Hops {
-  private static final long MOST_WAIT_NANOS = MILLISECONDS.toNanos(40);
+  /** It outlasts most stalls of a relay. Meanwhile the slice's other replicas report. */
+  private static final long MOST_WAIT_NANOS = MILLISECONDS.toNanos(250);
 
   private final Host host;
+  private final ReplicatedLog log;
   private final Outboxes outboxes;
   private final ObjIntConsumer<Hop> receiver;
-  private final Map<Integer, Sender> senders = new HashMap<>();
+  private final Map<Integer, Peer> peers = new HashMap<>();
   private final Encoder out = new Encoder();
 
   /**
    * @param receiver takes each hop, with the node that sent it
    */
-  Hops(Host host, Outboxes outboxes, ObjIntConsumer<Hop> receiver) {
+  Hops(Host host, ReplicatedLog log, Outboxes outboxes, ObjIntConsumer<Hop> receiver) {
+    this.log = log;
     this.host = host;
     this.outboxes = outboxes;
     this.receiver = receiver;
@@ -40,45 +45,55 @@ final class Hops {
     if (node == host.self().number()) {
       host.loop().execute(() -> receiver.accept(hop, node));
     } else {
-      hop.encode(out);
+      hop.encode(out.count(peer(node, hop.term()).sent++));
       outboxes.sendSoon(node, Channel.INDEX, out.take(), spacingNanos);
     }
   }
 
-  /**
-   * @param hasRelays whether the site does. If not, a gap can only be a loss
-   */
-  void receive(int node, Hop hop, boolean hasRelays) {
-    Sender sender = senders.computeIfAbsent(node, Sender::new);
-    if (hop.term() != sender.term) {
-      sender.term = hop.term();
-      sender.early.clear();
-      sender.expected = hop.number();
+  /** Drops a hop of another term than the log's. */
+  void receive(int node, byte[] message, int slots) {
+    var in = new Decoder(message);
+    long serial = in.count();
+    Hop hop = Hop.decode(in, slots);
+    if (hop.term() != log.term()) {
+      return;
     }
-    sender.early.put(hop.number(), hop);
-    if (hasRelays && hop.number() > sender.expected) {
-      host.loop().schedule(MOST_WAIT_NANOS, () -> sender.deliverThrough(hop.number()));
+    Peer peer = peer(node, hop.term());
+    if (serial == 0) {
+      peer.expected = 0; // The sender may have restarted.
+    }
+    peer.early.put(serial, hop);
+    boolean hasRelays = log.fronts() != 0;
+    if (hasRelays && peer.expected > 0 && serial > peer.expected) {
+      host.loop().schedule(MOST_WAIT_NANOS, () -> peer.deliverThrough(serial));
     } else {
-      sender.deliverThrough(hop.number());
+      peer.deliverThrough(serial);
     }
   }
 
-  private final class Sender {
+  private Peer peer(int node, long term) {
+    return peers.compute(
+        node, (_, peer) -> peer == null || peer.term < term ? new Peer(node, term) : peer);
+  }
+
+  /** A hop's own number skips on purpose, so the order goes by a serial that does not. */
+  private final class Peer {
     final int node;
+    final long term;
     final TreeMap<Long, Hop> early = new TreeMap<>();
-    long term = -1;
+    long sent;
     long expected;
 
-    Sender(int node) {
+    Peer(int node, long term) {
       this.node = node;
+      this.term = term;
     }
 
     /** Also delivers the hops that follow without a gap. */
-    void deliverThrough(long number) {
-      while (!early.isEmpty() && (early.firstKey() <= number || early.firstKey() == expected)) {
-        Hop hop = early.pollFirstEntry().getValue();
-        expected = hop.number() + 1;
-        receiver.accept(hop, node);
+    void deliverThrough(long serial) {
+      while (!early.isEmpty() && early.firstKey() <= Math.max(serial, expected)) {
+        expected = Math.max(expected, early.firstKey() + 1);
+        receiver.accept(early.pollFirstEntry().getValue(), node);
       }
     }
   }

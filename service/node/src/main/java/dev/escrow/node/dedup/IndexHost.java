@@ -2,7 +2,6 @@ package dev.escrow.node.dedup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.escrow.base.Decoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
@@ -64,7 +63,7 @@ public final class IndexHost {
     this.log = log;
     this.ledger = ledger;
     this.onMalformed = onMalformed;
-    hops = new Hops(host, outboxes, this::receiveInOrder);
+    hops = new Hops(host, log, outboxes, this::receiveInOrder);
     roomyNanos = host.loop().nanos();
     var pace = new IntakePace(host.loop());
     for (int slot = 0; slot < ledger.get().topology().slots(); slot++) {
@@ -142,10 +141,7 @@ public final class IndexHost {
   }
 
   public void receive(NodeId from, byte[] message) {
-    Hop hop = Hop.decode(new Decoder(message), replicas.size());
-    if (hop.term() == log.term()) {
-      hops.receive(from.number(), hop, /* hasRelays= */ log.fronts() != 0);
-    }
+    hops.receive(from.number(), message, replicas.size());
   }
 
   private void receiveInOrder(Hop hop, int from) {
