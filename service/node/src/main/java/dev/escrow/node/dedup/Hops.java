@@ -20,13 +20,17 @@ import java.util.function.ObjIntConsumer;
  * its streams again, so such a hop waits a moment for the earlier ones.
  */
 final class Hops {
-  /** It outlasts most stalls of a relay. Meanwhile the slice's other replicas report. */
-  private static final long MOST_WAIT_NANOS = MILLISECONDS.toNanos(250);
+  /** An overloaded relay may be nearly this late. Meanwhile the slice's other replicas report. */
+  private static final long MOST_WAIT_NANOS = MILLISECONDS.toNanos(1_000);
 
   private final Host host;
   private final ReplicatedLog log;
   private final Outboxes outboxes;
   private final ObjIntConsumer<Hop> receiver;
+
+  /** It tells this process's serials from those of the node's earlier ones. */
+  private final int run;
+
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final Encoder out = new Encoder();
 
@@ -36,6 +40,7 @@ final class Hops {
   Hops(Host host, ReplicatedLog log, Outboxes outboxes, ObjIntConsumer<Hop> receiver) {
     this.log = log;
     this.host = host;
+    run = Long.hashCode(host.loop().nanos());
     this.outboxes = outboxes;
     this.receiver = receiver;
   }
@@ -45,7 +50,7 @@ final class Hops {
     if (node == host.self().number()) {
       host.loop().execute(() -> receiver.accept(hop, node));
     } else {
-      hop.encode(out.count(peer(node, hop.term()).sent++));
+      hop.encode(out.checksum(run).count(peer(node, hop.term()).sent++));
       outboxes.sendSoon(node, Channel.INDEX, out.take(), spacingNanos);
     }
   }
@@ -53,18 +58,23 @@ final class Hops {
   /** Drops a hop of another term than the log's. */
   void receive(int node, byte[] message, int slots) {
     var in = new Decoder(message);
+    int sendersRun = in.checksum();
     long serial = in.count();
     Hop hop = Hop.decode(in, slots);
     if (hop.term() != log.term()) {
       return;
     }
     Peer peer = peer(node, hop.term());
-    if (serial == 0) {
-      peer.expected = 0; // The sender may have restarted.
+    if (peer.expected == 0 || peer.run != sendersRun) {
+      peer.run = sendersRun;
+      peer.expected = serial;
+      peer.early.clear();
+    } else if (serial < peer.expected) {
+      return; // It has been taken for lost, and would now pass for a second gap.
     }
     peer.early.put(serial, hop);
     boolean hasRelays = log.fronts() != 0;
-    if (hasRelays && peer.expected > 0 && serial > peer.expected) {
+    if (hasRelays && serial > peer.expected) {
       host.loop().schedule(MOST_WAIT_NANOS, () -> peer.deliverThrough(serial));
     } else {
       peer.deliverThrough(serial);
@@ -82,6 +92,7 @@ final class Hops {
     final long term;
     final TreeMap<Long, Hop> early = new TreeMap<>();
     long sent;
+    int run;
     long expected;
 
     Peer(int node, long term) {
