@@ -106,6 +106,7 @@ final class OwnerChoice {
     int last = lastBySlice[slice];
     if (questionsLeftBySlice[slice]-- > 0
         && owners.contains(last)
+        && !hasUntried(owners, leader)
         && !avoided.containsKey(last)
         && costOf(last, leader) <= ROUND_TRIPS_OF_A_SLOW_OWNER * roundTripNanos) {
       return last;
@@ -113,6 +114,15 @@ final class OwnerChoice {
     questionsLeftBySlice[slice] = QUESTIONS_IN_A_ROW - 1;
     lastBySlice[slice] = quickest(slice, owners, leader);
     return lastBySlice[slice];
+  }
+
+  private boolean hasUntried(List<Integer> owners, int leader) {
+    for (int owner : owners) {
+      if (costOf(owner, leader) == 0 && !avoided.containsKey(owner)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int quickest(int slice, List<Integer> owners, int leader) {
