@@ -43,7 +43,7 @@ class EncodingsTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "ledger.context.Entry, ledger.context.Entry, decode, 90d3e133",
+    "ledger.context.Entry, ledger.context.Entry, decode, 37a09d40",
     "ledger.model.Request, ledger.model.Request, decode, 195c5d9f",
     "ledger.model.Answer, ledger.model.Answer, decode, ecabc0e9",
     "ledger.model.Message, ledger.channel.MessageCodec, skim, 61b707ac",
