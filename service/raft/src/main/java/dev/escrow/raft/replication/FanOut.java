@@ -30,7 +30,7 @@ final class FanOut {
   /** Up to this many followers, the extra hop costs more than it saves. */
   private static final int MAX_DIRECT = 6;
 
-  private static final int NODES_PER_SHIFT = 8;
+  private static final int ROUNDS_PER_SHIFT = 3;
 
   private static final int SILENT_TICKS = 3;
 
@@ -126,11 +126,11 @@ final class FanOut {
   }
 
   /**
-   * A slice's owners have evenly spaced numbers. The shift keeps them from all depending on one
-   * relay.
+   * Deals the nodes round the groups. A slice's owners have evenly spaced numbers, so a shift every
+   * few rounds keeps them from all depending on one relay.
    */
   static int groupOf(int node, int groups) {
-    return (node + node / NODES_PER_SHIFT) % groups;
+    return (node + node / groups / ROUNDS_PER_SHIFT) % groups;
   }
 
   private List<Piggyback> takePiggybacks(List<Integer> nodes) {
