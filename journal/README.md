@@ -166,6 +166,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Getting entries to a large site](fan-out.md) | Partly superseded by [roles-by-speed](roles-by-speed.md) |
 | [Giving a large site's duties to its fastest machines](roles-by-speed.md) | Stands |
 | [One site on real one-core machines](one-core-machines.md) | Stands |
+| [Cutting the packets of a large site's leader](the-leaders-packets.md) | Stands |
 | [Replicas compare digests, and a majority decides](comparing-replicas.md) | Stands |
 | [Nodes that come back with an old cluster file](stale-cluster-files.md) | Stands |
 | [Telling a restore from a loss of power](restore-or-power-loss.md) | Stands |
