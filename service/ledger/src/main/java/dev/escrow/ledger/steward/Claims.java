@@ -160,7 +160,6 @@ public final class Claims implements Component {
     return batch;
   }
 
-  /** Names the accounts that have claims for which this was the last member to pass. */
   /** No claim that is waiting may be refused by a ceiling from before now. */
   void doubtPastCeilings(Key account) {
     if (lines.containsKey(account)) {
@@ -168,6 +167,7 @@ public final class Claims implements Component {
     }
   }
 
+  /** Names the accounts that have claims for which this was the last member to pass. */
   void onPassed(int member, Passed reply, Consumer<Key> completed) {
     if (reply.wasCut()) {
       lastDoubt = arrivals++;
