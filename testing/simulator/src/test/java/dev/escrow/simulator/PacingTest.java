@@ -10,6 +10,7 @@ import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Hardware;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -135,9 +136,13 @@ class PacingTest {
         });
   }
 
+  /** Single seconds differ by 3 ms, with how a front's batches happen to fall among the entries. */
   private static double meanWaitMillis(Story story, NodeRef at, Function<Story, Call> kind) {
     call(story, at, kind);
-    List<Asked> asked = call(story, at, kind);
+    List<Asked> asked = new ArrayList<>();
+    for (int second = 0; second < 3; second++) {
+      asked.addAll(call(story, at, kind));
+    }
     asked.forEach(call -> call.gets("yes", 100));
     return asked.stream().mapToDouble(Asked::tookMillis).average().orElseThrow();
   }
