@@ -11,7 +11,9 @@ import dev.escrow.store.file.IndexFolder;
 import dev.escrow.store.ids.Growth;
 import dev.escrow.store.ids.RecentRate;
 import dev.escrow.store.lsm.Filters;
+import dev.escrow.store.lsm.GroupFilter;
 import dev.escrow.store.lsm.Page;
+import dev.escrow.store.lsm.RunGroups;
 import dev.escrow.store.lsm.Search;
 import dev.escrow.store.lsm.Shape;
 import dev.escrow.store.lsm.Slice;
@@ -70,6 +72,7 @@ public final class RecordRuns {
   /** There is one merge of each size at a time, so a large one never holds up small ones. */
   private final Set<Integer> mergingTiers = new HashSet<>();
 
+  private final RunGroups groups;
   private final RecentRate rate = new RecentRate();
   private List<RecordRun> all = List.of();
   private long forgotten = -1;
@@ -82,6 +85,7 @@ public final class RecordRuns {
     this.folder = folder;
     this.filters = filters;
     this.onChange = onChange;
+    groups = new RunGroups(filters);
   }
 
   List<RecordRun> all() {
@@ -135,12 +139,19 @@ public final class RecordRuns {
     mergeNanosPerRow =
         Math.max(
             MIN_MERGE_NANOS_PER_ROW, DiskIndexStorage.COMMIT_NANOS / bounds.rows() / MERGE_SPEED);
-    write(bounds, sources, Shape.of(bounds.rows()).planes(), () -> 0, done);
+    write(
+        bounds,
+        sources,
+        filtered ? groups.forNewRun(bounds.rows()) : GroupFilter.NONE,
+        Shape.of(bounds.rows()).planes(),
+        () -> 0,
+        done);
   }
 
   private FrameFile write(
       RecordBounds bounds,
       List<Supplier<RecordCursor>> sources,
+      GroupFilter group,
       int planes,
       LongSupplier durationNanos,
       Consumer<RecordRun> done) {
@@ -149,6 +160,7 @@ public final class RecordRuns {
         new SortedFileWriter.Order<>(
             RecordRun.format(folder.newRunName(bounds.generation()), bounds),
             () -> new RecordMerge(sources.stream().map(Supplier::get).toList()),
+            group,
             Slice.WHOLE,
             filtered ? planes : 0,
             durationNanos,
@@ -288,6 +300,7 @@ public final class RecordRuns {
         write(
             bounds,
             inputs.stream().<Supplier<RecordCursor>>map(run -> run::cursor).toList(),
+            GroupFilter.sharedBy(inputs),
             filters.planesAfterMerge(
                 inputs, Filters.Demand.of(Shape.of(bounds.rows()), Slice.WHOLE)),
             () -> mergeNanos(bounds.rows()),

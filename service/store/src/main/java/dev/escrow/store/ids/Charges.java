@@ -13,6 +13,7 @@ import dev.escrow.store.file.Manifest;
 import dev.escrow.store.file.Workspace;
 import dev.escrow.store.lsm.Filters;
 import dev.escrow.store.lsm.ReadCounts;
+import dev.escrow.store.lsm.RunGroups;
 import dev.escrow.store.lsm.Search;
 import dev.escrow.store.lsm.Shape;
 import dev.escrow.store.lsm.Slice;
@@ -75,6 +76,7 @@ public final class Charges implements LedgerStorage.Charges {
   private Slice slice = Slice.WHOLE;
   private Workspace workspace;
   private SSTables runs;
+  private RunGroups groups;
   private Memtable active;
   private List<Memtable> sealed;
   private long sealedCapacity;
@@ -106,6 +108,7 @@ public final class Charges implements LedgerStorage.Charges {
   public void reset(Workspace fresh, Filters filters) {
     workspace = fresh;
     runs = new SSTables(fresh, filters, slice);
+    groups = new RunGroups(filters);
     active = new Memtable(Math.min(FIRST_TABLE_CHARGES, maxTableCharges));
     sealed = new ArrayList<>();
     sealedCapacity = 0;
@@ -486,6 +489,7 @@ public final class Charges implements LedgerStorage.Charges {
         new SortedFileWriter.Order<>(
             SSTable.format(extent),
             table::cursor,
+            groups.forNewRun(extent.puts()),
             slice,
             Shape.of(extent.puts()).planes(),
             () -> 0,

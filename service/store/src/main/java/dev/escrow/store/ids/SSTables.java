@@ -8,6 +8,7 @@ import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.Workspace;
 import dev.escrow.store.lsm.Filters;
+import dev.escrow.store.lsm.GroupFilter;
 import dev.escrow.store.lsm.Shape;
 import dev.escrow.store.lsm.Slice;
 import dev.escrow.store.lsm.SortedFileWriter;
@@ -199,6 +200,7 @@ final class SSTables {
         new SortedFileWriter.Order<>(
             SSTable.format(extent),
             () -> new MergeCursor(inputs),
+            GroupFilter.sharedBy(inputs),
             slice,
             planes,
             () -> durationNanos,

@@ -21,10 +21,16 @@ import java.util.Arrays;
  * <p>A flipped bit would hide keys, so in memory each word has a parity bit. A word that fails its
  * parity rules out no key.
  *
+ * @param group is tested before the planes, and has every key of the run
  * @param planes by plane and then by partition, each {@linkplain #withParity with its parity}
  */
 public record Filter(
-    Shape shape, Slice slice, long[][][] planes, int firstPartition, int endPartition) {
+    GroupFilter group,
+    Shape shape,
+    Slice slice,
+    long[][][] planes,
+    int firstPartition,
+    int endPartition) {
   /** In a crowded stretch of slots every key matches, whatever the planes. This is measured. */
   private static final double CROWDED_SHARE = 1.5e-4;
 
@@ -35,7 +41,7 @@ public record Filter(
 
   /** A filter that matches every key. */
   static Filter empty(Shape shape) {
-    return new Filter(shape, Slice.WHOLE, new long[0][][], 0, shape.partitions());
+    return new Filter(GroupFilter.NONE, shape, Slice.WHOLE, new long[0][][], 0, shape.partitions());
   }
 
   /** Which of the 64 slots from its first a key selects. It always selects the first. */
@@ -87,19 +93,20 @@ public record Filter(
   }
 
   Filter firstPlanes(int count) {
-    return new Filter(shape, slice, Arrays.copyOf(planes, count), firstPartition, endPartition);
+    return new Filter(
+        group, shape, slice, Arrays.copyOf(planes, count), firstPartition, endPartition);
   }
 
   Filter withPlane(long[][] next) {
     long[][][] more = Arrays.copyOf(planes, planes.length + 1);
     more[planes.length] = next;
-    return new Filter(shape, slice, more, firstPartition, endPartition);
+    return new Filter(group, shape, slice, more, firstPartition, endPartition);
   }
 
   /** Gives up the partitions whose keys are all covered by the filter of a merge's output. */
   public Filter beyond(Filter output) {
     int first = (int) ((long) output.endPartition * shape.partitions() / output.shape.partitions());
-    return new Filter(shape, slice, planes, first, endPartition).trimmed();
+    return new Filter(group, shape, slice, planes, first, endPartition).trimmed();
   }
 
   /** The filter for another slice. It keeps its planes only if they cover all of that slice. */
@@ -111,7 +118,7 @@ public record Filter(
         other.firstPartition(shape) >= slice.firstPartition(shape)
             && other.endPartition(shape) <= slice.endPartition(shape);
     long[][][] kept = covered ? planes : new long[0][][];
-    return new Filter(shape, other, kept, firstPartition, endPartition).trimmed();
+    return new Filter(group, shape, other, kept, firstPartition, endPartition).trimmed();
   }
 
   /** Lets go of the partitions that are not meant to be in memory. */
@@ -121,7 +128,7 @@ public record Filter(
     for (int plane = 0; plane < planes.length; plane++) {
       System.arraycopy(planes[plane], first, rest[plane], first, endResident() - first);
     }
-    return new Filter(shape, slice, rest, firstPartition, endPartition);
+    return new Filter(group, shape, slice, rest, firstPartition, endPartition);
   }
 
   /**

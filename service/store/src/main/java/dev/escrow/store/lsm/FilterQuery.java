@@ -4,7 +4,8 @@ import dev.escrow.ledger.model.Key;
 import java.util.List;
 
 /**
- * Tests some keys against many {@link Filter}s.
+ * Tests some keys against many {@link Filter}s. Neighbours that share a {@link GroupFilter} share
+ * one test of it.
  *
  * <p>Each test is likely to miss the caches, and a plane is tested only for the keys that the plane
  * before it has left. So all filters' first planes are tested before any second plane. The misses
@@ -51,10 +52,19 @@ public final class FilterQuery {
   private long[] matchBlock(Filter[] filters, int firstKey) {
     long[] matching = new long[filters.length];
     long[] resident = new long[filters.length];
+    GroupFilter lastGroup = GroupFilter.NONE;
+    long outsideGroup = 0;
     for (int i = 0; i < filters.length; i++) {
       Filter filter = filters[i];
       matching[i] =
           keysIn(filter.shape(), filter.firstPartition(), filter.endPartition(), firstKey);
+      if (!filter.group().equals(GroupFilter.NONE)) {
+        if (!filter.group().equals(lastGroup)) {
+          lastGroup = filter.group();
+          outsideGroup = lastGroup.ruledOut(highs, selections, firstKey);
+        }
+        matching[i] &= ~outsideGroup;
+      }
       resident[i] = keysIn(filter.shape(), filter.firstResident(), filter.endResident(), firstKey);
     }
     boolean anyTested = true;

@@ -36,6 +36,10 @@ public final class Filters {
     this.budgetBytes = budgetBytes;
   }
 
+  long budgetBytes() {
+    return budgetBytes;
+  }
+
   /** What one run's filter could use: so many planes, each of so many bytes. */
   public record Demand(int planes, long planeBytes) {
     public static Demand of(Shape shape, Slice slice) {

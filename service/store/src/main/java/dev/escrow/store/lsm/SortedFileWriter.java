@@ -44,6 +44,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   /**
    * What to write.
    *
+   * @param group gets each key that is written
    * @param slice the keys for which the run keeps planes in memory
    * @param residentPlanes how many planes of its filter the run starts with in memory
    * @param durationNanos the time over which to spread a merge, which may change meanwhile. It is 0
@@ -53,6 +54,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   public record Order<C extends KeyCursor, R extends SortedFile>(
       Format<C, R> format,
       Supplier<C> source,
+      GroupFilter group,
       Slice slice,
       int residentPlanes,
       LongSupplier durationNanos,
@@ -180,6 +182,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
     do {
       page.add(source);
       filter.add(source.high, source.low);
+      order.group.add(source.high, source.low);
       chargesWritten++;
       chargesLeft = source.advance();
     } while (nextChargeIsInPartition() && page.hasRoom());
@@ -222,7 +225,7 @@ public final class SortedFileWriter<C extends KeyCursor, R extends SortedFile> {
   private R toRun() {
     R run = order.format.run.apply(file, List.copyOf(partitions));
     run.keep(fences);
-    run.keep(new Filter(shape, order.slice, planes, 0, partition));
+    run.keep(new Filter(order.group, shape, order.slice, planes, 0, partition));
     return run;
   }
 }
