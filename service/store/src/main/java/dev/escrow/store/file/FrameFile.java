@@ -9,6 +9,8 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.host.Disk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -38,6 +40,10 @@ public final class FrameFile {
   public static final long MAX_PAUSE_NANOS = 8_000_000;
 
   public static final byte VERSION = 5;
+
+  /** G1 may pause the node to allocate an array of 512 KiB or more. */
+  private static final int MAX_BUFFER_BYTES = 480 << 10;
+
   private static final int VERSION_AT = 4;
   private static final int LENGTH_AT = 5;
 
@@ -50,7 +56,12 @@ public final class FrameFile {
   private volatile @Nullable String borrowedPath;
 
   private Disk.@Nullable File handle;
+
+  // The frames that are not yet written lie in these buffers, in this order.
+  private final List<ByteBuffer> fullBuffers = new ArrayList<>();
   private ByteBuffer unflushed = buffer(0);
+
+  private long fullBytes;
   private volatile long size;
   private long syncedBytes;
   private boolean unsynced;
@@ -83,18 +94,40 @@ public final class FrameFile {
 
   /** Adds a frame in memory, and returns its position. */
   public long add(byte[] payload) {
-    int start = unflushed.position();
     int frameBytes = HEADER_BYTES + payload.length;
     if (unflushed.remaining() < frameBytes) {
-      unflushed = buffer(Math.max(start + frameBytes, 2 * start)).put(unflushed.flip());
+      makeRoomFor(frameBytes);
     }
+    long position = endOfUnflushed();
+    int start = unflushed.position();
     unflushed.putInt(0).put(VERSION).putInt(payload.length).put(payload);
-    unflushed.putInt(start, checksum(size + start, unflushed, start, frameBytes));
-    return size + start;
+    unflushed.putInt(start, checksum(position, unflushed, start, frameBytes));
+    return position;
+  }
+
+  private void makeRoomFor(int frameBytes) {
+    int used = unflushed.position();
+    if (used + frameBytes <= MAX_BUFFER_BYTES) {
+      int bytes = Math.clamp(2L * used, used + frameBytes, MAX_BUFFER_BYTES);
+      unflushed = buffer(bytes).put(unflushed.flip());
+      return;
+    }
+    if (used > 0) {
+      fullBuffers.add(unflushed);
+      fullBytes += used;
+    }
+    unflushed = buffer(Math.max(frameBytes, MAX_BUFFER_BYTES));
+  }
+
+  private void noteWritten() {
+    size = endOfUnflushed();
+    fullBuffers.clear();
+    fullBytes = 0;
+    unflushed.clear();
   }
 
   private long endOfUnflushed() {
-    return size + unflushed.position();
+    return size + fullBytes + unflushed.position();
   }
 
   public boolean wantsFlush() {
@@ -128,9 +161,8 @@ public final class FrameFile {
     workspace.write(
         this::writeUnflushed,
         () -> {
-          long askedNanos = workspace.budget().spend(unflushed.position());
-          size = endOfUnflushed();
-          unflushed.clear();
+          long askedNanos = workspace.budget().spend(endOfUnflushed() - size);
+          noteWritten();
           done.accept(askedNanos);
         });
   }
@@ -140,7 +172,7 @@ public final class FrameFile {
     if (!workspace.writeNow(this::writeUnflushed)) {
       return false;
     }
-    size = endOfUnflushed();
+    noteWritten();
     unflushed = buffer(0);
     unsynced = true;
     finished = true;
@@ -199,7 +231,12 @@ public final class FrameFile {
 
   private void writeUnflushed() {
     open();
-    handle().write(size, unflushed.duplicate().flip());
+    long position = size;
+    for (ByteBuffer full : fullBuffers) {
+      handle().write(position, full.duplicate().flip());
+      position += full.position();
+    }
+    handle().write(position, unflushed.duplicate().flip());
   }
 
   /** The last flush. */
