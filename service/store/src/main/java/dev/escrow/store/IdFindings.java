@@ -7,7 +7,9 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.store.ids.Findings;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -18,17 +20,27 @@ import java.util.function.Consumer;
  * @param byKind one for each {@link IdKind}
  */
 public record IdFindings(List<Findings> byKind) {
-  /** Calls {@code done} at once if the store needs no file for this. See {@link Store#find}. */
+  /**
+   * Looks all kinds up side by side, so that their reads of the disk overlap. It calls {@code done}
+   * at once if the store needs no file for this. See {@link Store#find}.
+   */
   public static void lookUp(Store store, EntryIds ids, Consumer<IdFindings> done) {
-    new IdFindings(new ArrayList<>()).lookUpNextKind(store, ids, done);
+    Map<IdKind, Findings> found = new EnumMap<>(IdKind.class);
+    for (IdKind kind : IdKind.ALL) {
+      lookUp(
+          store,
+          ids,
+          kind,
+          findings -> {
+            found.put(kind, findings);
+            if (found.size() == IdKind.ALL.size()) {
+              done.accept(new IdFindings(new ArrayList<>(found.values())));
+            }
+          });
+    }
   }
 
-  private void lookUpNextKind(Store store, EntryIds ids, Consumer<IdFindings> done) {
-    if (byKind.size() == IdKind.ALL.size()) {
-      done.accept(this);
-      return;
-    }
-    IdKind kind = IdKind.ALL.get(byKind.size());
+  private static void lookUp(Store store, EntryIds ids, IdKind kind, Consumer<Findings> done) {
     store.find(
         kind,
         ids.of(kind),
@@ -36,10 +48,7 @@ public record IdFindings(List<Findings> byKind) {
             store.find(
                 kind,
                 ids.following(kind, first.charges()),
-                further -> {
-                  byKind.add(first.and(List.of(further)));
-                  lookUpNextKind(store, ids, done);
-                }));
+                further -> done.accept(first.and(List.of(further)))));
   }
 
   private Findings of(IdKind kind) {
