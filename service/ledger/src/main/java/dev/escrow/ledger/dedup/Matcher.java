@@ -124,24 +124,45 @@ final class Matcher {
 
   /** Compares records that are about to be stored. */
   void compare(List<ChargeRecord> records) {
-    records.forEach(asks::compare);
-    compareWithStored(records, pairUp(records, this::keep));
+    for (ChargeRecord record : records) {
+      asks.compare(record);
+    }
+    if (mayRepeatAnId(records)) {
+      pairUp(records, this::keep);
+    }
+    compareWithStored(records);
   }
 
-  /** Compares records that will not be stored, and that a later call will therefore bring again. */
+  /** Compares records with those that are stored, but not with each other or with asks. */
   void compareWithStored(List<ChargeRecord> records) {
-    if (!records.isEmpty()) {
-      compareWithStored(records, pairUp(records, _ -> {}));
+    List<Key> ids = new ArrayList<>(records.size());
+    for (ChargeRecord record : records) {
+      ids.add(record.id());
+    }
+    lookUp(arrived(), ids, found -> pairWithStored(found, records));
+  }
+
+  private void pairWithStored(List<ChargeRecord> found, List<ChargeRecord> records) {
+    if (!found.isEmpty()) {
+      Map<Key, List<ChargeRecord>> byId = pairUp(records, _ -> {});
+      found.forEach(stored -> pair(stored, byId.getOrDefault(stored.id(), List.of()), this::keep));
     }
   }
 
-  private void compareWithStored(List<ChargeRecord> records, Map<Key, List<ChargeRecord>> byId) {
-    lookUp(
-        arrived(),
-        records.stream().map(ChargeRecord::id).toList(),
-        found ->
-            found.forEach(
-                stored -> pair(stored, byId.getOrDefault(stored.id(), List.of()), this::keep)));
+  /** Hardly any batch does, and a flat hash set shows that far more cheaply than pairing up. */
+  private static boolean mayRepeatAnId(List<ChargeRecord> records) {
+    long[] seen = new long[4 * Integer.highestOneBit(records.size())];
+    for (ChargeRecord record : records) {
+      long mark = record.id().high() | 1;
+      int at = record.id().hashCode() & (seen.length - 1);
+      for (; seen[at] != 0; at = (at + 1) & (seen.length - 1)) {
+        if (seen[at] == mark) {
+          return true;
+        }
+      }
+      seen[at] = mark;
+    }
+    return false;
   }
 
   /** Compares the records with each other, and returns them by ID. */

@@ -1,6 +1,8 @@
 package dev.escrow.node.dedup;
 
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ final class AccountWindow {
   private long after;
   private long through;
 
+  /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   /** Adds a charge, and drops any later ones. After a gap the window starts again. */
   void put(long position, Key account) {
     boolean follows = position > after && position <= through + 1;
@@ -61,6 +67,24 @@ final class AccountWindow {
     }
     int distance = (char) (position - hints[hintOf(account.low())]);
     return account.equals(get(position - distance)) ? distance : 0;
+  }
+
+  /** Loads what {@link #get} will need for these positions, so that the cache misses overlap. */
+  void loadPositions(long[] positions) {
+    for (int i = 0; i < positions.length && blocks.length > 0; i++) {
+      int place = (char) positions[i];
+      long[] block = blocks[place / BLOCK_CHARGES];
+      touched += block == null ? 0 : block[wordOf(place)];
+    }
+  }
+
+  /** Loads what {@link #distanceBack} will need for these records, likewise. */
+  void loadAccounts(List<ChargeRecord> records) {
+    long[] positions = new long[records.size()];
+    for (int i = 0; i < positions.length && hints.length > 0; i++) {
+      positions[i] = hints[hintOf(records.get(i).account().low())];
+    }
+    loadPositions(positions);
   }
 
   private void growHints() {

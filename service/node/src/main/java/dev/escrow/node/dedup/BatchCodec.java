@@ -90,6 +90,16 @@ final class BatchCodec {
     }
   }
 
+  /** A record that has either its account, or a pointer to the position of an earlier charge. */
+  private record PackedRecord(
+      Kind kind,
+      Key id,
+      @Nullable Key account,
+      long pointer,
+      long units,
+      long position,
+      long tick) {}
+
   private final AccountWindow window = new AccountWindow();
 
   /**
@@ -104,6 +114,7 @@ final class BatchCodec {
     long floor = Math.min(sharedAfter, batch.after());
     long position = batch.after();
     long tick = 0;
+    window.loadAccounts(batch.records());
     for (ChargeRecord record : batch.records()) {
       long step = record.position() - position;
       int distance = step == 1 ? window.distanceBack(record.position(), record.account()) : 0;
@@ -159,18 +170,27 @@ final class BatchCodec {
     Header header = Header.decode(in);
     int checksumAfter = in.checksum();
     int checksumThrough = in.checksum();
-    List<ChargeRecord> records = new ArrayList<>(header.size);
+    var packed = new PackedRecord[header.size];
+    long[] pointers = new long[header.size];
     long position = header.after;
     long tick = 0;
-    while (records.size() < header.size) {
-      ChargeRecord record = decodeRecord(in, header, position, tick);
-      if (record == null) {
+    for (int i = 0; i < packed.length; i++) {
+      packed[i] = decodeRecord(in, header, position, tick);
+      pointers[i] = packed[i].pointer;
+      position = packed[i].position;
+      tick = packed[i].tick;
+    }
+    window.loadPositions(pointers);
+    List<ChargeRecord> records = new ArrayList<>(header.size);
+    for (PackedRecord each : packed) {
+      Key account = each.account != null ? each.account : window.get(each.pointer);
+      if (account == null) {
         return null;
       }
-      position = record.position();
-      tick = record.tick();
-      window.put(position, record.account());
-      records.add(record);
+      window.put(each.position, account);
+      records.add(
+          new ChargeRecord(
+              each.kind, each.id, account, each.units, header.payer, each.position, each.tick));
     }
     return new StreamBatch(
         header.payer,
@@ -184,7 +204,7 @@ final class BatchCodec {
         header.backlog);
   }
 
-  private @Nullable ChargeRecord decodeRecord(
+  private static PackedRecord decodeRecord(
       Decoder in, Header header, long lastPosition, long lastTick) {
     int flags = in.tag();
     boolean unusual = (flags & IS_UNUSUAL) != 0;
@@ -192,20 +212,19 @@ final class BatchCodec {
     long step = unusual ? in.count() : 1;
     var id = new Key(in.word(), unusual ? in.word() : in.checksum());
     long position = lastPosition + step;
-    Key account =
+    int distance =
         switch (flags & ACCOUNT_MASK) {
-          case SAME_ACCOUNT -> window.get(position - 1);
-          case ONE_BYTE_POINTER -> window.get(position - in.tag());
-          case TWO_BYTE_POINTER -> window.get(position - (in.tag() | in.tag() << Byte.SIZE));
-          default -> Key.decode(in);
+          case SAME_ACCOUNT -> 1;
+          case ONE_BYTE_POINTER -> in.tag();
+          case TWO_BYTE_POINTER -> in.tag() | in.tag() << Byte.SIZE;
+          default -> 0;
         };
+    Key account = (flags & ACCOUNT_MASK) == FULL_ACCOUNT ? Key.decode(in) : null;
     long units = (flags & HAS_UNITS) == 0 ? 1 : in.count();
     long tick = lastTick + (flags >> TICK_SHIFT == 0 ? in.signed() : flags >> TICK_SHIFT);
     if (step == 0 || step > header.through - lastPosition || tick < 0) {
       throw new MalformedException("a charge that lies outside its batch");
     }
-    return account == null
-        ? null
-        : new ChargeRecord(kind, id, account, units, header.payer, position, tick);
+    return new PackedRecord(kind, id, account, position - distance, units, position, tick);
   }
 }

@@ -59,6 +59,11 @@ public final class DiskIndexStorage implements IndexStorage {
   private static final int ROWS_PER_CHECK = 1024;
 
   /**
+   * A roomy disk is checked less often: when the index has taken one part in so many of the room.
+   */
+  private static final int CHECKS_TO_FILL = 1024;
+
+  /**
    * Until the filters have loaded, each lookup reads the disk. A restarted node's backlog would
    * then take all its processors, so those reads are held to 4,000 a second.
    */
@@ -90,7 +95,7 @@ public final class DiskIndexStorage implements IndexStorage {
   private long highestTick;
   private long forgotten = -1;
   private int unwrittenRows;
-  private int uncheckedRows;
+  private long rowsUntilCheck = ROWS_PER_CHECK;
   private boolean changed;
   private boolean committing;
   private boolean timerIsSet;
@@ -222,8 +227,8 @@ public final class DiskIndexStorage implements IndexStorage {
       }
     }
     reads.listener.indexed(records.size());
-    uncheckedRows += records.size();
-    if (uncheckedRows >= ROWS_PER_CHECK) {
+    rowsUntilCheck -= records.size();
+    if (rowsUntilCheck <= 0) {
       checkRoom();
     }
     noteChange();
@@ -321,8 +326,9 @@ public final class DiskIndexStorage implements IndexStorage {
   }
 
   private void checkRoom() {
-    uncheckedRows = 0;
-    diskIsFull = folder.spareBytes() <= unwrittenBytes();
+    long spareBytes = folder.spareBytes();
+    rowsUntilCheck = Math.max(ROWS_PER_CHECK, spareBytes / CHECKS_TO_FILL / DISK_BYTES_PER_RECORD);
+    diskIsFull = spareBytes <= unwrittenBytes();
   }
 
   private void setTimer() {

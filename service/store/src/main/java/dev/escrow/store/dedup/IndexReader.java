@@ -28,7 +28,10 @@ record IndexReader(IndexFolder folder, RecordRuns runs, List<RecordTable> tables
 
   void find(List<Key> ids, ReadCounts reads, Consumer<List<ChargeRecord>> done) {
     List<ChargeRecord> found = new ArrayList<>();
-    List<Key> keys = ids.stream().map(RecordCursor::keyOf).toList();
+    List<Key> keys = new ArrayList<>(ids.size());
+    for (Key id : ids) {
+      keys.add(RecordCursor.keyOf(id));
+    }
     tables.forEach(table -> table.find(keys, found));
     Search.<RecordRun, List<ChargeRecord>>start(
         folder,

@@ -44,6 +44,7 @@ public final class RecordTable {
   private int[] index = new int[2 * BLOCK_ROWS];
 
   private int size;
+  private int indexedRows;
   private int ranges;
   private long firstTick = Long.MAX_VALUE;
   private long lastTick;
@@ -92,13 +93,21 @@ public final class RecordTable {
     ranges |= 1 << ChargeRecord.rangeOf(record.id());
     firstTick = Math.min(firstTick, record.tick());
     lastTick = Math.max(lastTick, record.tick());
-    if (2 * size == index.length) {
-      index = new int[4 * index.length];
-      for (int row = 0; row < size; row++) {
-        enter(row);
-      }
+    size++;
+  }
+
+  /** Rows are indexed only when they are searched, and a site that only stores never does that. */
+  private void indexNewRows() {
+    if (2 * size > index.length) {
+      index = new int[Math.min(2 * MAX_ROWS, 8 * Integer.highestOneBit(size))];
+      indexedRows = 0;
     }
-    enter(size++);
+    for (int row = indexedRows; row < size; row++) {
+      touchedEntries += index[(int) blockOf(row)[wordOf(row) + ID_LOW] & (index.length - 1)];
+    }
+    for (; indexedRows < size; indexedRows++) {
+      enter(indexedRows);
+    }
   }
 
   private void enter(int row) {
@@ -117,6 +126,7 @@ public final class RecordTable {
 
   /** Adds the records under these {@linkplain RecordCursor#keyOf keys} to the list. */
   void find(List<Key> ids, List<ChargeRecord> found) {
+    indexNewRows();
     int mask = index.length - 1;
     var cursor = new Rows(new long[0]);
     // This loop has no branch on what it loads, so its cache misses overlap.
