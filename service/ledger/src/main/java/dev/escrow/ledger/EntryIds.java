@@ -112,7 +112,7 @@ public final class EntryIds {
   }
 
   public int size() {
-    return IdKind.ALL.stream().mapToInt(kind -> of(kind).size()).sum();
+    return own.size() + minted.size() + purchases.size() + holds.size();
   }
 
   public Encoder encode(Encoder out) {

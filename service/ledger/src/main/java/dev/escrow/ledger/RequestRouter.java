@@ -23,7 +23,6 @@ import dev.escrow.ledger.purchase.Headroom;
 import dev.escrow.ledger.purchase.Purchases;
 import dev.escrow.ledger.purchase.Suspensions;
 import dev.escrow.ledger.read.Reads;
-import dev.escrow.ledger.state.Index;
 import dev.escrow.ledger.steward.Books;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +48,10 @@ record RequestRouter(
     Retirement retirement) {
   /** A hint that the request will soon be decided. */
   void expect(Request request) {
-    int prefix = Index.prefixOf(request.account());
     if (request instanceof Request.Redeem || request instanceof Request.HoldCall) {
-      holdings.table.expect(prefix);
+      holdings.table.expect(request.account());
     } else if (request instanceof Request.Purchase purchase) {
-      (purchase.id().minted() ? holdings.table : books.table).expect(prefix);
+      (purchase.id().minted() ? holdings.table : books.table).expect(request.account());
     }
   }
 

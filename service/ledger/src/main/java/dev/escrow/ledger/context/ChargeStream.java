@@ -145,6 +145,7 @@ final class ChargeStream {
               payer, slot, ranges, after, through, records, first, checksum, chargesAfter(through));
         }
         int index = (int) (passed % ChargeBlock.CAPACITY);
+        loadAccounts(block, index, index + Math.min(block.size() - index, left), ranges);
         for (; index < block.size() && left > 0; index++, left--) {
           Key id = block.id(index);
           checksum = StreamMark.extend(checksum, id, block.units(index));
@@ -165,6 +166,15 @@ final class ChargeStream {
         first,
         checksum,
         0);
+  }
+
+  private void loadAccounts(ChargeBlock block, int first, int end, int ranges) {
+    Table table = accounts.get();
+    for (int index = first; index < end; index++) {
+      if (Ranges.contain(ranges, block.id(index))) {
+        table.loadKey(block.accountRow(index));
+      }
+    }
   }
 
   private long chargesAfter(long position) {

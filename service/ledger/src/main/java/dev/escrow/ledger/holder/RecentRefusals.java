@@ -55,6 +55,9 @@ public final class RecentRefusals implements Component {
   /** The same for those that were forgotten for lack of room, by group of accounts. */
   private final Map<Integer, Long> evictedBeforeMillis = new LinkedHashMap<>();
 
+  /** No refusal is later than this. Most redemptions are, and so need no search. */
+  private long latestMillis = Long.MIN_VALUE;
+
   private boolean news;
 
   /** Notes the refusal of a redemption that entered the log at that time. */
@@ -90,6 +93,7 @@ public final class RecentRefusals implements Component {
 
   private void add(Key id, Refusal refusal) {
     news = true;
+    latestMillis = Math.max(latestMillis, refusal.millis);
     Refusal earlier = byId.get(id);
     byId.putLast(id, earlier == null ? refusal : covering(earlier, refusal));
   }
@@ -112,7 +116,7 @@ public final class RecentRefusals implements Component {
     if (Math.max(0, millis) < Math.max(expiredBeforeMillis, evictedMillis)) {
       return true;
     }
-    Refusal refusal = byId.isEmpty() ? null : byId.get(request.id().key());
+    Refusal refusal = millis > latestMillis ? null : byId.get(request.id().key());
     return refusal != null
         && refusal.millis >= millis
         && !request.replaces(refusal.copy)
@@ -165,6 +169,7 @@ public final class RecentRefusals implements Component {
       evictedBeforeMillis.put(each.getGroup(), each.getBeforeMillis());
     }
     for (RecentRefusalsState.Refusal each : state.getRefusalsList()) {
+      latestMillis = Math.max(latestMillis, each.getMillis());
       byId.put(
           Key.of(each.getId()),
           new Refusal(each.getGroup(), each.getUnits(), each.getMillis(), each.getCopy()));

@@ -1,7 +1,6 @@
 package dev.escrow.ledger.placement;
 
 import dev.escrow.ledger.steward.Book;
-import java.util.Arrays;
 
 /**
  * Where one account has been spending, over two spans. Its pace is about the last second, and tells
@@ -108,7 +107,9 @@ final class Demand {
   double[] unitsPerSecond() {
     double byChance = TELLING_REQUESTS * requestUnits();
     double[] rates = new double[paceUnits.length];
-    Arrays.setAll(rates, site -> Math.max(0, paceUnits[site] - byChance) / PACE_SECONDS);
+    for (int site = 0; site < rates.length; site++) {
+      rates[site] = Math.max(0, paceUnits[site] - byChance) / PACE_SECONDS;
+    }
     return rates;
   }
 
@@ -119,7 +120,9 @@ final class Demand {
     double buyer = BUYER_REQUESTS / (1 + requests);
     double all = requests + buyer + STRAY_REQUESTS;
     double[] shares = popularity();
-    Arrays.setAll(shares, site -> (habitRequests[site] + STRAY_REQUESTS * shares[site]) / all);
+    for (int site = 0; site < shares.length; site++) {
+      shares[site] = (habitRequests[site] + STRAY_REQUESTS * shares[site]) / all;
+    }
     shares[book.buyer()] += buyer / all;
     return shares;
   }
@@ -127,9 +130,13 @@ final class Demand {
   /** Where accounts in general turn up. Every site starts with ten sightings. */
   private double[] popularity() {
     double[] shares = new double[book.sites()];
-    Arrays.setAll(shares, site -> (double) book.sightings(site) + 10);
+    for (int site = 0; site < shares.length; site++) {
+      shares[site] = (double) book.sightings(site) + 10;
+    }
     double all = Shares.sum(shares);
-    Arrays.setAll(shares, site -> (1 - DOUBT) * shares[site] / all + DOUBT / shares.length);
+    for (int site = 0; site < shares.length; site++) {
+      shares[site] = (1 - DOUBT) * shares[site] / all + DOUBT / shares.length;
+    }
     return shares;
   }
 
@@ -139,7 +146,9 @@ final class Demand {
     double all = Shares.sum(paceUnits) + habitWeight;
     double[] habit = habit();
     double[] odds = new double[habit.length];
-    Arrays.setAll(odds, site -> (paceUnits[site] + habitWeight * habit[site]) / all);
+    for (int site = 0; site < odds.length; site++) {
+      odds[site] = (paceUnits[site] + habitWeight * habit[site]) / all;
+    }
     return odds;
   }
 

@@ -71,7 +71,9 @@ final class Shares {
     undealt -= deal(paced, Math.min(undealt, REFILL_SECONDS * sum(pace)), pace);
     dealLots();
     undealt -= deal(paced, Math.min(undealt, JUMP_SECONDS * sum(pace) * book.sites()), even);
-    Arrays.setAll(needs, site -> needs[site] + paced[site]);
+    for (int site = 0; site < needs.length; site++) {
+      needs[site] += paced[site];
+    }
   }
 
   /** Adds the units to the shares of the sites in reach, by weight, and says how many it dealt. */
@@ -88,7 +90,9 @@ final class Shares {
 
   private void dealLots() {
     double[] worths = new double[book.sites()];
-    Arrays.setAll(worths, site -> book.reachable(site) ? odds[site] * (1 - OVER_ONE_LOT) : 0);
+    for (int site = 0; site < worths.length; site++) {
+      worths[site] = book.reachable(site) ? odds[site] * (1 - OVER_ONE_LOT) : 0;
+    }
     while (true) {
       int best = largest(worths);
       lotWorth = worths[best];
@@ -173,7 +177,9 @@ final class Shares {
 
   private static long[] whole(double[] shares) {
     long[] whole = new long[shares.length];
-    Arrays.setAll(whole, site -> (long) shares[site]);
+    for (int site = 0; site < whole.length; site++) {
+      whole[site] = (long) shares[site];
+    }
     return whole;
   }
 

@@ -20,6 +20,7 @@ public final class Chunk {
   public static final int ROWS = 1 << 10;
 
   private static final int KEY_BYTES = 2 * Long.BYTES;
+  private static final int CACHE_LINE_BYTES = 64;
 
   // Positions in the layout, which is made of chars.
   private static final int FIRST_ROW = 0;
@@ -64,7 +65,11 @@ public final class Chunk {
   static int touch(byte[] chunk, int row) {
     int first = start(chunk, row);
     int last = first + rowBytes(chunk) - 1;
-    return chunk[first] + chunk[(first + last) >>> 1] + chunk[last];
+    int sum = chunk[last];
+    for (int at = first; at < last; at += CACHE_LINE_BYTES) {
+      sum += chunk[at];
+    }
+    return sum;
   }
 
   /** The chunk, or a longer copy, with one more row of zeros. */

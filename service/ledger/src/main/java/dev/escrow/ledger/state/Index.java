@@ -16,7 +16,7 @@ public final class Index {
   static final int ABSENT = -1;
 
   private static final int HASH_BITS = 44;
-  private static final int PREFIX_SHIFT = HASH_BITS - 3 * Byte.SIZE;
+  static final int PREFIX_SHIFT = HASH_BITS - 3 * Byte.SIZE;
 
   /** At 20 million rows a shard is still too small for the collector to give it a whole region. */
   private static final int SHARD_BITS = 10;
@@ -44,7 +44,7 @@ public final class Index {
     return (int) (hashOf(key) >>> PREFIX_SHIFT);
   }
 
-  private static long hashOf(Key key) {
+  static long hashOf(Key key) {
     return key.high() >>> (Long.SIZE + Integer.SIZE - HASH_BITS) << Integer.SIZE
         | (key.low() & 0xffffffffL);
   }
@@ -64,13 +64,21 @@ public final class Index {
 
   /** The first row with this prefix that passes the test. */
   int withPrefix(int prefix, IntPredicate test) {
-    long hash = (long) prefix << PREFIX_SHIFT;
+    return firstWith(leastHashOf(prefix), PREFIX_SHIFT, test);
+  }
+
+  static long leastHashOf(int prefix) {
+    return (long) prefix << PREFIX_SHIFT;
+  }
+
+  /** The first row that passes the test and has this hash, but for so many of its lowest bits. */
+  int firstWith(long hash, int unknownBits, IntPredicate test) {
     long[] slots = shardOf(hash);
     long lowest = hash << NUMBER_BITS;
     int at = homeOf(slots, lowest);
-    int homesLeft = homeOf(slots, lowest | ((1L << (PREFIX_SHIFT + NUMBER_BITS)) - 1)) - at;
+    int homesLeft = homeOf(slots, lowest | ((1L << (unknownBits + NUMBER_BITS)) - 1)) - at;
     for (; homesLeft-- > 0 || slots[at] != FREE; at = next(slots, at)) {
-      if ((slots[at] ^ lowest) >>> (PREFIX_SHIFT + NUMBER_BITS) == 0
+      if ((slots[at] ^ lowest) >>> (unknownBits + NUMBER_BITS) == 0
           && slots[at] != FREE
           && test.test(numberIn(slots[at]))) {
         return numberIn(slots[at]);
@@ -79,9 +87,8 @@ public final class Index {
     return ABSENT;
   }
 
-  /** Loads the slots at which a search for the prefix begins, and returns some of them. */
-  long touch(int prefix) {
-    long hash = (long) prefix << PREFIX_SHIFT;
+  /** Loads the slots at which a search for the hash begins, and returns some of them. */
+  long touch(long hash) {
     long[] slots = shardOf(hash);
     int home = homeOf(slots, hash << NUMBER_BITS);
     return slots[home] + slots[Math.min(home + 7, slots.length - 1)];

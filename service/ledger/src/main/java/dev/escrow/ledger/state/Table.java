@@ -83,12 +83,17 @@ public final class Table {
 
   private Row lastRow = Blank.ZEROS;
 
-  private final int[] expected = new int[MAX_EXPECTED];
+  private final long[] expectedHashes = new long[MAX_EXPECTED];
+  private final byte[] expectedUnknownBits = new byte[MAX_EXPECTED];
+  private final int[] expectedRows = new int[MAX_EXPECTED];
   private int expectedCount;
 
   /** Java cannot prefetch, and would drop a load whose value goes nowhere. */
   @SuppressWarnings("UnusedVariable")
   private long touched;
+
+  @SuppressWarnings("UnusedVariable")
+  private boolean touchedBit;
 
   private final Widths widths;
 
@@ -206,11 +211,21 @@ public final class Table {
 
   /** A hint like {@link Lookahead}, for any key with this {@link Index#prefixOf prefix}. */
   public void expect(int prefix) {
+    expect(Index.leastHashOf(prefix), Index.PREFIX_SHIFT);
+  }
+
+  /** The same for one key. Among two million rows, a prefix is shared one time in nine. */
+  public void expect(Key key) {
+    expect(Index.hashOf(key), 0);
+  }
+
+  private void expect(long hash, int unknownBits) {
     if (expectedCount == MAX_EXPECTED) {
       fetchExpected();
     }
-    if (expectedCount == 0 || expected[expectedCount - 1] != prefix) {
-      expected[expectedCount++] = prefix;
+    if (expectedCount == 0 || expectedHashes[expectedCount - 1] != hash) {
+      expectedHashes[expectedCount] = hash;
+      expectedUnknownBits[expectedCount++] = (byte) unknownBits;
     }
   }
 
@@ -220,17 +235,28 @@ public final class Table {
       return;
     }
     for (int i = 0; i < expectedCount; i++) {
-      touched += index.touch(expected[i]);
+      touched += index.touch(expectedHashes[i]);
     }
     int found = 0;
     for (int i = 0; i < expectedCount; i++) {
-      expected[found] = index.withPrefix(expected[i], _ -> true);
-      found += expected[found] == Index.ABSENT ? 0 : 1;
+      expectedRows[found] = index.firstWith(expectedHashes[i], expectedUnknownBits[i], _ -> true);
+      found += expectedRows[found] == Index.ABSENT ? 0 : 1;
+    }
+    // A row's place follows from the layout at the head of its chunk.
+    for (int i = 0; i < found; i++) {
+      touched += chunks[expectedRows[i] / Chunk.ROWS].length;
+      touchedBit ^= changedRows.get(expectedRows[i]);
     }
     for (int i = 0; i < found; i++) {
-      touched += Chunk.touch(chunks[expected[i] / Chunk.ROWS], expected[i] % Chunk.ROWS);
+      touched += Chunk.touch(chunks[expectedRows[i] / Chunk.ROWS], expectedRows[i] % Chunk.ROWS);
     }
     expectedCount = 0;
+  }
+
+  /** Loads a row's key. In a loop of nothing else, the cache misses overlap. */
+  public void loadKey(int number) {
+    byte[] chunk = chunks[number / Chunk.ROWS];
+    touched += chunk[Chunk.start(chunk, number % Chunk.ROWS)];
   }
 
   /** The size of all chunks. It is a running total, since every check for disk space needs it. */
@@ -280,7 +306,7 @@ public final class Table {
     replaceChunk(number, chunk);
     int rows = patch.rows().length();
     for (int row = oldRows; row < rows; row++) {
-      touched += index.touch(Index.prefixOf(Chunk.key(chunk, row)));
+      touched += index.touch(Index.hashOf(Chunk.key(chunk, row)));
     }
     for (int row = oldRows; row < rows; row++) {
       index.add(Chunk.key(chunk, row), size++);

@@ -46,7 +46,9 @@ public final class Notes {
       return null;
     }
     long[] notes = new long[words.getAsInt()];
-    Arrays.setAll(notes, row::get);
+    for (int word = 0; word < notes.length; word++) {
+      notes[word] = row.get(word);
+    }
     return notes;
   }
 

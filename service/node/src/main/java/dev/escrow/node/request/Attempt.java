@@ -61,6 +61,7 @@ public final class Attempt {
   public final long number;
 
   public final Request request;
+  private final boolean isRead;
   public final long arrivedNanos;
   public final long deadlineNanos;
   public final Source source;
@@ -141,6 +142,7 @@ public final class Attempt {
       long tag) {
     this.number = number;
     this.request = request;
+    isRead = !request.writes();
     this.arrivedNanos = arrivedNanos;
     askedNanos = arrivedNanos;
     awaitedNanos = arrivedNanos;
@@ -285,6 +287,6 @@ public final class Attempt {
 
   /** An operator's order counts as one too: it is in no hurry, and can be repeated freely. */
   public boolean isRead() {
-    return !request.writes();
+    return isRead;
   }
 }
