@@ -245,7 +245,10 @@ class HoldAccount:
             if call["code"] not in ANSWERS or call.get("expect") not in (None, call["code"]):
                 yield "unsettled", call, f"the audit expected {call.get('expect') or 'an answer'}"
         view = audit.get(("resolved", "read", None, None), {}).get("reply", {})
-        held = {c["site"]: c["reply"]["held"] for c in self.calls if c["phase"] == "resolved" and c["op"] == "local" and is_yes(c)}
+        # The audit's lookups can set rights moving. So the reads from before those count, unless the audit has learned of a purchase.
+        audit_start = min((c["sent"] for c in self.calls if c["phase"] == "settled"), default=0)
+        phase = "settled" if self.bought.at(audit_start) == self.bought.at(math.inf) else "resolved"
+        held = {c["site"]: c["reply"]["held"] for c in self.calls if c["phase"] == phase and c["op"] == "local" and is_yes(c)}
         if not view.get("complete") or sum(held.values()) != view.get("remaining"):
             yield "unsettled", self.calls[-1], f"the balance is {view}, and the sites say they hold {held}"
 

@@ -157,6 +157,8 @@ class HoldRecorder(Recorder):
     async def audit_account(self, account: str) -> None:
         """Learns every call's fate, reads the books, takes all that is available, and then captures the open holds."""
         STEP_ENDS.set(now() + PATIENCE_S)
+        PHASE.set("settled")
+        await asyncio.gather(*(self.insist("local", site, account, roam=0) for site in self.sites))
         PHASE.set("resolve")
         calls = [call for attempts in self.attempts[account].values() for call in attempts]
         holds = {(decider(call), call["id"]): call for call in calls if call["op"] == "hold"}

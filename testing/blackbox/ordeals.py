@@ -445,6 +445,26 @@ class Ordeals(Nemesis):
         together(count_in, disturb)
         self.write(do="mark", why="join", site=site, listed=listed, start=started, end=now())
 
+    def move(self, site: str) -> None:
+        """A steward's accounts go to another site. In most cases a fault strikes as they are handed over."""
+        def stewards() -> list[str]:
+            return next(filter(None, (self.demo.status(site, node).get("stewards") for node in self.demo.members(site))))
+
+        before, start = stewards(), now()
+        old = self.random.choice(before)
+        new = self.random.choice(self.others(old))
+        scene, victim = self.random.choice([*DURING_A_JOIN, "hold_on"]), self.random.choice([old, new, site])
+        print(f"       {old} moves its accounts to {new}; {scene} at {victim}", flush=True)
+
+        def disturb() -> None:
+            while now() < start + 10 and not any(self.demo.status(old, node).get("counting") for node in self.demo.members(old)):
+                time.sleep(0.01)
+            self.hold(0, 0.2)
+            getattr(self, scene)(victim)
+
+        together(lambda: self.demo.operate("move", old, "--to", new), disturb)
+        self.write(do="mark", why="move", site=old, start=start, end=now())
+
     def hold_on(self, _):
         pass
 

@@ -91,6 +91,8 @@ class Timeline:
         self.stewards = set(cluster.get("stewards") or self.sites)
         self.faults = [f for f in lines if f["do"] in ("cut", "down", "lossy")]
         self.marks = [f for f in lines if f["do"] == "mark"]
+        if any(mark["why"] == "move" for mark in self.marks):
+            self.stewards = set(self.sites)
         self.fresh_yeses = {}
         self.retention_s = cluster.get("retention_s")
         strangers = [(f["start"], f["end"], f) for f in lines if f["do"] in ("absent", "outside")]

@@ -114,6 +114,8 @@ class Undertaker:
                 pool.submit(self.nemesis.isolate, self.nemesis.random.choice(self.survivors))
             self.expect(self.wait_until(is_counted), "the census did not end")
             times["counted"] = now()
+        if not report.result():
+            raise SystemExit("the fence did not finish; see the nodes' logs")
         self.expect(not report.result()["lost_books"], "one loss lost books")
         return times, {loss["account"]: loss["units"] for loss in report.result()["accounts"]}
 
