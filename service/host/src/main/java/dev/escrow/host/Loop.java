@@ -26,7 +26,8 @@ public interface Loop {
 
   /**
    * The processor time that this machine takes for a fixed piece of work, or 0 if that is not known
-   * yet. It serves only to compare machines, and changes only when the difference lasts.
+   * yet. It serves only to compare machines, so it is less for one that has several processors. It
+   * changes only when the difference lasts.
    */
   int referenceNanos();
 

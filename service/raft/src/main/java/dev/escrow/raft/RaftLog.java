@@ -694,7 +694,7 @@ public final class RaftLog implements ReplicatedLog {
         elections.awaitSuccessor(leadership.openingTicks());
       }
       leadership = null;
-      ownMachine.stoppedLeading();
+      ownMachine.stoppedLeading(ousted);
       if (ousted) {
         elections.noteMistake();
         peers.sendAll(replica.members().nodes(), new Message.Deposed());

@@ -4,6 +4,7 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.model.Topology;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
@@ -24,8 +25,7 @@ final class BatchSplitter {
   }
 
   /**
-   * The letter's batch, or null if it has none that can be read here. Such a letter is passed on as
-   * it is, and a replica that cannot read it either asks for it again.
+   * The letter's batch, or null if it has none that can be read here. See {@link #withoutRecords}.
    */
   @Nullable StreamBatch open(int payer, Letter letter) {
     if (!IndexMessage.holdsCharges(letter.message())) {
@@ -36,6 +36,27 @@ final class BatchSplitter {
       return bySlotAndPayer[letter.slot()][payer].decode(letter.message());
     } catch (MalformedException _) {
       return null;
+    }
+  }
+
+  /**
+   * What to pass on of a letter that could not be opened. A new leader cannot read the batches that
+   * point back at earlier ones, and nor can its replicas. They need only the batch's place, to know
+   * whether to ask for it again.
+   */
+  static Letter withoutRecords(Letter letter) {
+    if (!IndexMessage.holdsCharges(letter.message())) {
+      return letter;
+    }
+    try {
+      var header = BatchCodec.Header.of(letter.message());
+      var empty =
+          new StreamBatch(
+              header.payer(), header.slot(), header.after(), header.through(), List.of(), 0, 0);
+      byte[] part = PartCodec.encode(empty.part(/* wanted= */ 0));
+      return new Letter(letter.slot(), letter.author(), letter.audience(), letter.nodes(), part);
+    } catch (MalformedException _) {
+      return letter; // The replicas count it.
     }
   }
 

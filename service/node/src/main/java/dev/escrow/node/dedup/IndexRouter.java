@@ -198,7 +198,7 @@ public final class IndexRouter {
   private void passOn(int fromSite, Letter letter, long nodes) {
     StreamBatch batch = choice.isSliced() ? splitter.open(fromSite, letter) : null;
     if (batch == null) {
-      send(fromSite, letter, nodes);
+      send(fromSite, choice.isSliced() ? BatchSplitter.withoutRecords(letter) : letter, nodes);
     } else if (cursors.admit(batch)) {
       BatchSplitter.split(letter, batch, nodes, choice, (part, some) -> send(fromSite, part, some));
     }

@@ -3,9 +3,13 @@ package dev.escrow.node.leader;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.detector.Reachability;
 import dev.escrow.raft.model.ReplicatedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Hands the lead over if this node is too slow for it in a way that the log cannot see. */
 final class LeaderFitness {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderFitness.class);
+
   /** A loop that has not run for this long has stalled. */
   static final long STALL_NANOS = Millis.toNanos(40);
 
@@ -50,7 +54,7 @@ final class LeaderFitness {
         && nowNanos - resumedNanos >= AFTER_STALL_NANOS
         && !log.paused()
         && log.progress().voters().size() > 1) {
-      log.handOver(() -> {});
+      handOver("this node's lookups of request IDs are slow");
     }
   }
 
@@ -63,7 +67,14 @@ final class LeaderFitness {
       longStallsInARow = 0;
     } else if (longStallsInARow >= CHRONIC_STALLS && !log.followersInTouch().isEmpty()) {
       longStallsInARow = 0;
-      log.handOver(() -> {});
+      handOver("this node keeps stalling");
+    }
+  }
+
+  private void handOver(String why) {
+    log.handOver(() -> {});
+    if (log.paused()) {
+      LOG.info("Handing over the lead of term {}, since {}", log.term(), why);
     }
   }
 }

@@ -48,6 +48,14 @@ public final class Elections {
   private static final int MAX_MISTAKES = 4;
   private static final int FORGET_MISTAKE_TICKS = 400;
 
+  /**
+   * A large site hears its leader through relays, which stay late for as long as the site is busy.
+   * So it keeps the patience of one mistake for five minutes. See journal/whole-customer.md.
+   */
+  private static final int FORGET_LAST_MISTAKE_TICKS = 12_000;
+
+  private static final int LARGE_SITE_NODES = 8;
+
   /** For this long after a pulse, a node that has missed it gets no help from this one. */
   private static final int LOYAL_TICKS = 6;
 
@@ -203,7 +211,7 @@ public final class Elections {
 
   public void tick() {
     ticks++;
-    if (mistakes > 0 && ticks - mistakesChangedTick >= FORGET_MISTAKE_TICKS) {
+    if (mistakes > 0 && ticks - mistakesChangedTick >= forgetMistakeTicks()) {
       mistakes--;
       mistakesChangedTick = ticks;
     }
@@ -215,6 +223,11 @@ public final class Elections {
     } else if (--patienceTicks <= 0) {
       poll();
     }
+  }
+
+  private int forgetMistakeTicks() {
+    boolean isLarge = replica.members().size() >= LARGE_SITE_NODES;
+    return isLarge && mistakes == 1 ? FORGET_LAST_MISTAKE_TICKS : FORGET_MISTAKE_TICKS;
   }
 
   private void poll() {

@@ -113,16 +113,14 @@ final class FanOut {
       requireNonNull(nodesByRelay.get(relay)).add(node);
     }
     nodesByRelay.forEach(
-        (relay, nodes) ->
-            peers.send(
-                relay,
-                new Message.Relayed(
-                    peers.self(),
-                    Members.of(nodes),
-                    roles.fronts(),
-                    leaderIsBusy,
-                    takePiggybacks(nodes),
-                    append)));
+        (relay, nodes) -> sendThrough(relay, nodes, takePiggybacks(nodes), append));
+  }
+
+  void sendThrough(int relay, List<Integer> nodes, List<Piggyback> piggybacks, Append append) {
+    peers.send(
+        relay,
+        new Message.Relayed(
+            peers.self(), Members.of(nodes), roles.fronts(), leaderIsBusy, piggybacks, append));
   }
 
   /**

@@ -44,6 +44,10 @@ final class Followers {
     long backedTick = Long.MIN_VALUE / 2;
     long wantedLeaveTick = Long.MIN_VALUE / 2;
     long nextResendTick;
+
+    /** Whether it has reported a gap since its last resend had time to arrive. */
+    boolean awaitsResend;
+
     long nextRejoinTick;
 
     /** Relays may bring it the entries, and yet the call to take over may not reach it. */

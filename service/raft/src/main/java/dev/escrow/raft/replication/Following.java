@@ -46,6 +46,7 @@ public final class Following {
   private final Relay relay;
   private final StateMachine machine;
   private final OwnMachine own;
+  private final EarlyEntries early = new EarlyEntries();
   private int leader = NOBODY;
   private int leaderTerm;
 
@@ -160,7 +161,8 @@ public final class Following {
   }
 
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
-  public void take(int sender, int broughtBy, Append append) {
+  public void take(int sender, int broughtBy, Append received) {
+    Append append = early.extend(received);
     EntryBatch batch = busy() ? EntryBatch.emptyAfter(append.batch().previous()) : append.batch();
     // A new leader may know of fewer commits than this node, and MicroRaft ignores what starts
     // there.
@@ -170,6 +172,10 @@ public final class Following {
             sender, new Append(append.term(), append.commitIndex(), append.leaderNanos(), news));
     matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
     adrift = matched == Consensus.MISMATCH;
+    if (adrift && broughtBy != sender && !busy()) {
+      early.keep(received);
+    }
+    early.forgetThrough(matchedIndex);
     if (append.term() != leaderTerm) {
       unansweredTicks = 0;
       restTicks = 0;

@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
-  private static final int RESEND_EVERY_TICKS = 4;
   private static final int REJOIN_EVERY_TICKS = 10;
   private static final int BACKED_TICKS = 6;
   private static final int NEAR_TICKS = 8;
@@ -54,9 +53,6 @@ public final class Leadership {
 
   /** A change of leader delays some callers, which is allowed only in a fault's first second. */
   private static final int SLOW_DISK_TICKS = 24;
-
-  /** Followers fall behind together, and resending to all at once would silence the heartbeats. */
-  private static final long RESEND_BYTES_PER_TICK = 512 << 10;
 
   /** A site that has made two mistakes sits out any shorter pause, so pauses cause no third. */
   private static final long ABSENT_NANOS = 750_000_000;
@@ -75,6 +71,7 @@ public final class Leadership {
   private final Followers followers;
   private final Roles roles;
   private final FanOut fanOut;
+  private final Resends resends;
   private final Position opening;
   private final boolean afterOutage;
   private Listing file = Listing.NONE;
@@ -91,7 +88,6 @@ public final class Leadership {
   /** What was committed at each of the last few ticks. */
   private final long[] recentCommits = new long[NEAR_TICKS];
 
-  private long resendAllowanceBytes = RESEND_BYTES_PER_TICK;
   private long tickedNanos;
   private long wokeNanos;
   private int turn;
@@ -127,6 +123,7 @@ public final class Leadership {
     followers = new Followers(peers.self(), replica);
     roles = new Roles(replica, followers, own, earlierFronts);
     fanOut = new FanOut(peers, replica, followers, roles, own, machine);
+    resends = new Resends(peers, consensus, followers, roles, fanOut, this::inSlices);
     opening = replica.last();
     goalIndex = opening.index();
     Arrays.fill(recentCommits, replica.committed().index());
@@ -144,7 +141,7 @@ public final class Leadership {
   private void sendTail() {
     var tail = new EntryBatch(replica.committed(), List.copyOf(replica.tail()));
     List<Integer> nodes = replica.members().nodes();
-    if (tail.bytes() * nodes.size() <= RESEND_BYTES_PER_TICK) {
+    if (tail.bytes() * nodes.size() <= Resends.BYTES_PER_TICK) {
       send(nodes, tail);
     } else {
       send(nodes, EntryBatch.emptyAfter(replica.committed()));
@@ -240,7 +237,8 @@ public final class Leadership {
     Follower follower = followers.hear(node, response);
     if (response.footing() != Footing.ADRIFT) {
       follower.footing = response.footing();
-    } else if (followers.now() >= follower.nextResendTick) {
+      follower.awaitsResend = false;
+    } else if (followers.now() >= follower.nextResendTick && !follower.awaitsResend) {
       rescue(node, follower);
     }
     if (response.syncedIndex() > replica.committed().index()) {
@@ -294,7 +292,7 @@ public final class Leadership {
     openingTicks += established() ? 0 : 1;
     followers.tick();
     roles.chooseFronts();
-    resendAllowanceBytes = Math.min(0, resendAllowanceBytes) + RESEND_BYTES_PER_TICK;
+    resends.renewAllowance();
     recentCommits[(int) (followers.now() % NEAR_TICKS)] = replica.committed().index();
     stalledTicks =
         Math.max(0, stalledTicks + (followers.mightFollowAnother(syncer.congested()) ? 1 : -2));
@@ -306,6 +304,7 @@ public final class Leadership {
     if (followers.deserted()) {
       return; // Followers that hear it but cannot answer must be free to elect another.
     }
+    resends.sendShared();
     Members audience = replica.members().and(replica.membership().goal()).and(file.wanted());
     fanOut.heartbeat(audience.nodes(), term(), loop.nanos(), committedAMomentAgo());
     if (followers.now() % Following.PROBE_EVERY_TICKS == 0) {
@@ -407,25 +406,15 @@ public final class Leadership {
 
   /** A follower's committed entries match ours, so there is no need to probe for where it is. */
   private void rescue(int node, Follower follower) {
+    Footing before = follower.footing;
     follower.footing = Footing.ADRIFT;
     EntryBatch missing =
         replica.members().contains(node)
             ? consensus.entriesAfter(node, follower.commitIndex)
             : null;
-    if (missing != null && shouldCopyInstead(node, missing)) {
-      missing = null;
-    }
-    if (missing != null && resendAllowanceBytes <= 0) {
-      return;
-    }
-    if (missing != null) {
-      resendAllowanceBytes -= missing.bytes();
-      follower.footing = Footing.FOLLOWING;
-      follower.nextResendTick = followers.now() + RESEND_EVERY_TICKS;
-      send(List.of(node), missing);
-      return;
-    }
-    if ((established() || followers.now() >= ACQUAINTED_TICKS) && !callersComeFirst()) {
+    if (missing != null && !shouldCopyInstead(node, missing)) {
+      resends.request(node, missing, before);
+    } else if ((established() || followers.now() >= ACQUAINTED_TICKS) && !callersComeFirst()) {
       peers.send(node, new Behind(sourceFor(follower)));
     }
   }
@@ -435,7 +424,7 @@ public final class Leadership {
    * entries at once would hold up the leader's callers.
    */
   private boolean shouldCopyInstead(int node, EntryBatch missing) {
-    return missing.bytes() > RESEND_BYTES_PER_TICK
+    return missing.bytes() > Resends.BYTES_PER_TICK
         && !near(node)
         && established()
         && canCommit()

@@ -10,11 +10,20 @@ import java.util.concurrent.TimeUnit;
 
 /** Describes this node's machine, for the leader's choice of {@link Roles}. */
 public final class OwnMachine {
-  /** The lead comes back to a machine at most this often on account of its speed. */
+  /** A machine that has lost the lead does not get it back for its speed for this long. */
   private static final long LED_LATELY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /**
+   * One that was ousted by mistake waits less, since it may be the only machine that can bear the
+   * lead.
+   */
+  private static final long OUSTED_LATELY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Another duty may take half of a core, so its machine counts as half as fast. */
   private static final int OTHER_DUTY_FACTOR = 2;
+
+  /** Machines with processors to spare rank first, and alike, since each can bear any duty. */
+  private static final int AMPLE_MACHINE_NANOS = 1;
 
   /** A node that has joined a working site has compiled most of its hot code after this long. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -31,7 +40,7 @@ public final class OwnMachine {
   private final Loop loop;
   private final Replica replica;
   private final StateMachine stateMachine;
-  private long ledNanos;
+  private long ledLatelyUntilNanos;
   private long joinedNanos;
   private long tickedNanos;
   private long processorNanos;
@@ -41,7 +50,7 @@ public final class OwnMachine {
     this.loop = loop;
     this.replica = replica;
     this.stateMachine = stateMachine;
-    ledNanos = loop.nanos() - LED_LATELY_NANOS;
+    ledLatelyUntilNanos = loop.nanos();
     joinedNanos = loop.nanos() - WARM_UP_NANOS;
     tickedNanos = loop.nanos();
     processorNanos = loop.processorNanos();
@@ -58,7 +67,9 @@ public final class OwnMachine {
     processorNanos += usedNanos;
     double lateShare = Math.max(0, 1 - (double) RaftLog.TICK_NANOS / spanNanos);
     processor.note(spanNanos, lateShare * Math.max(0, 1 - (double) usedNanos / spanNanos));
-    disk.note(spanNanos, syncNanos >= SLOW_SYNC_NANOS ? SLOW_SYNC_SHARE : 0);
+    // An idle node's last sync may be long past, and a process's first one is always slow.
+    boolean awaitsDisk = replica.syncedIndex() < replica.lastIndex();
+    disk.note(spanNanos, awaitsDisk && syncNanos >= SLOW_SYNC_NANOS ? SLOW_SYNC_SHARE : 0);
     condition = judge();
   }
 
@@ -85,15 +96,21 @@ public final class OwnMachine {
     return !loop.hasSpareProcessors() && loop.idleProcessors() < BUSY_IDLE_PROCESSORS;
   }
 
-  public void stoppedLeading() {
-    ledNanos = loop.nanos();
+  /**
+   * @param ousted whether it was replaced while it was running and in reach
+   */
+  public void stoppedLeading(boolean ousted) {
+    ledLatelyUntilNanos = loop.nanos() + (ousted ? OUSTED_LATELY_NANOS : LED_LATELY_NANOS);
   }
 
-  /** No speed is given in a small site, nor for a machine that has processors to spare. */
+  /** No speed is given in a small site. */
   MachineReport report() {
-    boolean ledLately = loop.nanos() - ledNanos < LED_LATELY_NANOS;
-    if (replica.members().size() < Roles.LARGE_SITE_NODES || loop.hasSpareProcessors()) {
+    boolean ledLately = loop.nanos() - ledLatelyUntilNanos < 0;
+    if (replica.members().size() < Roles.LARGE_SITE_NODES) {
       return new MachineReport(0, ledLately, condition);
+    }
+    if (loop.hasSpareProcessors()) {
+      return new MachineReport(AMPLE_MACHINE_NANOS, ledLately, condition);
     }
     int nanos = loop.referenceNanos();
     return new MachineReport(

@@ -8,6 +8,8 @@ import dev.escrow.raft.model.MachineReport.Condition;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.replication.Followers.Follower;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -131,11 +133,14 @@ final class Roles {
     reviewedNodes = streaming;
     int groups = groups();
     relayByGroup.keySet().removeIf(group -> group >= groups);
+    boolean mostRelaysAreFit = mostOf(relayByGroup.values(), fit);
     for (int group = 0; group < groups; group++) {
       int current = relayByGroup.getOrDefault(group, NOBODY);
       boolean failing = current != NOBODY && !fit.test(current);
-      if (failing && 2 * streaming.stream().filter(fit).count() > streaming.size()) {
+      if (failing && mostRelaysAreFit && mostOf(streaming, fit)) {
         followers.get(current).demotedTick = followers.now();
+      } else if (failing && streaming.contains(current)) {
+        continue; // Most relays are late, so the leader itself is probably overworked.
       }
       if (!reviewed || failing || current == NOBODY) {
         relayByGroup.put(group, bestRelay(group, current, streaming, fit));
@@ -144,9 +149,13 @@ final class Roles {
     return relayByGroup;
   }
 
+  private static boolean mostOf(Collection<Integer> nodes, Predicate<Integer> test) {
+    return 2 * nodes.stream().filter(test).count() > nodes.size();
+  }
+
   /**
    * Among equals the middle of the first half is best, since the very first nodes hear from other
-   * sites. If no node is fit, the leader itself is probably overworked, and the choice stands.
+   * sites.
    */
   private int bestRelay(int group, int current, List<Integer> streaming, Predicate<Integer> fit) {
     int endOfHalf = streaming.get(streaming.size() / 2);
@@ -165,6 +174,15 @@ final class Roles {
         .orElseThrow();
   }
 
+  /** The node that is best able to pass entries on to the others, for once. */
+  int bestCourier(List<Integer> nodes) {
+    return Collections.min(
+        nodes,
+        Comparator.comparing(followers::condition)
+            .thenComparing(node -> relays(node) || fronts.contains(node))
+            .thenComparingLong(this::rank));
+  }
+
   void dismissRelays() {
     relayByGroup.clear();
   }
@@ -176,9 +194,12 @@ final class Roles {
   /** Whether a follower is so much faster than this leader that it should take over. */
   boolean hasFasterLeader(long staleIndex) {
     int best = fastestSuccessor(staleIndex);
-    boolean moved = !followers.members(node -> followers.get(node).machine.ledLately()).isEmpty();
-    double leastGain = moved ? LEAST_GAIN_TO_MOVE_AGAIN : LEAST_GAIN;
-    return best != NOBODY && leastGain * (double) rank(best) <= own.report().referenceNanos();
+    double leastGain = anotherLedLately() ? LEAST_GAIN_TO_MOVE_AGAIN : LEAST_GAIN;
+    return best != NOBODY && leastGain * nanos(best) <= own.report().referenceNanos();
+  }
+
+  private boolean anotherLedLately() {
+    return !followers.members(node -> followers.get(node).machine.ledLately()).isEmpty();
   }
 
   /**
@@ -188,13 +209,15 @@ final class Roles {
    */
   int fastestSuccessor(long staleIndex) {
     return followers.members(node -> mayLead(node, staleIndex)).stream()
-        .min(Comparator.comparingLong(this::rank))
+        .min(Comparator.comparingInt(this::nanos))
         .orElse(NOBODY);
   }
 
+  /** A demoted relay may lead, since a leader that is too slow makes its relays seem late. */
   private boolean mayLead(int node, long staleIndex) {
     Follower follower = followers.get(node);
-    return isMeasuredAndFit(node)
+    return follower.machine.isMeasured()
+        && followers.condition(node) == Condition.FIT
         && followers.healthy(node)
         && !follower.machine.ledLately()
         && follower.failedHandOvers == 0
@@ -212,12 +235,15 @@ final class Roles {
    * machines.
    */
   boolean isStarvedAlone() {
-    if (own.report().condition() != Condition.STARVED
-        || !followers.members(node -> followers.get(node).machine.ledLately()).isEmpty()) {
+    if (own.report().condition() != Condition.STARVED || anotherLedLately()) {
       return false;
     }
     int follower = followers.successor(replica.membership().goal());
     return follower != NOBODY && followers.condition(follower).compareTo(Condition.COLD) <= 0;
+  }
+
+  private int nanos(int node) {
+    return followers.get(node).machine.referenceNanos();
   }
 
   /** Lower is better. */
@@ -231,7 +257,7 @@ final class Roles {
     return demoted ? DEMOTED : machine.referenceNanos();
   }
 
-  private boolean isLarge() {
+  boolean isLarge() {
     return replica.members().size() >= LARGE_SITE_NODES;
   }
 }

@@ -208,6 +208,40 @@ class RolesTest {
     assertThat(site.leader()).isEqualTo(followers.get(1 - nth));
   }
 
+  @Test
+  void aFastLeaderThatWasDeposedByMistakeLeadsAgainWithinAMinute() {
+    int fast = 0;
+    var site = new Site(1, 9);
+    site.world.setHardware(UNEVEN);
+    site.start(List.of(fast));
+    site.world.setHardware(UNEVEN.slowedBy(8));
+    site.start(Site.range(1, 9));
+    site.runMillis(8_000);
+    assertThat(site.leader()).isEqualTo(fast);
+
+    site.machine(fast).pause();
+    site.runMillis(500);
+    site.machine(fast).resume();
+    site.runMillis(500);
+
+    assertThat(site.leader()).isNotEqualTo(fast);
+    assertThat(leadersDuring(site, 45)).endsWith(fast);
+  }
+
+  @Test
+  void relaysThatAreAllLateAtOnceKeepTheirRole() {
+    Site site = unevenSite(1, 20);
+    site.runMillis(6_000);
+    Set<Integer> relays = FanOutTest.observeRelays(site);
+
+    relays.forEach(node -> site.machine(node).pause());
+    site.runMillis(150);
+    relays.forEach(node -> site.machine(node).resume());
+    site.runMillis(1_000);
+
+    assertThat(FanOutTest.observeRelays(site)).isEqualTo(relays);
+  }
+
   enum Slowness {
     /** Each sync takes 60 ms. */
     DISK,

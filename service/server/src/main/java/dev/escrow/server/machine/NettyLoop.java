@@ -38,6 +38,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private static final int AMPLE_PROCESSORS = 4;
 
   /**
+   * A second processor takes the network, the doors and the compiler off the loop's, and so leaves
+   * about four times as much for a duty. See journal/whole-customer.md.
+   */
+  private static final int SPEED_UP = PROCESSORS > 1 ? 4 : 1;
+
+  /**
    * Long work comes in steps, each begun when the last is done. With one core they would take half
    * of it, and callers would queue for as long as that lasted, so a rest follows each.
    */
@@ -100,7 +106,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public int referenceNanos() {
-    return speed.referenceNanos(nanos());
+    return speed.referenceNanos(nanos()) / SPEED_UP;
   }
 
   @Override
