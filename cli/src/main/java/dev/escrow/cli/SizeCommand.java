@@ -1,5 +1,7 @@
 package dev.escrow.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "size",
-    description = "Work out the memory and disk that each node of a site needs for request IDs.",
+    description = "Work out the memory, disk and cores that each node of a site needs.",
     showDefaultValues = true,
     footer = {"", "Example: ./escrow size --nodes 20 --rate 80000 --average 42000"})
 final class SizeCommand implements Runnable {
@@ -26,15 +28,12 @@ final class SizeCommand implements Runnable {
 
   private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
 
-  /** The calls a second that a simulated site of one-core nodes carries: see BENCHMARKS.md. */
-  private record Capacity(int nodes, long withMintedIds, long withOwnIds) {}
+  // The site's redemptions a second that real machines carried with slack: see BENCHMARKS.md.
+  private static final int ONE_CORE_RATE = 40_000;
+  private static final int TWO_CORE_RATE = 110_000;
 
-  private static final List<Capacity> CAPACITIES =
-      List.of(
-          new Capacity(3, 68_000, 44_000),
-          new Capacity(9, 147_000, 93_000),
-          new Capacity(20, 220_000, 140_000),
-          new Capacity(60, 245_000, 168_000));
+  /** With a UUID for its request ID. */
+  private static final int BYTES_PER_EVENT = 30;
 
   private record Needs(
       int slices,
@@ -42,8 +41,9 @@ final class SizeCommand implements Runnable {
       long diskBytes,
       long moreDiskBytesIfOwnIds,
       long indexDiskBytes,
+      long feedBytes,
       List<Machine> machines,
-      Capacity simulatedCapacity) {}
+      int cores) {}
 
   @Option(
       names = "--rate",
@@ -124,6 +124,12 @@ final class SizeCommand implements Runnable {
           "Add %,d GB for the duplicate indexes, on every node, since any may be chosen.%n%n"
               .formatted(Math.ceilDiv(indexBytes, 1_000_000_000)));
     }
+    long feedBytes = feedBytes();
+    text.append(
+        "Add %,d GB for the feed of events (feed_bytes), which holds about %,d minutes at the peak.%n%n"
+            .formatted(
+                Math.ceilDiv(feedBytes, 1_000_000_000),
+                Math.round(feedBytes / (60 * rate * BYTES_PER_EVENT))));
     if (slices() > 1) {
       text.append(
           "Each node keeps the filters of one of %d slices. The reads are those of a slice's last owner.%n%n"
@@ -136,19 +142,27 @@ final class SizeCommand implements Runnable {
               .formatted(
                   m.memoryGib, m.readsPerId, m.readsPerSecond, m.enough ? "enough" : "too little"));
     }
-    Capacity capacity =
-        CAPACITIES.reversed().stream()
-            .filter(each -> each.nodes <= nodes)
-            .findFirst()
-            .orElse(CAPACITIES.getFirst());
+    int cores = rate <= ONE_CORE_RATE ? 1 : rate <= TWO_CORE_RATE ? 2 : 4;
     text.append(
-        "%n%nIn simulation, %d one-core nodes carry %,d calls a second with minted IDs, or %,d with own IDs.%n"
-            .formatted(capacity.nodes, capacity.withMintedIds, capacity.withOwnIds));
-    text.append("Plan for half of that at most, and measure your own machines with escrow bench.");
+        "%n%nGive each node at least %s, and measure your own machines with escrow bench."
+            .formatted(cores == 1 ? "1 core" : cores + " cores"));
     output.print(
         new Needs(
-            slices(), sizing.ids(), sizing.diskBytes(), listBytes, indexBytes, machines, capacity),
+            slices(),
+            sizing.ids(),
+            sizing.diskBytes(),
+            listBytes,
+            indexBytes,
+            feedBytes,
+            machines,
+            cores),
         text.toString());
+  }
+
+  private long feedBytes() {
+    return config == null
+        ? Cluster.DEFAULT_FEED_BYTES
+        : requireNonNullElse(ClusterFile.read(config).feedBytes(), Cluster.DEFAULT_FEED_BYTES);
   }
 
   private long retentionSeconds() {
