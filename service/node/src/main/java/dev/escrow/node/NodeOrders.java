@@ -90,6 +90,9 @@ record NodeOrders(
       done.accept(new Reply.Yes(0, site, true));
     } else if (leader == null) {
       done.accept(new Reply.Problem(Code.UNAVAILABLE, "only the site's leader takes this order"));
+    } else if (!leader.acceptance().hasHeardFromEveryMember()) {
+      done.accept(
+          new Reply.Problem(Code.UNAVAILABLE, "the leader has yet to hear from every node"));
     } else if (!leader.acceptance().tryToAccept(version)) {
       String detail =
           "%s can accept only version %d next, and only once all of its nodes run a release that knows it"

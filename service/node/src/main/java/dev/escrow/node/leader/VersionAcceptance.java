@@ -2,6 +2,7 @@ package dev.escrow.node.leader;
 
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Upgrade;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Optional;
 
@@ -34,6 +35,10 @@ public final class VersionAcceptance {
       version = wanted;
     }
     return wanted <= version;
+  }
+
+  public boolean hasHeardFromEveryMember() {
+    return allMembersKnow(ProtocolVersion.FIRST);
   }
 
   private boolean allMembersKnow(int wanted) {
