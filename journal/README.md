@@ -311,7 +311,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The console showed stale rights once a site had been added](bug-console-after-a-join.md) | Fixed |
 | Bug: [`fence` was refused if the first site was in a minority](bug-fence-asks-a-minority.md) | Fixed |
 | Bug: [`fence` accepted a site whose nodes were running but not ready](bug-fence-of-a-waiting-site.md) | Fixed |
-| Bug: [Nodes of different builds gave a call the answer to another kind of call](bug-mixed-builds.md) | Fixed |
+| Bug: [Nodes of different builds gave a call the answer to another kind of call](bug-mixed-builds.md) | Fixed. Partly superseded by [rolling-upgrades](rolling-upgrades.md) |
 | Bug: [A node began to work on a data folder of another release](bug-older-data-folders.md) | Fixed |
 | Bug: [Three slips that the commands for a lost site let through](bug-slips-after-a-loss.md) | Fixed |
 | Bug: [Procedures that went wrong when followed as written](bug-slips-in-the-procedures.md) | Fixed |
@@ -344,6 +344,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [The independent check of the new ledger](check-of-the-new-ledger.md) | A record |
 | [What the independent check found in the new ledger](checking-the-new-ledger.md) | A record |
 | [A second reading of the tests that the new ledger changed](reading-the-changed-tests.md) | A record |
+| [The quick tests waited on one core](quick-tests.md) | Stands |
 | [Following the trace as a newcomer](tracing-as-a-newcomer.md) | A record |
 | [What the independent check found in holds, slices and the new checkpoints](checking-holds-and-slices.md) | Stands |
 | [A second reading of the tests that changed with holds, slices and the new checkpoints](reading-the-tests-after-holds.md) | Stands |

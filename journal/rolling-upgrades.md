@@ -50,4 +50,14 @@ A new cluster begins at its release's oldest version, so a later release will ne
 
 `UpgradeIT` builds this tree with a patch that changes a rule, a message and a snapshot's header. Two sites of three nodes serve the Java library throughout.
 One site rolls forward, saves a checkpoint and rolls back. All nodes then roll forward, and the finalize meets a dead node, a cut, an interruption and a killed leader.
-Every call gets a yes, and the books show exactly those. The library retries within a call, so this does not bound how long one took. The class takes 138 s on four cores, 8 s of it for the build.
+Every call gets a yes, and the books show exactly those. The class takes 138 s on four cores, 8 s of it for the build.
+The library retries within a call, and the test asserts no time. In one run with a timer added, 1.84 million redemptions in 109 s crossed 15 restarts, and none took over 500 ms.
+
+The patch was then spoiled, to see whether the test notices.
+
+| The second build | Result |
+|---|---|
+| Applies its rule at once | Its first node halted within 10 s, since its digest differed |
+| Writes its snapshots' new header at once | **The test passed.** The node that went back took its checkpoint for damaged, and recovered without it |
+
+A service that heals itself hides a wrong format. The test now also reads the nodes' logs, and fails on that build.

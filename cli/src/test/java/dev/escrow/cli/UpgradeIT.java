@@ -73,10 +73,7 @@ class UpgradeIT {
             () ->
                 fra.balance("acme") instanceof Reply.Balance books && books.redeemed() == redeemed);
       }
-      assertThat(cluster.nodes())
-          .allSatisfy(
-              node ->
-                  assertThat(node.log()).content().doesNotContain("Halting", "Ignoring a message"));
+      cluster.nodes().forEach(UpgradeIT::assertThatItCouldReadEverything);
     }
   }
 
@@ -183,16 +180,26 @@ class UpgradeIT {
           node.endpoint().name() + " is ready",
           () -> node.hasCrashed() || node.endpoint().isReady());
       assertThat(node.hasCrashed()).as(Files.readString(node.log())).isFalse();
+      assertThatItCouldReadEverything(node);
     }
+  }
+
+  /** A node gets over a checkpoint or a message that it cannot read, so only its log shows that. */
+  private static void assertThatItCouldReadEverything(NodeProcess node) {
+    assertThat(node.log())
+        .content()
+        .doesNotContain("Halting", "Ignoring a message", "cannot use checkpoints/");
   }
 
   private static String lastWordsOfThisRelease(NodeProcess node) throws Exception {
     node.stop();
-    int logged = Files.readString(node.log()).length();
+    assertThatItCouldReadEverything(node);
     node.install(THIS);
     node.restart();
     await("the old release gives up", node::hasCrashed);
-    return Files.readString(node.log()).substring(logged);
+    String log = Files.readString(node.log());
+    Files.delete(node.log());
+    return log;
   }
 
   /** The folder's name, even if the checkpoint is still being written. */
