@@ -67,7 +67,7 @@ final class InitCommand implements Callable<Void> {
       names = "--add-site",
       paramLabel = "NAME=HOST,...",
       description =
-          "Add a site to the cluster in DIR. Restart each node with the new file, one at a time, and then start the new site.")
+          "Add a site to the cluster in DIR. Give every node the new file and nodes.pem, and then start the new site.")
   Map<String, String> hostsByNewSite = new LinkedHashMap<>();
 
   @Option(

@@ -5,6 +5,7 @@ import static dev.escrow.node.config.Timing.TICK_NANOS;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.base.Decoder;
+import dev.escrow.base.Invariants;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
@@ -247,6 +248,11 @@ public final class Node {
 
   /** Takes up new lists of members. The site follows its leader's, a node at a time. */
   public void reconfigure(Cluster changed) {
+    if (changed.topology().size() > cluster.topology().size()) {
+      Invariants.check(leader == null, "a leader hands over before it takes up a new site");
+      translator.learnSites(changed.topology().sites());
+      linkStates.addSites(changed.topology(), loop.nanos());
+    }
     cluster = changed;
     log.wantMembers(
         new LinkedHashSet<>(cluster.members().get(site)),

@@ -164,8 +164,7 @@ final class StatusReporter {
               + " stop their nodes, and then repeat one of the fences with --as-minority");
     }
     if (roster.size() > node.cluster().topology().size()) {
-      alarms.add(
-          "a site has joined that this node's cluster file lacks; restart it with the new file");
+      alarms.add("a site has joined that this node's cluster file lacks; give it the new file");
     }
     for (int firstSteward : ledger.suspended()) {
       alarms.add(

@@ -53,6 +53,7 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final Duration NAME_PATIENCE = Duration.ofMinutes(5);
+  private static final long HAND_OVER_RETRY_NANOS = 5_000_000_000L;
   private static final long HAND_OVER_MILLIS = 2_000;
   private static final long LAST_CALLS_MILLIS = 3_000;
 
@@ -81,6 +82,7 @@ public final class Server {
   private final Instant started = Instant.now();
   private final StaleFileCheck fileCheck = new StaleFileCheck();
   private ClusterFile file;
+  private ClusterFile newestFile;
 
   /**
    * Starts a node and opens its ports. A mistake in the settings is found before anything changes.
@@ -89,7 +91,7 @@ public final class Server {
    */
   public Server(Settings settings, Function<Host, Backend> newNode, Consumer<Throwable> onFailure) {
     this.settings = settings;
-    file = settings.file();
+    file = newestFile = settings.file();
     settings.awaitOwnNames(NAME_PATIENCE);
     settings.checkExposure();
     var descriptors = DescriptorBudget.ofThisProcess(file);
@@ -143,13 +145,36 @@ public final class Server {
   }
 
   /** Takes up a file that has passed {@link ClusterFile#checkSuccessor}. */
-  public void reconfigure(ClusterFile file) {
+  public void reconfigure(ClusterFile edited) {
     loop.execute(
         () -> {
-          this.file = file;
-          network.reconfigure(file);
-          node.reconfigure(file.cluster());
+          boolean isWaiting = newestFile.sites().size() > file.sites().size();
+          newestFile = edited;
+          if (!isWaiting) {
+            takeUpNewestFile();
+          }
         });
+  }
+
+  /** A leader's links are fixed for its term, so it hands over before it takes up a new site. */
+  private void takeUpNewestFile() {
+    boolean addsSite = newestFile.sites().size() > file.sites().size();
+    if (addsSite && node.leads()) {
+      if (node.status().progress().members().size() == 1) {
+        LOG.warn(
+            "The cluster file adds a site, and this node has no other to hand over to; restart it");
+      } else {
+        node.handOver(
+            () -> loop.schedule(node.leads() ? HAND_OVER_RETRY_NANOS : 0, this::takeUpNewestFile));
+      }
+      return;
+    }
+    file = newestFile;
+    if (addsSite) {
+      folder.addSites(file, settings.self());
+    }
+    network.reconfigure(file);
+    node.reconfigure(file.cluster());
   }
 
   /**

@@ -8,8 +8,12 @@ public sealed interface Operation {
   /** Adds the site's last nodes and retires some of its first ones, in one edit of the file. */
   record ChangeMembers(double atS, int site, int added, int retired) implements Operation {}
 
-  /** Adds the workload's last site, which until then is switched off and in no cluster file. */
-  record AddSite(double atS) implements Operation {}
+  /**
+   * Adds the workload's last site, which until then is switched off and in no cluster file.
+   *
+   * @param withRestarts whether every node is restarted to take up the file. A lone node always is
+   */
+  record AddSite(double atS, boolean withRestarts) implements Operation {}
 
   /** Has the steward of a random slot give its slots to a random member. */
   record MoveSlots(double atS) implements Operation {}

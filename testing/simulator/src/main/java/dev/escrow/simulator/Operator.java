@@ -87,7 +87,7 @@ final class Operator {
       switch (operation) {
         case ChangeMembers change -> changeMembers(change, steps, loadEndNanos);
         case Operation.MoveSlots _ -> moveSlots(steps, loadEndNanos);
-        case AddSite _ -> addSite(steps);
+        case AddSite join -> addSite(join, steps);
         case LoseSite loss -> loseSite(loss, steps);
       }
     }
@@ -147,9 +147,16 @@ final class Operator {
    * The new site may be started too early, before every node has been restarted. Those nodes then
    * say {@code cut_off} by design, so that is done only in runs that the workload does not judge.
    */
-  private void addSite(Procedure steps) {
+  private void addSite(AddSite join, Procedure steps) {
     int joiner = scenario.workload().sites() - 1;
-    List<Procedure> restarts = IntStream.range(0, joiner).mapToObj(this::rollingRestart).toList();
+    List<Procedure> restarts =
+        IntStream.range(0, joiner)
+            .mapToObj(
+                site ->
+                    join.withRestarts() || nodesOf(site).size() == 1
+                        ? rollingRestart(site)
+                        : takeUpWhileRunning(site))
+            .toList();
     steps.then(
         () -> {
           List<Integer> nodes = nodesOf(joiner).stream().map(NodeRef::node).toList();
@@ -191,6 +198,15 @@ final class Operator {
     steps.ask(
         "the move is taken",
         () -> List.of(new Question(send, reply -> reply instanceof Reply.Yes)));
+  }
+
+  private Procedure takeUpWhileRunning(int site) {
+    var steps = new Procedure(world);
+    for (SimulatedNode node : cluster.site(site)) {
+      steps.pause(dice.upTo(0.3));
+      steps.until("a node takes up the new site", node::takeUpNewSite);
+    }
+    return steps;
   }
 
   private Procedure rollingRestart(int site) {

@@ -23,7 +23,7 @@ final class RandomOperations {
       listedNodes.add(dice.oneOf(List.of(1, 2, 3, 3, 3, 4, 5)));
     }
     fewestMembers.addAll(listedNodes);
-    if (joins) operations.add(new Operation.AddSite(dice.upTo(withinS)));
+    if (joins) operations.add(new Operation.AddSite(dice.upTo(withinS), true));
     if ((kinds & 2) != 0) changeMembers(dice, dice.upTo(withinS));
     if ((kinds & 4) != 0) loseSite(dice, dice.upTo(withinS));
   }

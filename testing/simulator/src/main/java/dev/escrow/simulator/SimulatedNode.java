@@ -37,7 +37,7 @@ final class SimulatedNode {
   private LongConsumer onLead = _ -> {};
   private Supplier<List<SimulatedNode>> everyNode = List::of;
   private long calls;
-  private int sitesAtStart;
+  private int listedSites;
   private boolean powered = true;
   private boolean lostADisk;
   private boolean fullStore;
@@ -111,9 +111,27 @@ final class SimulatedNode {
   void setClusterFile(Cluster changed) {
     cluster = changed;
     Running now = running;
-    if (now != null && changed.topology().size() == sitesAtStart) {
+    if (now != null && changed.topology().size() == listedSites) {
       now.loop().execute(() -> now.node().reconfigure(changed));
     }
+  }
+
+  /** One try at taking up a new site while running, as a server makes it. True once it has. */
+  boolean takeUpNewSite() {
+    Running now = running;
+    if (now == null || cluster.topology().size() == listedSites) return true;
+    now.loop()
+        .execute(
+            () ->
+                now.node()
+                    .handOver(
+                        () -> {
+                          if (!now.node().leads()) {
+                            listedSites = cluster.topology().size();
+                            now.node().reconfigure(cluster);
+                          }
+                        }));
+    return false;
   }
 
   /** An operator's word that this node's cluster file is the newest. The node must be running. */
@@ -196,7 +214,7 @@ final class SimulatedNode {
 
   private void boot(Host host) {
     powered = true;
-    sitesAtStart = cluster.topology().size();
+    listedSites = cluster.topology().size();
     resetStreams();
     var observer = histories.observe(host.self(), () -> requireNonNull(running).node().ledger());
     var work =

@@ -126,10 +126,10 @@ public final class LinkStateTable {
 
   private final int self;
   private final long clockAheadMillis;
-  private final Site[] sites;
-  private final LinkState[][] legs;
-  private final List<Routes> waysIn;
-  private final List<Routes> waysOut;
+  private Site[] sites = {};
+  private LinkState[][] legs = {};
+  private List<Routes> waysIn = List.of();
+  private List<Routes> waysOut = List.of();
 
   /** Before then neither this node was looking, nor one that has briefed it. */
   private long startedNanos;
@@ -152,13 +152,23 @@ public final class LinkStateTable {
     clockAheadMillis = random.nextLong(1L << 34) - nowNanos / Millis.toNanos(1);
     long neverNanos = nowNanos - Millis.toNanos(Beacon.OLDEST_MILLIS);
     busyUntilNanos = reportedBusyUntilNanos = neverNanos;
-    sites = new Site[topology.size()];
+    addSites(topology, nowNanos);
+  }
+
+  /** Adds the topology's further sites as never heard, and keeps what is known of the others. */
+  public void addSites(Topology topology, long nowNanos) {
+    long neverNanos = nowNanos - Millis.toNanos(Beacon.OLDEST_MILLIS);
+    LinkState[][] known = legs;
+    sites = Arrays.copyOf(sites, topology.size());
     legs = new LinkState[sites.length][sites.length];
     for (int to = 0; to < sites.length; to++) {
-      sites[to] = new Site(neverNanos);
+      sites[to] = to < known.length ? sites[to] : new Site(neverNanos);
       for (int from = 0; from < sites.length; from++) {
         long usualNanos = Millis.toNanos(topology.rttMillis(from, to)) / 2;
-        legs[from][to] = new LinkState(witness(to), usualNanos, neverNanos);
+        legs[from][to] =
+            Math.max(from, to) < known.length
+                ? known[from][to]
+                : new LinkState(witness(to), usualNanos, neverNanos);
       }
     }
     waysIn =

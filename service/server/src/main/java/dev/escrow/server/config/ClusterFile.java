@@ -271,9 +271,11 @@ public record ClusterFile(
   /** Makes sure that a running node can take up the other file in place of this one. */
   public void checkSuccessor(ClusterFile next, NodeId self) {
     require(
-        next.sites.size() <= sites.size(),
-        "a new site is taken up only by a restart, as in an upgrade");
-    require(next.identity().equals(identity()), "the secret, sites and stewards cannot change");
+        next.sites.size() >= sites.size() && next.identityUpTo(sites.size() - 1).equals(identity()),
+        "the secret, sites and stewards cannot change, except that sites can be appended");
+    require(
+        next.sites.size() == sites.size() || next.topology().founders() == topology().founders(),
+        "a file that adds a site must set founders to the number of sites that the cluster began with");
     require(
         next.nodeIds().containsAll(nodeIds()),
         "a node that leaves stays listed, and is named in retired");

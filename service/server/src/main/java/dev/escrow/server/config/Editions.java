@@ -38,11 +38,6 @@ public final class Editions {
         return Optional.empty();
       }
       ClusterFile edited = JsonFiles.parse(content, ClusterFile.class, path);
-      if (edited.sites().size() > current.sites().size()) {
-        LOG.warn("{} adds a site, so it takes effect when this node is restarted", path);
-        seenContent = content;
-        return Optional.empty();
-      }
       current.checkSuccessor(edited, self);
       warnOfRisks(edited);
       current = edited;

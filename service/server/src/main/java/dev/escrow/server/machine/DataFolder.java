@@ -147,6 +147,11 @@ public final class DataFolder implements AutoCloseable {
     labels().forEach(copy -> JsonFiles.write(copy, raised));
   }
 
+  /** Records a running node's new sites, so that it cannot start again with an older file. */
+  public void addSites(ClusterFile file, NodeId self) {
+    bindTo(Owner.of(file, self), file.topology().founders());
+  }
+
   /** Where the node's own files go. */
   public Path state() {
     return folder.resolve(STATE);
