@@ -38,6 +38,12 @@ Two sites can be told to retire at once, or the only other one can be lost. So w
 - The token alone is not enough after two moves, since the first steward's IDs take another lane than the second's token.
 - A message that was passed on for a lost site was kept again by each receiver, so every reconfiguration multiplied the copies. Fences were too few to show it. With moves, the oracle ran out of memory.
 - A fenced site's refunds are estimated from the members' records. For a retired site the estimate differed from its exact totals in 2 games of 2,000, and made write-offs of 1 and 2 units. Retired sites are now left out of it.
+- Each steward notes which write-offs its own feed has listed, so a new one would have listed them all again. After a move it now takes them as listed.
+- The archiver records a gap at every fence, which would have left that month's statements incomplete. A closed site now states its feed's last number, and an archive that has reached it records no gap.
+
+## Adding a site without restarts
+
+Only the table of links and the leader are sized by the number of sites. The table now grows, and keeps its proofs of cuts. Growing a leader would have touched its links, its inbox and its detector in mid-term. A planned hand-over already works between nodes with different files, so a leader hands over instead. A site of one node has no successor, and still needs a restart.
 
 ## What callers notice
 

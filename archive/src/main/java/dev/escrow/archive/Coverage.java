@@ -34,6 +34,12 @@ record Coverage(Database database) {
     }
   }
 
+  /** A retired site leaves no gap if its feed has been copied up to that number. */
+  void noteRetired(String site, long finalSeq) {
+    database.update(
+        "UPDATE sites SET state = 'fenced' WHERE site = ? AND seq >= ?", site, finalSeq);
+  }
+
   /** The site's events between its cursor and that time are lost. */
   void noteGap(String site, long untilMillis) {
     database.update(

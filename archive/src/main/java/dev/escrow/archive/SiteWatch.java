@@ -2,8 +2,11 @@ package dev.escrow.archive;
 
 import dev.escrow.api.v1.StatusResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -11,6 +14,10 @@ import java.util.concurrent.TimeoutException;
 final class SiteWatch implements Task {
   private final List<Archiver.Site> sites;
   private final Archive archive;
+
+  /** Where each site's feed ended when it had finished retiring. */
+  private final Map<String, Long> finalSeqs = new HashMap<>();
+
   private int turn;
   private volatile boolean hasHeard;
   private volatile boolean seesCut;
@@ -38,8 +45,16 @@ final class SiteWatch implements Task {
       turn++;
       return Duration.ofMillis(200);
     }
+    for (Archiver.Site other : sites) {
+      if (status.getRetiringList().contains(other.name())) {
+        learnFinalSeq(other);
+      }
+    }
     archive.change(
         tables -> {
+          for (String retired : status.getRetiredList()) {
+            tables.coverage().noteRetired(retired, finalSeqs.getOrDefault(retired, Long.MAX_VALUE));
+          }
           status.getReachMap().keySet().forEach(tables.coverage()::noteSite);
           status
               .getFencedList()
@@ -54,6 +69,13 @@ final class SiteWatch implements Task {
                         && !status.getFencedList().contains(reach.getKey()));
     turn += seesCut ? 1 : 0; // The others may have fenced this one.
     return Duration.ofSeconds(1);
+  }
+
+  private void learnFinalSeq(Archiver.Site site) throws InterruptedException {
+    StatusResponse status = statusOf(site, ThreadLocalRandom.current().nextInt(site.nodes()));
+    if (status.hasFinalSeq()) {
+      finalSeqs.put(site.name(), status.getFinalSeq());
+    }
   }
 
   private static StatusResponse statusOf(Archiver.Site site, int node) throws InterruptedException {

@@ -3,6 +3,7 @@ package dev.escrow.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
@@ -10,6 +11,7 @@ import dev.escrow.client.EscrowClient;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,17 +54,21 @@ class RetireIT {
     new ClusterFile("for life", RETENTION_SECONDS, SITES, null, sites)
         .write(dir.resolve("cluster.json"));
     for (String site : SITES) {
-      ProcessBuilder command =
-          Run.escrowCommand(
-              "node",
-              "--found",
-              "--config=cluster.json",
-              "--name=" + site + "-0",
-              "--data=" + site);
-      command.environment().put("ESCROW_JAVA_OPTS", "-Xmx256m -XX:TieredStopAtLevel=1");
-      command.directory(dir.toFile()).redirectErrorStream(true);
-      nodes.add(command.redirectOutput(dir.resolve(site + ".log").toFile()).start());
+      start(
+          site,
+          "node",
+          "--found",
+          "--config=cluster.json",
+          "--name=" + site + "-0",
+          "--data=" + site);
     }
+  }
+
+  private void start(String name, Object... words) throws IOException {
+    ProcessBuilder command = Run.escrowCommand(words);
+    command.environment().put("ESCROW_JAVA_OPTS", "-Xmx256m -XX:TieredStopAtLevel=1");
+    command.directory(dir.toFile()).redirectErrorStream(true);
+    nodes.add(command.redirectOutput(dir.resolve(name + ".log").toFile()).start());
   }
 
   @AfterEach
@@ -77,6 +83,14 @@ class RetireIT {
     for (String account : ACCOUNTS) {
       assertThat(client("sin").purchase(account, "order", BOUGHT)).isInstanceOf(Reply.Yes.class);
     }
+    String archive = "127.0.0.1:" + FreePorts.take(1).getFirst();
+    start(
+        "archive",
+        "archive",
+        "--to=archive",
+        "--token=",
+        "--listen=" + archive,
+        "--config=cluster.json");
     var load = CompletableFuture.supplyAsync(this::buyAndRedeemAtTheOtherSites);
 
     assertThat(order(Exit.BAD_INPUT, "move", "iad", "--to=iad").err()).contains("another member");
@@ -96,6 +110,8 @@ class RetireIT {
     assertThat(client("sin").redeem(account, "held", 20)).isEqualTo(new Reply.Yes(20, "sin", true));
     assertThat(client("iad").refund(account, "held", 5)).isInstanceOf(Reply.Refund.class);
 
+    SharedDemo.await("sin has closed", () -> client("sin").status(0).get().hasFinalSeq());
+    Thread.sleep(Duration.ofSeconds(4)); // The archiver asks once a second.
     assertThat(order(Exit.YES, "retire", "sin", "--remove").out()).contains("no longer a member");
     order(Exit.YES, "retire", "sin", "--remove");
     loading = false;
@@ -109,6 +125,16 @@ class RetireIT {
           .isEqualTo(Code.INSUFFICIENT);
     }
     assertThat(client("iad").lookup(account, "never")).extracting("code").isEqualTo(Code.NOT_FOUND);
+    SharedDemo.await(
+        "the statement is complete",
+        () -> {
+          JsonNode statement =
+              new Http(URI.create("http://" + archive), "any")
+                  .get("/v1/accounts/" + account + "/statement")
+                  .json();
+          return statement.path("complete").asBoolean()
+              && statement.path("closing").asLong(-1) == 0;
+        });
   }
 
   /** Each round adds one unit to every account. The result is the number of rounds. */

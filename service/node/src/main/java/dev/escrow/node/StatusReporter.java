@@ -125,7 +125,9 @@ final class StatusReporter {
             .mapToObj(translator::name)
             .toList(),
         names(topology.configuration().retiring()),
-        ledger.retirement());
+        ledger.retirement(),
+        names(topology.roster().fenced() & ~topology.configuration().lost()),
+        ledger.site.feed.lastSeq());
   }
 
   private Readiness readiness(Ledger ledger) {

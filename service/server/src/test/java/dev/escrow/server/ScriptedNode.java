@@ -297,7 +297,8 @@ public final class ScriptedNode implements Backend, AdminApi {
         List.of(),
         false,
         SiteVersions.FIRST,
-        new NodeStatus.Duties(List.of("iad", "fra"), List.of(), Retirement.Stage.NOT_RETIRING),
+        new NodeStatus.Duties(
+            List.of("iad", "fra"), List.of(), Retirement.Stage.NOT_RETIRING, List.of(), 0),
         Optional.empty(),
         List.of(),
         Store.Usage.NONE,

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.WriteOffEventsState;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Table;
@@ -28,6 +29,9 @@ public final class WriteOffEvents implements Component {
   private int fenced;
   private int unvisitedBooks;
 
+  /** The slots that have just moved here, and whose write-offs their last steward has listed. */
+  private int movedSlots;
+
   public WriteOffEvents(LedgerContext site, Books books, Losses losses) {
     this.site = site;
     this.books = books;
@@ -37,6 +41,18 @@ public final class WriteOffEvents implements Component {
   /** Notes a write-off that a migrated account's opening balance already leaves out. */
   public void importWriteOff(Key account, long units) {
     table.findOrAdd(account).set(LISTED, units);
+  }
+
+  @Override
+  public void onReconfigured(Topology before) {
+    int lost = site.topology.configuration().lost();
+    int gained = site.topology.slotsOf(site.self) & site.topology.slotsChangedSince(before);
+    if (lost != before.configuration().lost()) {
+      movedSlots = 0;
+    } else if (lost != 0 && gained != 0) {
+      movedSlots |= gained;
+      unvisitedBooks = books.table.size();
+    }
   }
 
   /** Does an entry's share of the work. */
@@ -50,6 +66,9 @@ public final class WriteOffEvents implements Component {
     }
     for (int end = Math.max(0, unvisitedBooks - BOOKS_PER_ENTRY); unvisitedBooks > end; ) {
       visit(books.table.key(--unvisitedBooks));
+    }
+    if (unvisitedBooks == 0) {
+      movedSlots = 0;
     }
   }
 
@@ -69,7 +88,9 @@ public final class WriteOffEvents implements Component {
     long more = books.read(account).lost() - table.findOrBlank(account).get(LISTED);
     if (more > 0) {
       table.findOrAdd(account).add(LISTED, more);
-      site.feed.add(EventType.WRITE_OFF, account, null, more, 0);
+      if ((movedSlots >> site.topology.slotOf(account) & 1) == 0) {
+        site.feed.add(EventType.WRITE_OFF, account, null, more, 0);
+      }
     }
   }
 
@@ -87,6 +108,7 @@ public final class WriteOffEvents implements Component {
   public WriteOffEventsState save() {
     return WriteOffEventsState.newBuilder()
         .setFenced(fenced)
+        .setMovedSlots(movedSlots)
         .setUnvisitedBooks(unvisitedBooks)
         .build();
   }
@@ -95,6 +117,7 @@ public final class WriteOffEvents implements Component {
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     var state = WriteOffEventsState.parseFrom(saved);
     fenced = state.getFenced();
+    movedSlots = state.getMovedSlots();
     unvisitedBooks = state.getUnvisitedBooks();
   }
 }

@@ -51,8 +51,15 @@ public record NodeStatus(
    * @param stewards the steward of each slot
    * @param retiring the members that are retiring
    * @param retirement how far this node's site has come with that
+   * @param retired the fenced sites that left after retiring
+   * @param lastSeq the number of the newest event in this site's feed
    */
-  public record Duties(List<String> stewards, List<String> retiring, Retirement.Stage retirement) {}
+  public record Duties(
+      List<String> stewards,
+      List<String> retiring,
+      Retirement.Stage retirement,
+      List<String> retired,
+      long lastSeq) {}
 
   /** The counter of callers who were told to retry for trouble on a link, while connected. */
   public static final String LINK_RETRIES = "escrow_link_retries_total";

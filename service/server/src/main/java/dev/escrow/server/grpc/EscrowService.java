@@ -34,6 +34,7 @@ import dev.escrow.api.v1.StatusRequest;
 import dev.escrow.api.v1.StatusResponse;
 import dev.escrow.api.v1.ThresholdRequest;
 import dev.escrow.api.v1.WithdrawRequest;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.server.config.Release;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.View;
@@ -185,6 +186,11 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
     view.status()
         .reach()
         .forEach((site, reach) -> status.putReach(site, reach.name().toLowerCase(Locale.ROOT)));
+    var duties = view.status().duties();
+    status.addAllRetiring(duties.retiring()).addAllRetired(duties.retired());
+    if (duties.retirement() == Retirement.Stage.CLOSED) {
+      status.setFinalSeq(duties.lastSeq());
+    }
     out.onNext(status.build());
     out.onCompleted();
   }
