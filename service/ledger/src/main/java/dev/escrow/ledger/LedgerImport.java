@@ -71,11 +71,11 @@ public final class LedgerImport {
     ledger = new Ledger(topologyOf(old), old.getSelf(), placement, emptyShelf, new Observer() {});
     site = ledger.site;
     storage = new DigestedStorage(emptyShelf, site.digest);
-    writeOffEvents = (WriteOffEvents) ledger.components.named("write-off events");
-    holdings = (Holdings) ledger.components.named("holdings");
-    redemptionIds = (RequestIds) ledger.components.named("redemption IDs");
-    purchaseList = (PurchaseList) ledger.components.named("purchase list");
-    headroom = (Headroom) ledger.components.named("headroom");
+    writeOffEvents = (WriteOffEvents) ledger.parts.components.named("write-off events");
+    holdings = (Holdings) ledger.parts.components.named("holdings");
+    redemptionIds = (RequestIds) ledger.parts.components.named("redemption IDs");
+    purchaseList = (PurchaseList) ledger.parts.components.named("purchase list");
+    headroom = (Headroom) ledger.parts.components.named("headroom");
     standInsBySteward = IntStream.range(0, Topology.MAX_SITES).mapToObj(this::standInsOf).toList();
     restoreSite(old);
     restoreMembership(old);
@@ -98,7 +98,7 @@ public final class LedgerImport {
 
   /** The import counts as the first entry, which would otherwise reset the roster. */
   private void restoreSite(SiteExport old) {
-    var blank = (SiteProto) ledger.components.named("site").save();
+    var blank = (SiteProto) ledger.parts.components.named("site").save();
     load(
         "site",
         blank.toBuilder()
@@ -158,7 +158,7 @@ public final class LedgerImport {
 
   private void load(String component, MessageLite.Builder state) {
     try {
-      ledger.components.named(component).load(state.build().toByteString());
+      ledger.parts.components.named(component).load(state.build().toByteString());
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedException("the part " + component + " has another kind of state", e);
     }
@@ -185,7 +185,7 @@ public final class LedgerImport {
     long lost = Math.min(figures.getWrittenOff(), figures.getPurchased() - remainder);
     long sold = figures.getPurchased() - lost;
     var totals = new Totals(sold, sold - remainder, 0, Position.START, List.of());
-    Book book = ledger.books.open(account);
+    Book book = ledger.parts.books.open(account);
     site.feed.names.learn(account, old.getName());
     book.learn(steward, totals);
     if (lost > 0) {
@@ -278,7 +278,7 @@ public final class LedgerImport {
   public Ledger finish() {
     site.generations.endImport();
     // A site that is not a founder counts as joining until it has taken a first message.
-    ((Quorum) ledger.components.named("quorum")).announce();
+    ((Quorum) ledger.parts.components.named("quorum")).announce();
     site.streams.sealAll();
     return ledger;
   }

@@ -281,7 +281,10 @@ final class Oracle {
           .sorted(Comparator.comparing(Oracle::meetsAnEarlierYes))
           .forEach(this::judgeAsHold);
       holds.checkSite(
-          site, ledger().reserved(account), ledger().unheardCloses::has, ledger().nowMillis());
+          site,
+          ledger().reserved(account),
+          ledger().parts.unheardCloses::has,
+          ledger().nowMillis());
       noteWhatIsAvailable(answered);
       answered.forEach(Oracle.this::judge);
       answered.clear();
@@ -549,7 +552,7 @@ final class Oracle {
         || !ledger.site.reconfiguration.isComplete(topology.slotOf(account))) {
       return;
     }
-    Book book = ledger.books.read(account);
+    Book book = ledger.parts.books.read(account);
     Roster roster = topology.roster();
     long balance = balanceWithout(roster.fenced());
     long remainder = books.netFrom(roster.fenced());
@@ -563,7 +566,7 @@ final class Oracle {
     }
     check(book.remainder() == remainder, "books: a transfer from a fenced site is miscounted");
     long ceiling =
-        new InsufficiencyProof(ledger.site, book, ledger.claims.grants).ceilingFor(BYSTANDER);
+        new InsufficiencyProof(ledger.site, book, ledger.parts.claims.grants).ceilingFor(BYSTANDER);
     if (ceiling < balance) {
       Stream<Call> unconfirmed =
           grantedHolds.stream()

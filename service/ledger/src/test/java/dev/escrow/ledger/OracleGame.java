@@ -472,7 +472,7 @@ final class OracleGame {
   private void auditBooks() {
     int steward = stewardAt(anyMember());
     Set<ChargeRecord> copies = indexes.copiesWithout(destroyed);
-    Book book = sites.ledger(steward).books.read(account);
+    Book book = sites.ledger(steward).parts.books.read(account);
     oracle.books.checkNothingIsPaidTwice(destroyed, copies);
     check(held() == oracle.balanceWithout(destroyed), "books: what is held is not the balance");
     check(book.ceiling() == free(), "books: the ceiling is not what is available");
@@ -526,7 +526,7 @@ final class OracleGame {
   }
 
   private void auditLostRefunds(Ledger steward, Answer.Balance balance) {
-    Book book = steward.books.read(account);
+    Book book = steward.parts.books.read(account);
     List<Totals> totals = IntStream.range(0, sites.count()).mapToObj(book::totals).toList();
     long charged = totals.stream().mapToLong(each -> each.spent() - each.returned()).sum();
     check(

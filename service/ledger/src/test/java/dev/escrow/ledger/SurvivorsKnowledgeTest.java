@@ -70,7 +70,7 @@ class SurvivorsKnowledgeTest extends LossStories {
     pass(10_000);
 
     assertThat(heldBySurvivors()).isEqualTo(50);
-    assertThat(sites.ledger(HEIR).books.read(ACME).lost()).isEqualTo(70);
+    assertThat(sites.ledger(HEIR).parts.books.read(ACME).lost()).isEqualTo(70);
   }
 
   // IDs that a surviving site has charged.

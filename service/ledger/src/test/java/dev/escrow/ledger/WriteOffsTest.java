@@ -213,7 +213,7 @@ class WriteOffsTest extends LossStories {
     sites.settle(WEST, redeem("job", 1));
     pass(4 * 60_000);
     assertThat(sites.ledger(STEWARD).indexInput().settled(0)).isZero();
-    assertThat(sites.ledger(STEWARD).books.read(ACME).totals(WEST).spent()).isZero();
+    assertThat(sites.ledger(STEWARD).parts.books.read(ACME).totals(WEST).spent()).isZero();
     fence(WEST);
 
     assertThat(writtenOffAt(STEWARD)).isEqualTo(19);
@@ -252,7 +252,7 @@ class WriteOffsTest extends LossStories {
   void aChargeWhoseIdIsLostWithItsPayerAndStewardIsWrittenOffThoughASweepToldOfIt(int hours) {
     assertThat(sites.send(WEST, redeem("job", 5)).isYes()).isTrue();
     passWithoutCharges(hours * HOUR);
-    assertThat(sites.ledger(HEIR).books.read(ACME).totals(WEST).spent()).isEqualTo(5);
+    assertThat(sites.ledger(HEIR).parts.books.read(ACME).totals(WEST).spent()).isEqualTo(5);
     loseAndFence(STEWARD, WEST);
     assertThat(sites.settle(EAST, redeem("job", 5))).isEqualTo(new Yes(5, EAST, false));
 
@@ -315,7 +315,8 @@ class WriteOffsTest extends LossStories {
     sites.elapse(10_000);
     sites.sendAll(STEWARD, jobs);
     sites.runUntilSettled();
-    assertThat(sites.ledger(STEWARD).books.read(ACME).totals(STEWARD).returned()).isEqualTo(700);
+    assertThat(sites.ledger(STEWARD).parts.books.read(ACME).totals(STEWARD).returned())
+        .isEqualTo(700);
     fence(STEWARD);
 
     assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(9_300);

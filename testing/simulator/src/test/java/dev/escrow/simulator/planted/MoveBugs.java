@@ -32,7 +32,7 @@ final class MoveBugs {
           new Bug(
               "retired-with-holds",
               "A site leaves while it has open holds",
-              "ledger/Ledger",
+              "ledger/LedgerParts",
               "holdStore.openHolds() > 0 || ",
               "",
               MOVE_ORACLE));
