@@ -245,6 +245,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Warming up every role in spare time](warming-up.md) | Stands |
 | [What an entry and a call still cost](cost-of-an-entry.md) | Stands |
 | [Where the peak's tail comes from](the-tail-at-the-peak.md) | Stands |
+| [Shortening the stewards' loops](the-stewards-loop.md) | Stands |
 | [Overload: the sender holds the excess](overload.md) | Stands |
 | [An overload ends when its cause does](ending-an-overload.md) | Stands |
 | [Fresh calls go first](fresh-calls-first.md) | Stands |

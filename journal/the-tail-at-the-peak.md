@@ -85,6 +85,8 @@ In a later profile on four cores, filter tests took 20% of the CPU, writing and 
 
 ## What to try next
 
+[A later entry](the-stewards-loop.md) takes these up.
+
 1. Take the duplicate index off the leader's loop in a small site. Storing, comparing and sending streams are about a quarter of the busiest loops.
 2. Give the index's young runs one filter, or interleave a filter's first planes. A key now costs two cache misses for each run.
 3. Repeat the trials of scheduling on a quiet host, and the benchmark with its nodes at equal priority.
