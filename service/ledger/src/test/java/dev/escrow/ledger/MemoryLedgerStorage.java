@@ -1,5 +1,7 @@
 package dev.escrow.ledger;
 
+import static dev.escrow.base.Invariants.check;
+
 import dev.escrow.base.Invariants;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.IdKind;
@@ -93,6 +95,7 @@ public final class MemoryLedgerStorage implements LedgerStorage {
 
     @Override
     public void trim(long number) {
+      check(number >= start && number <= end(), "a trim lies between the start and the end");
       start = number;
     }
   }

@@ -37,6 +37,9 @@ public final class RefundDebts implements Component {
   private final LazyBroadcast broadcast;
   private final Table sums = new Table();
 
+  /** By ID, the units of fenced sites' debt that a member's duplicate has taken over for now. */
+  private final Table takenOver = new Table();
+
   public RefundDebts(LedgerContext site, RefundRecords records, LazyBroadcast broadcast) {
     this.site = site;
     this.records = records;
@@ -99,14 +102,23 @@ public final class RefundDebts implements Component {
     after.debts().forEach(debt -> add(account, debt.payers(), debt.units()));
     if (speaksForFenced(account)) {
       long rise = after.owedBy(fenced()) - before.owedBy(fenced());
-      if (rise > 0 && isFirstHand) {
-        site.feed.add(EventType.REFUND, account, id, rise, 0);
-      }
       if (rise != 0) {
+        addEvent(account, id, rise, isFirstHand);
         tellSteward(account);
       }
     }
     return before;
+  }
+
+  /** Units that go back to a fenced site with a duplicate's void have had their event already. */
+  private void addEvent(Key account, Key id, long rise, boolean isFirstHand) {
+    long before = takenOver.findOrBlank(id).get(0);
+    if (rise < 0 || before > 0) {
+      takenOver.findOrAdd(id).set(0, Math.max(0, before - rise));
+    }
+    if (rise > before && isFirstHand) {
+      site.feed.add(EventType.REFUND, account, id, rise - before, 0);
+    }
   }
 
   private void add(Key account, int payers, long units) {
@@ -174,7 +186,7 @@ public final class RefundDebts implements Component {
 
   @Override
   public List<Table> tables() {
-    return List.of(sums);
+    return List.of(sums, takenOver);
   }
 
   @Override

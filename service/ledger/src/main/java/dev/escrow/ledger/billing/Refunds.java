@@ -120,8 +120,12 @@ public final class Refunds implements Component {
   private RefundParts expectedParts(Refund request, long generation, List<Cost> found) {
     long total = request.totalUnits();
     RefundParts parts = ids.partsOfRefund(request.account(), request.id().key(), generation, total);
+    boolean oneHasStood =
+        found.stream()
+            .anyMatch(
+                each -> !each.voided() && each.units() >= total && each.generation() == generation);
     for (Cost each : found) {
-      if (!site.generations.isImported(each.generation())) {
+      if (!site.generations.isImported(each.generation()) && !(each.voided() && oneHasStood)) {
         parts =
             parts.with(
                 new RefundPart(each.site(), each.generation(), 0, Math.min(total, each.units())));

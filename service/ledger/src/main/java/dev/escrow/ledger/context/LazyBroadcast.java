@@ -105,9 +105,10 @@ public final class LazyBroadcast implements Component {
     kept[origin].highest = Math.max(kept[origin].highest, number);
   }
 
+  /** A fenced origin's messages are dropped only as they are passed on. */
   public void onSpread(int origin, long number) {
     Kept ofOrigin = kept[origin];
-    if (number >= ofOrigin.marked) {
+    if (number >= ofOrigin.marked && site.topology.roster().has(origin)) {
       ofOrigin.spool.trim(ofOrigin.markedEnd);
       ofOrigin.marked = ofOrigin.highest;
       ofOrigin.markedEnd = ofOrigin.spool.end();

@@ -284,6 +284,21 @@ class RefundsTest {
         .containsExactly("REFUND 3", "WRITE_OFF 3");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, 30})
+  void aRepeatAfterThePayersFenceHasNoEventThoughADuplicateWasChargedSince(long duplicateUnits) {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    refund(EAST, JOB, 4);
+    sites.settle(WEST, new Redeem(ACME, JOB, duplicateUnits));
+    fenceEast();
+    long seq = sites.ledger(STEWARD).site.feed.lastSeq();
+
+    assertThat(refund(STEWARD, JOB, 4)).isEqualTo(new Refunded(4, true, true));
+
+    assertThat(sites.ledger(STEWARD).site.feed.eventsAfter(seq)).isEmpty();
+    assertWrittenOff(40);
+  }
+
   @Test
   void aRefundThatIsDueAtAFencedSiteGoesIntoItsWriteOff() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
@@ -355,6 +370,21 @@ class RefundsTest {
 
     assertWrittenOff(50);
     assertBooks(balance(), 60, 4);
+  }
+
+  @Test
+  void aSurvivorTakesALostSitesLaterOrderAfterItHasPassedOnTheEarlierOnes() {
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.sendAll(
+        EAST, List.of(new Request.Refund(ACME, JOB, 1), new Request.Refund(ACME, JOB, 2)));
+    sites.runUntilQuiet();
+    sites.elapse(1_000);
+    sites.send(EAST, new Request.Refund(ACME, JOB, 3));
+    sites.deliver(EAST, WEST, Lane.BULK);
+
+    fenceEast();
+
+    assertThat(balance().refunded()).isEqualTo(3);
   }
 
   @Test

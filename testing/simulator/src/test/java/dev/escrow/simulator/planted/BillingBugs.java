@@ -159,6 +159,13 @@ final class BillingBugs {
               "",
               REFUNDS),
           new Bug(
+              "lost-origin-trims",
+              "A passed-on message trims its lost origin's spool backwards",
+              "ledger/context/LazyBroadcast",
+              " && site.topology.roster().has(origin)",
+              "",
+              REFUNDS),
+          new Bug(
               "duplicate-stays-withdrawn",
               "A voided withdrawal still counts as withdrawn",
               "ledger/holder/Holdings",
