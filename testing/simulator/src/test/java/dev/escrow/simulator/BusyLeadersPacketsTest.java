@@ -84,6 +84,22 @@ class BusyLeadersPacketsTest {
   }
 
   @Test
+  void aRelaysDeathHoldsUpNoSliceOfTheIndex() {
+    int node = plainFollowers().getFirst();
+    List<Asked> refusals = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      if (i == 20) {
+        machine(relayByFollower.getOrDefault(node, node)).killSilently();
+      }
+      refusals.add(redeemAt(leader.node(), 2_000_000));
+      load(10);
+    }
+    load(400);
+
+    refusals.forEach(call -> call.gets("insufficient", 400));
+  }
+
+  @Test
   void aCallJustAfterItsNodesPauseIsNotCutShortByOldReadingsOfTheLeadersClock() {
     int node = plainFollowers().getFirst();
     machine(node).pause();
