@@ -37,8 +37,6 @@ import dev.escrow.raft.wal.Replay;
 import dev.escrow.raft.wal.Segments;
 import dev.escrow.raft.wal.Syncer;
 import dev.escrow.raft.wire.Message;
-import dev.escrow.raft.wire.Message.Append;
-import dev.escrow.raft.wire.Message.AppendResponse;
 import dev.escrow.raft.wire.Peers;
 import dev.escrow.raft.wire.Wire;
 import java.util.Collections;
@@ -48,19 +46,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A site's log, on MicroRaft. This class routes each event (a message, a tick, a finished sync) to
- * the part that it concerns, and then {@linkplain #settle settles} what follows from it.
+ * A site's log, on MicroRaft. This class wires its parts together, ticks them and answers for them.
+ * After each event (a message, a tick, a finished sync), {@link NodeRole} settles what follows from
+ * it.
  *
  * <ul>
  *   <li>{@link Replica} is the log in memory. {@link Syncer} saves it in {@link Segments}, {@link
  *       Checkpoints} bound those, and {@link Replay} reads them back.
  *   <li>{@link Consensus} is MicroRaft, driven by {@link Elections}, {@link Leadership} and {@link
  *       Following}.
+ *   <li>{@link Reception} routes the messages.
  *   <li>{@link Recovery} keeps a restarted node from counting until that is safe.
  *   <li>{@link CatchUp} copies from a peer what the leader no longer has at hand.
  * </ul>
@@ -117,8 +116,6 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
-  private record Reign(int leader, int term, boolean leads) {}
-
   private final Host host;
   private final Members founders;
   private final StateMachine machine;
@@ -142,16 +139,13 @@ public final class RaftLog implements ReplicatedLog {
   private final Departures departures;
   private final Obstacles obstacles;
   private final Succession succession;
+  private final NodeRole role;
+  private final Reception reception;
 
-  private @Nullable Leadership leadership;
   private Runnable onLeave = () -> {};
   private Listing file = Listing.NONE;
-  private Reign announced = new Reign(NOBODY, 0, false);
-  private int successor = NOBODY;
-  private boolean loading = true;
 
   private long ticks;
-  private long heardNanos;
 
   /**
    * The founders are the members of a site whose log is still empty. Name every node that it has
@@ -200,12 +194,47 @@ public final class RaftLog implements ReplicatedLog {
     departures = new Departures(replica, this.founders);
     succession = new Succession(host.loop());
     obstacles = new Obstacles(replica, recovery, rivals, following);
+    role =
+        new NodeRole(
+            host,
+            peers,
+            replica,
+            syncer,
+            consensus,
+            applier,
+            vouching,
+            recovery,
+            elections,
+            succession,
+            following,
+            catchUp,
+            departures,
+            ownMachine,
+            machine);
+    reception =
+        new Reception(
+            host.loop(),
+            peers,
+            replica,
+            consensus,
+            recovery,
+            rivals,
+            elections,
+            succession,
+            following,
+            relay,
+            catchUp,
+            catchUpSource,
+            machine,
+            role,
+            this::hasLeft,
+            () -> onLeave.run());
   }
 
   /** Restores the machine from this node's disk, and joins the site. Call it on the loop. */
   public void start() {
-    heardNanos = host.loop().nanos();
-    peers.listen(this::receive);
+    role.start();
+    peers.listen(reception::receive);
     for (Channel channel : List.of(Channel.VOUCHING, Channel.DETOUR, Channel.DETOUR_DATAGRAM)) {
       host.network().listen(channel, (from, message) -> receiveNote(from, channel, message));
     }
@@ -217,17 +246,18 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public boolean leads() {
-    return announced.leads();
+    return role.announced().leads();
   }
 
   @Override
   public void append(byte[] entry) {
     check(leads(), "only a leader appends");
-    requireNonNull(leadership).propose(new Content.Data(entry));
+    requireNonNull(role.leadership()).propose(new Content.Data(entry));
   }
 
   @Override
   public boolean paused() {
+    Leadership leadership = role.leadership();
     return leadership != null && (leadership.paused() || succession.isUnderWay());
   }
 
@@ -243,6 +273,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public DiskSpace majoritySpace() {
+    Leadership leadership = role.leadership();
     return leadership == null ? DiskSpace.AMPLE : leadership.majoritySpace();
   }
 
@@ -258,57 +289,58 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public List<byte[]> summaries() {
-    return requireNonNull(leadership).summaries(machine.summary());
+    return requireNonNull(role.leadership()).summaries(machine.summary());
   }
 
   @Override
   public int leader() {
-    return announced.leader();
+    return role.announced().leader();
   }
 
   @Override
   public long fronts() {
+    Leadership leadership = role.leadership();
     return Departures.bitsOf(
         (leadership == null ? following.fronts() : leadership.fronts()).nodes());
   }
 
   @Override
   public boolean leaderIsBusy() {
+    Leadership leadership = role.leadership();
     return leadership == null ? following.leaderIsBusy() : leadership.isBusy();
   }
 
   @Override
   public int successor() {
-    return successor;
+    return role.successor();
   }
 
   @Override
   public long term() {
-    return announced.term();
+    return role.announced().term();
   }
 
   @Override
   public long leaderSilenceNanos() {
-    return leadership != null ? 0 : host.loop().nanos() - heardNanos;
+    Leadership leadership = role.leadership();
+    return leadership != null ? 0 : host.loop().nanos() - role.heardNanos();
   }
 
   @Override
   public boolean backed() {
+    Leadership leadership = role.leadership();
     return leadership != null && recovery.caughtUp() && leadership.backed();
   }
 
   @Override
   public long majorityOverdueNanos() {
+    Leadership leadership = role.leadership();
     return leadership == null ? 0 : leadership.majorityOverdueTicks() * TICK_NANOS;
   }
 
   @Override
   public boolean ready() {
-    return recovery.caughtUp()
-        && !loading
-        && !catchUp.active()
-        && !following.cutFromLeader()
-        && replica.members().contains(peers.self());
+    return role.ready();
   }
 
   @Override
@@ -318,6 +350,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void handOver(Runnable done) {
+    Leadership leadership = role.leadership();
     if (leadership == null) {
       host.loop().execute(done);
       return;
@@ -327,6 +360,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public void askLeave(Runnable granted) {
+    Leadership leadership = role.leadership();
     onLeave = granted;
     if (leadership == null && leader() != NOBODY) {
       peers.send(leader(), new Message.WantLeave());
@@ -349,7 +383,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public Optional<String> declareLost(int node) {
-    return loading
+    return role.isLoading()
         ? Optional.of("this node is still reading its disk; try again")
         : recovery.declareLost(node);
   }
@@ -370,7 +404,7 @@ public final class RaftLog implements ReplicatedLog {
     recovery.restrict(next);
     if (suspends) {
       recovery.revoke();
-      if (!loading) {
+      if (!role.isLoading()) {
         consensus.standDown(replica.term());
         settle();
       }
@@ -384,6 +418,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public List<Integer> followersInTouch() {
+    Leadership leadership = role.leadership();
     return leadership == null ? List.of() : leadership.followersInTouch();
   }
 
@@ -394,7 +429,8 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public Optional<Obstacle> obstacle() {
-    return ready() ? obstacles.toChange(file, leadership) : obstacles.toReadiness(loading);
+    Leadership leadership = role.leadership();
+    return ready() ? obstacles.toChange(file, leadership) : obstacles.toReadiness(role.isLoading());
   }
 
   @Override
@@ -421,6 +457,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public Progress progress() {
+    Leadership leadership = role.leadership();
     Membership committed = replica.committedMembership();
     return new Progress(
         replica.committed().index(),
@@ -447,7 +484,7 @@ public final class RaftLog implements ReplicatedLog {
                     () -> {
                       consensus.rebuild();
                       mark.synced();
-                      loading = false;
+                      role.setLoading(false);
                       outcome.replayed(damaged && !checkpoints.wereDiscarded());
                     });
     new Replay(host, replica, segments, checkpoints.restore(founders), resume).start();
@@ -457,7 +494,7 @@ public final class RaftLog implements ReplicatedLog {
   private void reload(Runnable done) {
     consensus.standDown(replica.term());
     settle();
-    loading = true;
+    role.setLoading(true);
     Position before = replica.last();
     Replay.Outcome outcome =
         damaged -> {
@@ -470,103 +507,14 @@ public final class RaftLog implements ReplicatedLog {
     syncer.onceSynced(() -> host.loop().execute(() -> load(outcome)));
   }
 
-  private void receive(int from, Message message) {
-    if (loading) {
-      return;
-    }
-    if (hasLeft(from) && !(message instanceof Message.RollCall)) {
-      return; // A node that has left may ask how the site stands, but has no say in it.
-    }
-    if (message instanceof Message.Relayed relayed) {
-      following.heed(relayed);
-    }
-    switch (message) {
-      case Append append -> follow(from, from, append);
-      case Message.Relayed relayed when from == relayed.leader() -> {
-        relay.passOn(relayed);
-        // Behind the tasks that send, so that the group does not wait while this node applies.
-        host.loop().execute(() -> followAsRelay(relayed));
-      }
-      case Message.Relayed relayed -> follow(relayed.leader(), from, relayed.append());
-      case Message.ForRelay report -> relay.gather(from, report.response(), report.piggyback());
-      case Message.FromLeader passed ->
-          machine.receivePiggyback(passed.leader(), passed.piggyback());
-      case Message.Reports reports -> {
-        reports.gathered().forEach(r -> hear(r.node(), r.response()));
-        settle();
-        reports.piggybacks().forEach(p -> machine.receivePiggyback(p.follower(), p.bytes()));
-      }
-      case AppendResponse response -> hear(from, response);
-      case Message.Probe _ -> {
-        if (leadership != null) {
-          leadership.tellRuns(from);
-        } else {
-          following.missedBy(from);
-        }
-      }
-      case Message.Known known -> {
-        recovery.learn(known.runs());
-        following.heed(known);
-      }
-      case Message.RequestVote voteRequest -> {
-        rivals.heard(from, voteRequest.run());
-        if (leadership != null) {
-          leadership.hearCandidate(from);
-        }
-        elections.consider(from, voteRequest);
-      }
-      case Message.Vote vote -> {
-        recovery.learn(vote.runs());
-        elections.count(from, vote);
-      }
-      case Message.WantLeave _ -> {
-        if (leadership != null && leadership.grantLeave(from)) {
-          peers.send(from, new Message.Leave());
-        }
-      }
-      case Message.Leave _ -> onLeave.run();
-      case Message.Deposed _ -> elections.noteMistake();
-      case Message.TimeoutNow takeOver -> {
-        if (takeOver.term() == replica.term()) {
-          succession.calledIn(takeOver.term());
-        }
-        elections.takeOver(from, takeOver);
-      }
-      case Message.RollCall call -> {
-        if (leadership != null) {
-          leadership.greet(from);
-        }
-        if (!hasLeft(from)) {
-          recovery.learn(call.runs());
-          recovery.enter(call.newTerm());
-        }
-        rivals.heard(from, call.run());
-        recovery.answer(from, call);
-      }
-      case Message.Present answer -> {
-        recovery.learn(answer.runs());
-        rivals.heard(from, answer.run());
-        recovery.hear(from, answer);
-      }
-      case Message.Behind behind -> following.heed(from, behind);
-      case Message.Request request -> {
-        if (!recovery.yields()) {
-          catchUpSource.serve(from, request);
-        }
-      }
-      case Message.Answer answer -> catchUp.receive(from, answer);
-    }
-    settle();
-  }
-
   private void receiveNote(NodeId from, Channel channel, byte[] message) {
-    if (!loading) {
+    if (!role.isLoading()) {
       vouching.receive(from, channel, message, leader());
     }
   }
 
   private void peerExited(int node) {
-    if (!loading && node == following.leader()) {
+    if (!role.isLoading() && node == following.leader()) {
       LOG.info("{} has lost its connections to its leader, node {}", host.self(), node);
       following.forgetLeader();
       elections.leaderExited();
@@ -574,61 +522,10 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
-  private void followAsRelay(Message.Relayed relayed) {
-    if (!loading) {
-      follow(relayed.leader(), peers.self(), relayed.append());
-      for (Message.Piggyback piggyback : relayed.piggybacks()) {
-        if (piggyback.follower() == peers.self()) {
-          machine.receivePiggyback(relayed.leader(), piggyback.bytes());
-        }
-      }
-    }
-  }
-
-  private void follow(int from, int courier, Append append) {
-    if (!recovery.mayFollow(from, append.term()) || elections.hasJustExited(from)) {
-      return;
-    }
-    if (append.term() < replica.term()) {
-      following.rebuff(from);
-      return;
-    }
-    following.take(from, courier, append);
-    rivals.heard(from, replica.runs().of(from));
-    heardLeader(from);
-    machine.heardLeader(append.term(), append.leaderNanos());
-    settle();
-    // The first entry names the founders, who may not be those that MicroRaft was built with.
-    if (!append.batch().isEmpty() && append.batch().previous().equals(Position.ORIGIN)) {
-      consensus.rebuild();
-    }
-    if (replica.committed().index() >= append.commitIndex()) {
-      noteCaughtUp();
-    }
-    following.answer(append);
-  }
-
-  private void heardLeader(int node) {
-    heardNanos = host.loop().nanos();
-    elections.heardLeader(node);
-  }
-
-  private void hear(int from, AppendResponse response) {
-    recovery.learn(response.runs());
-    rivals.heard(from, response.run());
-    if (response.term() > replica.term()) {
-      consensus.standDown(response.term());
-    } else if (leadership != null
-        && consensus.isLeader()
-        && response.term() == leadership.term()
-        && (response.counts() || !rivals.hasRival(from, response.run()))) {
-      leadership.hear(from, response);
-    }
-  }
-
   private void synced() {
+    Leadership leadership = role.leadership();
     mark.synced();
-    if (loading) {
+    if (role.isLoading()) {
       return;
     }
     recovery.synced();
@@ -650,7 +547,7 @@ public final class RaftLog implements ReplicatedLog {
     if (ticks++ % CHECK_ROOM_EVERY_TICKS == 0) {
       syncer.checkRoom(checkpoints.marginBytes(), checkpoints.trimmableBytes());
     }
-    if (loading) {
+    if (role.isLoading()) {
       return;
     }
     applier.tick(consensus.commitIndex());
@@ -663,12 +560,13 @@ public final class RaftLog implements ReplicatedLog {
         !syncer.space().isBetterThan(DiskSpace.CRITICAL)
             || !majoritySpace().isBetterThan(DiskSpace.CRITICAL));
     checkpoints.tick(syncer.freeMargins(), !syncer.shortOfDisk());
+    Leadership leadership = role.leadership();
     if (leadership == null) {
       elections.tick();
     } else if (succession.isOverdue()) {
       consensus.standDown(replica.term());
     } else {
-      heardLeader(peers.self());
+      role.heardLeader(peers.self());
       leadership.want(file);
       leadership.tick();
     }
@@ -678,95 +576,8 @@ public final class RaftLog implements ReplicatedLog {
     settle();
   }
 
-  /** Acts on whatever the last event changed. A deposed leader hears so before it applies more. */
   private void settle() {
-    if (loading) {
-      return;
-    }
-    recovery.checkOwnRun();
-    if (leadership != null && !consensus.isLeader()) {
-      successor = leadership.end();
-      boolean ousted = successor == NOBODY && !leadership.wasAbsent();
-      if (leadership.stalled()) {
-        elections.letOthersGoFirst();
-      }
-      if (!replica.membership().goal().contains(peers.self())) {
-        elections.awaitSuccessor(leadership.openingTicks());
-      }
-      leadership = null;
-      ownMachine.stoppedLeading(ousted);
-      if (ousted) {
-        elections.noteMistake();
-        peers.sendAll(replica.members().nodes(), new Message.Deposed());
-      }
-    } else if (leadership == null && consensus.isLeader()) {
-      boolean afterOutage = !recovery.caughtUp() && !replica.committed().equals(Position.ORIGIN);
-      leadership =
-          new Leadership(
-              peers,
-              replica,
-              syncer,
-              consensus,
-              vouching,
-              host.loop(),
-              ownMachine,
-              machine,
-              following.fronts(),
-              afterOutage);
-      LOG.info("{} leads in term {}", host.self(), replica.term());
-    }
-
-    announce();
-    if (consensus.commitIndex() > replica.committed().index() && !acknowledgesFirst()) {
-      if (isSteady()) {
-        applier.applySome(consensus.commitIndex());
-      } else {
-        replica.commitThrough(consensus.commitIndex());
-      }
-      if (leadership != null) {
-        leadership.urgeSuccessor();
-        noteCaughtUp();
-        announce();
-      }
-    }
-    syncer.flush();
-    if (leadership == null && (leader() != NOBODY || succession.isOverdue())) {
-      succession.end();
-    }
-  }
-
-  /**
-   * News of a commit comes with the next entry, for which callers are waiting. So a follower syncs
-   * and reports that one first, and applies the last while the leader applies the new.
-   */
-  private boolean acknowledgesFirst() {
-    return leadership == null
-        && isSteady()
-        && following.awaitsSync()
-        && consensus.commitIndex() == replica.committed().index() + 1;
-  }
-
-  /** Whether nothing but callers' answers waits for the committed entries to be applied. */
-  private boolean isSteady() {
-    return ready()
-        && replica.members().equals(replica.committedMembers())
-        && (leadership == null || leadership.established());
-  }
-
-  private void announce() {
-    Reign leaderEpoch =
-        leadership == null
-            ? new Reign(following.leader(), replica.term(), false)
-            : new Reign(
-                peers.self(), replica.term(), leadership.established() && !awaitsBriefing());
-    if (!leaderEpoch.equals(announced)) {
-      announced = leaderEpoch;
-      machine.leadershipChanged();
-    }
-  }
-
-  private boolean awaitsBriefing() {
-    return succession.hasJustInherited(replica.term()) && !machine.isBriefedFor(replica.term());
+    role.settle();
   }
 
   private void apply(Entry entry) {
@@ -779,18 +590,6 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
-  /** The node has applied all that the leader has. That is everything, once its term has begun. */
-  private void noteCaughtUp() {
-    departures.noteCaughtUp();
-    if (!recovery.caughtUp() && recovery.proven() && replica.committed().term() == replica.term()) {
-      if (leadership != null) {
-        recovery.noteCaughtUp();
-      } else {
-        syncer.onceSynced(recovery::noteCaughtUp);
-      }
-    }
-  }
-
   private final class Terms implements Recovery.Listener {
     @Override
     public boolean hasLeader() {
@@ -799,6 +598,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public boolean stalled() {
+      Leadership leadership = role.leadership();
       return leadership != null && leadership.stalled();
     }
 
@@ -824,7 +624,8 @@ public final class RaftLog implements ReplicatedLog {
   private final class Copies implements CatchUp.Listener {
     @Override
     public boolean copied(EntryBatch batch) {
-      if (leadership != null || loading) {
+      Leadership leadership = role.leadership();
+      if (leadership != null || role.isLoading()) {
         return false;
       }
       replica.merge(batch);
