@@ -78,10 +78,16 @@ final class Operator {
         .forEach(node -> switchOff(node, false));
     long loadEndNanos = loadStartNanos + Workload.nanos(scenario.workload().durationS());
     Procedure edits = newProcedure();
+    Procedure moves = newProcedure();
     List<Operation> inOrder =
         scenario.operations().stream().sorted(Comparator.comparingDouble(Operation::atS)).toList();
     for (Operation operation : inOrder) {
-      Procedure steps = operation instanceof LoseSite ? newProcedure() : edits;
+      Procedure steps =
+          switch (operation) {
+            case LoseSite _ -> newProcedure();
+            case Operation.MoveSlots _ -> moves;
+            case ChangeMembers _, AddSite _ -> edits;
+          };
       long dueNanos = loadStartNanos + Workload.nanos(operation.atS());
       steps.until("the operation is due", () -> world.nanos() >= dueNanos);
       switch (operation) {
@@ -181,15 +187,20 @@ final class Operator {
     awaitRestarts.run();
   }
 
-  /** It is tried until the load ends, so that the closing audit gets its quiet seconds. */
+  /**
+   * It is tried until the load ends, so that the closing audit gets its quiet seconds. A site that
+   * is to be lost neither gives nor gets slots, since {@link #reopen} knows only its first ones.
+   */
   private void moveSlots(Procedure steps, long loadEndNanos) {
     int slot = dice.between(0, file.topology().slots() - 1);
     int offset = dice.between(1, file.topology().size() - 1);
+    int doomed = scenario.loss().map(LoseSite::site).orElse(Topology.NOBODY);
     Consumer<Consumer<Reply>> send =
         done -> {
-          int from = ledger(0).topology().stewardOfSlot(slot);
-          String to = file.topology().sites().get((from + offset) % file.topology().size());
-          if (world.nanos() < loadEndNanos) {
+          int from = ledger(doomed == 0 ? 1 : 0).topology().stewardOfSlot(slot);
+          int heir = (from + offset) % file.topology().size();
+          String to = file.topology().sites().get(heir);
+          if (world.nanos() < loadEndNanos && from != doomed && heir != doomed) {
             order(from, orders -> orders.moveTo(to, done));
           } else {
             done.accept(new Reply.Yes(0, to, true));

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Everything that decides a run.
@@ -100,20 +101,44 @@ public record Scenario(
 
   /**
    * The same, while an operator moves slots between the sites. Most of these have billing calls.
+   * Every fourth seed has refunds and a fence instead.
    */
   public static Scenario randomWithMoves(long seed, Wan network, Placement placement) {
     var dice = new Dice(new SplittableRandom(seed).split());
+    if (seed % 4 == 0) {
+      Scenario fence =
+          randomWithOperations(seed, network, placement, /* withRefundsAndFence= */ true);
+      List<Operation> moves = randomMoves(dice, fence.workload.durationS());
+      return fence.withOperations(
+          Stream.concat(fence.operations.stream(), moves.stream()).toList());
+    }
     int sites = dice.between(2, 5);
     Wan wan = network.only(dice.someOf(network.sites(), sites));
     List<Integer> nodes = randomNodeCounts(dice, sites);
     var load = new RandomLoad(dice, sites, dice.between(6, 16));
     if (dice.chance(0.7)) load.addBilling();
     var faults = new RandomFaults(dice, nodes, topology(wan, sites).stewards(), load.durationS);
-    List<Operation> moves =
-        IntStream.range(0, dice.between(1, 8))
-            .<Operation>mapToObj(_ -> new Operation.MoveSlots(dice.upTo(load.durationS)))
-            .toList();
+    List<Operation> moves = randomMoves(dice, load.durationS);
     return random(seed, dice, wan, nodes, load, faults, moves, placement);
+  }
+
+  private static List<Operation> randomMoves(Dice dice, double withinS) {
+    return IntStream.range(0, dice.between(1, 8))
+        .<Operation>mapToObj(_ -> new Operation.MoveSlots(dice.upTo(withinS)))
+        .toList();
+  }
+
+  Scenario withOperations(List<Operation> others) {
+    return new Scenario(
+        workload,
+        settings,
+        ambushes,
+        others,
+        stragglers,
+        handOvers,
+        spareProcessors,
+        udpBlocked,
+        testbed);
   }
 
   /** The same, while an operator changes a site's members, adds a site or fences one. */

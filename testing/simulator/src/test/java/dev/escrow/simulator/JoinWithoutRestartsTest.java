@@ -32,19 +32,7 @@ class JoinWithoutRestartsTest {
         plan.operations().stream()
             .map(each -> each instanceof AddSite join ? new AddSite(join.atS(), false) : each)
             .toList();
-    Outcome outcome =
-        new Simulation(
-                new Scenario(
-                    plan.workload(),
-                    plan.settings(),
-                    plan.ambushes(),
-                    operations,
-                    plan.stragglers(),
-                    plan.handOvers(),
-                    plan.spareProcessors(),
-                    plan.udpBlocked(),
-                    plan.testbed()))
-            .run();
+    Outcome outcome = new Simulation(plan.withOperations(operations)).run();
     boolean isWrong =
         Seeds.judge(outcome) == Seeds.Verdict.FAILED && !outcome.reason().matches("late \\d+");
     return isWrong
