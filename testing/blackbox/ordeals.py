@@ -412,13 +412,12 @@ class Ordeals(Nemesis):
         newcomers = [(site, node) for node in range(lab.sizes[site])]
         lab.hand_out(self.all_nodes() + newcomers)
 
-        def restart_in_turn(old):
-            for node in lab.members(old):
-                with self.down(old, [node], "stop", "restart for a join"):
-                    pass
+        def restart(old):
+            with self.down(old, lab.members(old), "stop", "restart for a join"):
+                pass
 
-        together(*(lambda s=s: restart_in_turn(s) for s in self.sites))
-        self.hold(2, 2)
+        together(*(lambda s=s: restart(s) for s in self.sites if self.count(s) == 1))  # Larger sites take the file up while they run.
+        self.hold(5, 5)
         faults, started = [self.enlist(*newcomer) for newcomer in newcomers], now()
         for newcomer in newcomers:
             self.switch_on(*newcomer)
