@@ -13,3 +13,5 @@ Status: current.
 4. What does an overloaded leader of 60 send, once it no longer resends? This needs the cluster of question 1 again.
 5. On 436 two-core machines the busiest steward alone fell behind. Does it recover from a stall at the peak, once its index no longer fetches its streams again? This needs the cluster of question 1.
 6. How many answers are late in `faults.json` at the full rate? Its losses of power and its clocks need separate machines. The previous release was measured on 144 of two cores, so this uses as many. The mixed site of question 2 runs again beside it, with the cures since.
+7. In that run the stewards' leaders were filled by backlogs of IDs after each heal. Does a slower backlog cure that? This needs the same cluster, once with the change and once without.
+8. What do sites of 3, 20 and 60 one-core machines carry now? They run beside it.

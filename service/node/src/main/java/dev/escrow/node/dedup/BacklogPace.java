@@ -14,8 +14,15 @@ final class BacklogPace {
   /** The processors idle for this long in all between two full batches. */
   private static final long REST_NANOS = MICROSECONDS.toNanos(1_000);
 
-  /** Even a saturated leader sends ten full batches a second. */
+  /** Even a small site's saturated leader gets ten full batches a second. */
   private static final double LEAST_IDLE = 0.01;
+
+  /**
+   * A large site's leader divides some thirty streams among its replicas, and a heal gives all of
+   * them a backlog at once. So each pauses this much longer while that leader is busy. See
+   * journal/whole-customer.md.
+   */
+  private static final long BUSY_PAUSE_NANOS = MILLISECONDS.toNanos(750);
 
   /** Batches leave only at ticks and entries, so the allowance of one tick may be saved up. */
   private static final long SAVED_NANOS = MILLISECONDS.toNanos(10);
@@ -31,11 +38,15 @@ final class BacklogPace {
     dueNanos = loop.nanos();
   }
 
-  /** Whether the batch after that position must wait, in a stream with that end. */
-  boolean holdsBack(long after, long end) {
+  /**
+   * Whether the batch after that position must wait, in a stream with that end.
+   *
+   * @param busy see {@link Pipes#isBusy}
+   */
+  boolean holdsBack(long after, long end, boolean busy) {
     return end - after >= BatchCodec.MAX_RECORDS
         && end - lastEnd < GROWTH_PER_BATCH
-        && dueNanos - loop.nanos() > 0;
+        && dueNanos + (busy ? BUSY_PAUSE_NANOS : 0) - loop.nanos() > 0;
   }
 
   void sent(int records, long end, double farIdleProcessors) {

@@ -92,7 +92,9 @@ final class StreamSender {
     }
     boolean hurried = toSteward && after < awaited;
     boolean gathering = dueNanos - nowNanos > 0 && end - after < GATHER_RECORDS;
-    if ((gathering && !hurried) || pace.holdsBack(after, end) || !pipes.hasRoom(site)) {
+    if ((gathering && !hurried)
+        || !pipes.hasRoom(site)
+        || pace.holdsBack(after, end, pipes.isBusy(site))) {
       return false;
     }
     StreamBatch batch = source.read(slot, after, BatchCodec.MAX_RECORDS);

@@ -322,7 +322,7 @@ public final class SiteLink {
     packer.stopGatheringIds(home.host.loop().nanos());
   }
 
-  private boolean isBusy() {
+  boolean isBusy() {
     return thrift.isNeeded(home.host.loop(), farIdleProcessors);
   }
 

@@ -243,6 +243,11 @@ public final class SiteLinks implements Pipes {
     return links.get(site).farIdleProcessors;
   }
 
+  @Override
+  public boolean isBusy(int site) {
+    return links.get(site).isBusy();
+  }
+
   public void applied(long nowNanos) {
     links.forEach(link -> link.applied(nowNanos));
   }
