@@ -90,7 +90,7 @@ None of the 19 failures was traced then.
 
 ## The late seeds
 
-Six failing seeds with billing were traced later.
+Six failing seeds with billing were traced later. After the cure below, 2 of the first 100 seeds still fail for lateness.
 
 | Seeds | Cause | Now |
 |---|---|---|

@@ -79,6 +79,7 @@ One site of three nodes and the load generator shared four cores, over TLS. The 
 | Holds, each with its capture | 30,000 | 54.9, 48.9, 48.9 |
 
 At the same rate of calls, a hold with its capture costs 2.0 to 2.3 redemptions, and the target was 2.5. At the same rate of jobs it costs 1.2 to 1.4, but only because a busier node batches better.
+With the feed and refunds built, three more pairs at 30,000 calls a second took 61.0, 59.7 and 56.0 for redemptions, and 66.9, 65.1 and 61.7 for holds. That is **2.2 redemptions in each pair.** No call of those loads took over 52 ms and none was wrong, but every run failed its check with 17,000 to 37,000 late answers outside the measured load. They are not traced, and may be the closing audit's.
 These jobs lasted 0.5 to 2 s, so most records were still in memory. The capture of an older hold also reads the disk, and that has not been measured. Nor has a run with 48 million open holds.
 
 ## Checks

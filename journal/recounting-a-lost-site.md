@@ -55,6 +55,8 @@ Of seven bugs that were planted in the new rule, six were caught within 2,000 ga
 
 `ReconfigurationInAnyOrderTest` is exact again, `BooksInAnyOrderTest` has lost its allowance for paying twice, and `OracleTest` also checks that a write-off is not too large. None of 100 seeds with operations failed.
 
+A later game with moves had a void for a lost site's charge that no index still held. It was taken off a sum that did not include its charge, so the write-off was one unit too large. Such voids now wait until the sums are in.
+
 ## What remains
 
 A write-off is still too large in these cases:
@@ -65,4 +67,4 @@ A write-off is still too large in these cases:
 
 It is too small only if every copy of a settled charge is lost, which is beyond the fault model. That charge counts as spent, and its ID can be paid for again.
 
-Refunds are not in the stream. When they are built, they must leave the unsettled figures alone, as they do in the model, or a recount would count refunded units as spent.
+Refunds are not in the stream, and [have a record of their own](refunds-after-a-fence.md).

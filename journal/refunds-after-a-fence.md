@@ -38,7 +38,7 @@ The sums are by *set* of payers because two sites can both claim a unit until a 
 ## A yes that is ahead of its payment
 
 Saying yes while the payer is cut off was a new wrong answer, which the independent check found within minutes. After the heal, the steward's poll reached the payer ahead of the order. For about 150 ms, 8 of 30 accounts were refused the refunded units, or had a complete balance without them.
-Neither the model nor the oracle saw it, since both counted a refund only once it was paid. The oracle now counts it from its yes. The model still does not.
+Neither the model nor the oracle saw it, since both counted a refund only once it was paid. The oracle now counts it from its yes, but its games did not meet the case in three minutes with the bug planted. So only `RefundsTest` and a black-box spot guard it, and the model lacks the rule.
 
 | Option | Verdict |
 |---|---|
@@ -68,13 +68,22 @@ A paid refund used to be acknowledged after a second even if no site had replied
 The model got the rule first. It passed 200,000 games, in which 8,283 IDs' refunds were checked to the unit after a fence, 2,177 of them written off.
 Each of seven planted bugs was caught within 12,000 games. One of them is the earlier rule, which fails in game 19.
 
-`BillingOracleTest` now checks `refunded` after fences, which it did to the unit in 290 of its 2,000 games. Every fourth seed of `escrow simulate --billing` has refunds and a fence, and repeats the acknowledged refunds afterwards. `BillingBugs` plants eight mistakes.
+`BillingOracleTest` now checks `refunded` after fences, which it did to the unit in 290 of its 2,000 games. Every fourth seed of `escrow simulate --billing` has refunds and a fence, and repeats the acknowledged refunds afterwards. `BillingBugs` plants nine mistakes, each of which is caught.
 
 Further games of the oracle found two more faults, at about one game in 3,000.
 
 - A lost site's charge had been voided by another lost site's, of which no copy survived. A later rise of the refund named only the voided charge, and nobody was left to pass it on. A part now remembers how much it has voided, and follows such a rise by itself.
 - A lost site had paid a refund and passed the rights on, and its order was lost. The record then took the refund off, and the rights counted as a forgotten sale. The record now takes off no more than the write-off has.
 
+The independent check found two more on real processes.
+
+- **A surviving site halted after a fence.** It had passed on and dropped a lost site's messages, and a later one from another survivor then trimmed that spool backwards. The oracle's spool in memory allowed that, and now checks what the real one does.
+- A repeated refund had a second event. The order took a survivor's voided duplicate to have stood, so the lost site's debt fell and rose again. Such a fall is now remembered.
+
+After those cures, 4,000 fresh games with billing and 3,000 with moves passed.
+
 ## What is left
+
+Game 9336 of `BillingOracleTest` last failed with one unit too many among the sales, after two fences. By reading, that unit came from a refund whose news was lost with its site, which is beyond the fault model. That is not proven.
 
 A write-off can be too large for one trip between sites, while a refund's call is open. That takes three charges of one ID, of which the middle one is the fenced site's. It is argued, and no test has shown it.

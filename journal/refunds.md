@@ -37,4 +37,4 @@ A balance adds the voids that follow its poll. If such a void meets a refund, th
 `BillingOracleTest` plays the exact oracle's games with refunds, withdrawals and freezes, through cuts, joins and fences. `escrow simulate --billing --seeds N` runs whole nodes with them under random faults.
 
 `workloads/peak-holds.json` has been run only in the simulator, at a hundredth of its size with one node a site. In one run of 768,092 requests, nothing was wrong, late or unsettled. Its p99.9 was 183 ms, where `peak.json` had 6.7 ms, because the share of calls that waited for another site rose from 0.09% to 0.12%.
-The processor time of a refund has not been measured. Nor has [that of a hold](holds.md#what-a-hold-costs) been measured again since the feed was added.
+The processor time of a refund has not been measured.

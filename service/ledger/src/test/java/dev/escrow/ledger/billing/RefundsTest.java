@@ -378,7 +378,13 @@ class RefundsTest {
     sites.sendAll(
         EAST, List.of(new Request.Refund(ACME, JOB, 1), new Request.Refund(ACME, JOB, 2)));
     sites.runUntilQuiet();
-    sites.elapse(1_000);
+    for (int round = 0; round < 2; round++) {
+      for (Lane lane : Lane.ALL) {
+        sites.confirm(EAST, STEWARD, lane);
+        sites.confirm(EAST, WEST, lane);
+      }
+      sites.elapse(1_000);
+    }
     sites.send(EAST, new Request.Refund(ACME, JOB, 3));
     sites.deliver(EAST, WEST, Lane.BULK);
 

@@ -150,7 +150,7 @@ final class BillingBugs {
               "ledger/steward/Book",
               "unchecked(members()) + promised()",
               "unchecked(members())",
-              BILLING_ORACLE),
+              REFUNDS),
           new Bug(
               "balance-omits-promises",
               "A complete balance overtakes a refund that was acknowledged in a cut",
