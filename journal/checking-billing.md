@@ -41,7 +41,7 @@ In run 406, none of the audit's 1,827 requests for a statement was answered. The
 But SQLite did not push the account into the view `balances`, so each statement summed every account. That took 320 ms of processor time at 812,000 events.
 After the cure, all 479 were answered in run 410, whose archive was half as large.
 
-The archiver also logged Netty's warning of a leaked buffer, in runs 402 and 406. Killing nodes did not repeat it, but 792 statements gave 70 warnings. Each statement's token is tried by a new client, and a closed client dropped the tasks in which gRPC frees a late reply. It now runs them.
+The archiver also logged Netty's warning of a leaked buffer, in runs 402 and 406. Killing nodes did not repeat it, but 792 statements gave 70 warnings. Each statement's token is tried by a new client, and a closed client dropped the tasks in which gRPC frees a late reply. It now runs them, and 1,908 statements gave no warning.
 
 ## A close that waits needlessly
 
