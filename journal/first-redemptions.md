@@ -56,6 +56,8 @@ We did not run each change alone on 12 sites. This is what each is known to do b
 
 ## What is left
 
+[A warm-up in spare time](warming-up.md) has since taken most of this compiling out of the first seconds of load, and of a failover.
+
 - About 1,200 traps remain, 33 for each node. Most are in the JDK's shared stream and sorting code. The optimiser still takes 7 of 32 cores for a second, partly because it compiles a method such as `Redemptions.redeem` only when that is first called, even if training found it hot.
 - The longest waits come 1 to 3 s into the load, when the collectors are busiest. We suspect the stewards' copies of wide rows, which is why all sites' columns are now widened at once.
 - A failover was not measured. A follower has never run the leader's code, and training does run it.
