@@ -61,3 +61,11 @@ The patch was then spoiled, to see whether the test notices.
 | Writes its snapshots' new header at once | **The test passed.** The node that went back took its checkpoint for damaged, and recovered without it |
 
 A service that heals itself hides a wrong format. The test now also reads the nodes' logs, and fails on that build.
+
+## The fixture
+
+`ReleasedFilesTest` starts three simulated sites on disks that 1.0 wrote, with an open hold, a frozen account and a duplicate behind a cut. They take 100 KB. A real node's folder would take over 8 MB before its first checkpoint.
+The logs hold the digests that 1.0 had, so their replay checks the rules too. Comparing freshly written bytes would also check the writers, but would fail at every change of timing.
+
+Five unversioned changes were planted: a rule's constant, a snapshot's tag, the store's format, the size of a block of events, and a component's name.
+The last passed at first, again because a node recovered without its checkpoint. The test now forbids that, and catches all five. It does not cover the archiver's file, which has a version of its own.

@@ -1,0 +1,267 @@
+package dev.escrow.simulator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Event;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
+import dev.escrow.api.HoldState;
+import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import dev.escrow.host.Loop;
+import dev.escrow.host.NodeId;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.Node;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.request.Caller;
+import dev.escrow.node.status.Readiness;
+import dev.escrow.raft.RaftLog;
+import dev.escrow.store.Store;
+import dev.escrow.world.Machine;
+import dev.escrow.world.World;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Starts this build on the files that each release wrote, which testing/tools/pin-formats has
+ * saved. Their logs hold the digests that the release had, so a replay that decides anything
+ * differently halts a node.
+ */
+class ReleasedFilesTest {
+  private static final Path FIXTURES = Path.of("src/test/resources/released-files");
+  private static final int IAD = 0;
+  private static final int FRA = 1;
+  private static final int SIN = 2;
+  private static final List<String> SITES = List.of("iad", "fra", "sin");
+  private static final long BOUGHT = 100_000;
+  private static final int JOBS = 300;
+
+  /** They are small, so that a short history fills checkpoints, spools and files of IDs. */
+  private static final Node.Settings SETTINGS =
+      new Node.Settings(
+          Node.Settings.DEFAULT.placement(),
+          RaftLog.Settings.DEFAULT.checkpointingEvery(16 << 10),
+          new Store.Settings(32, 1 << 20, 256, 1 << 20));
+
+  private final World world = new World(1);
+  private int replaysFromTheStart;
+  private final Observer firstEntries =
+      new Observer() {
+        @Override
+        public void applying(long number, Entry entry) {
+          replaysFromTheStart += number == 0 ? 1 : 0;
+        }
+      };
+  private final Node[] nodes = new Node[SITES.size()];
+  private final Loop[] loops = new Loop[SITES.size()];
+  private final List<Machine> machines =
+      IntStream.range(0, SITES.size())
+          .mapToObj(site -> world.addMachine(new NodeId(site, 0), this::boot))
+          .toList();
+
+  @BeforeAll
+  static void saveThisBuildsFilesIfAsked() throws IOException {
+    if (Boolean.getBoolean("escrow.saveFiles")) {
+      var cluster = new ReleasedFilesTest();
+      cluster.playAHistoryThatEndsInACut();
+      cluster.saveDisks(fixtureOf(ProtocolVersion.NEWEST));
+    }
+  }
+
+  static List<Path> fixtures() throws IOException {
+    try (Stream<Path> files = Files.list(FIXTURES)) {
+      return files.toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void aClusterGoesOnFromAReleasesFilesWithItsBooksIdsHoldsAndEvents(Path fixture)
+      throws IOException {
+    loadDisks(fixture);
+    world.runFor(Duration.ofMinutes(5));
+    start();
+
+    assertThat(replaysFromTheStart).as("the nodes that could not use their checkpoints").isZero();
+
+    for (int job = 0; job < JOBS; job++) {
+      assertThat(ask(job % 3, Call.redeem("acme", idOf(job), 2)))
+          .isEqualTo(new Reply.Yes(2, SITES.get(job % 3), true));
+    }
+    assertThat(ask(SIN, Call.purchase("acme", "order", BOUGHT)))
+        .isEqualTo(new Reply.Yes(BOUGHT, "iad", true));
+    assertThat(ask(FRA, Call.capture("acme", "fra", "open", 30)))
+        .isEqualTo(new Reply.Hold("fra", 50, HoldState.CAPTURED, 30, false));
+    assertThat(ask(FRA, Call.refund("acme", "refunded", 4)))
+        .isEqualTo(new Reply.Refund(4, true, true));
+    assertThat(((Reply.Problem) ask(SIN, Call.redeem("frozen", "job", 1))).code())
+        .isEqualTo(Code.FROZEN);
+    world.runFor(Duration.ofSeconds(5));
+
+    long remaining = BOUGHT - 2 * JOBS - 30 - (10 - 4) - 20 - 7;
+    assertThat(((Reply.Balance) ask(FRA, Call.balance("acme"))).remaining()).isEqualTo(remaining);
+    assertThat(IntStream.range(0, SITES.size()).mapToLong(this::changeByEvents).sum())
+        .isEqualTo(remaining);
+  }
+
+  private void playAHistoryThatEndsInACut() {
+    start();
+    for (int version = ProtocolVersion.OLDEST; version < ProtocolVersion.NEWEST; version++) {
+      int next = version + 1;
+      Reply _ = await(IAD, done -> nodes[IAD].orders().acceptVersion(next, done));
+      world.runFor(Duration.ofSeconds(1));
+    }
+    succeed(IAD, Call.purchase("acme", "order", BOUGHT));
+    succeed(FRA, Call.purchase("frozen", "order", 5));
+    succeed(FRA, Call.freeze("frozen"));
+    succeed(FRA, Call.hold("acme", "open", 50, 3_600));
+    succeed(SIN, Call.redeem("acme", "refunded", 10));
+    succeed(SIN, Call.refund("acme", "refunded", 4));
+    succeed(IAD, Call.withdraw("acme", "charge-back", 20));
+    for (int job = 0; job < JOBS; job++) {
+      if (job == JOBS * 2 / 3) {
+        world.wires().unplug(node -> node.site() == SIN);
+        world.runFor(Duration.ofSeconds(2));
+      }
+      succeed(job % 3, Call.redeem("acme", idOf(job), 2));
+    }
+    succeed(FRA, Call.redeem("acme", "twice", 7));
+    succeed(SIN, Call.redeem("acme", "twice", 7));
+    world.runFor(Duration.ofSeconds(1));
+    // These entries carry the digests of all that came before.
+    IntStream.range(0, SITES.size()).forEach(site -> succeed(site, Call.localBalance("acme")));
+    machines.forEach(Machine::kill);
+  }
+
+  private static String idOf(int job) {
+    return job % 2 == 0
+        ? "job-" + job
+        : MintedId.mint(SITES.get(job % 3), World.EPOCH_MILLIS, new Random(job));
+  }
+
+  private void boot(Host host) {
+    int[][] rttMillis = {{0, 80, 200}, {80, 0, 160}, {200, 160, 0}};
+    var topology = new Topology(SITES, List.of(IAD), rttMillis, Topology.DEFAULT_RETENTION_SECONDS);
+    var node =
+        new Node(Cluster.of(topology, "secret", List.of(1, 1, 1)), host, SETTINGS, firstEntries);
+    nodes[host.self().site()] = node;
+    loops[host.self().site()] = host.loop();
+    host.loop().execute(node::start);
+  }
+
+  /** The machines are new, so each site needs an operator's word. */
+  private void start() {
+    machines.forEach(Machine::start);
+    world.runFor(Duration.ofSeconds(1));
+    for (Machine machine : machines) {
+      machine.execute(
+          () ->
+              assertThat(nodes[machine.id().site()].orders().confirmMembers(Set.of(0))).isEmpty());
+    }
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(nodes)
+        .allSatisfy(node -> assertThat(node.status().readiness()).isEqualTo(Readiness.READY));
+  }
+
+  private long changeByEvents(int site) {
+    FeedReply page =
+        await(
+            site,
+            done -> nodes[site].orders().events(EventQuery.fromOldest().withAccount("acme"), done));
+    return ((FeedReply.Events) page).events().stream().mapToLong(Event::change).sum();
+  }
+
+  private void succeed(int site, Call call) {
+    assertThat(ask(site, call)).isNotInstanceOf(Reply.Problem.class);
+    world.runFor(Duration.ofMillis(20));
+  }
+
+  private Reply ask(int site, Call call) {
+    return await(
+        site,
+        done ->
+            nodes[site].submit(
+                nodes[site].prepare(call),
+                loops[site].nanos() + SECONDS.toNanos(5),
+                new Waiter(done),
+                0));
+  }
+
+  private record Waiter(Consumer<Reply> done) implements Caller {
+    @Override
+    public void reply(long tag, Reply reply) {
+      done.accept(reply);
+    }
+
+    @Override
+    public void flush() {}
+  }
+
+  private <T> T await(int site, Consumer<Consumer<T>> question) {
+    List<T> answers = new ArrayList<>();
+    machines.get(site).execute(() -> question.accept(answers::add));
+    world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(10));
+    return answers.getFirst();
+  }
+
+  private static Path fixtureOf(int version) {
+    return FIXTURES.resolve("protocol-" + version + ".zip");
+  }
+
+  private void saveDisks(Path fixture) throws IOException {
+    Files.createDirectories(FIXTURES);
+    try (var zip = new ZipOutputStream(Files.newOutputStream(fixture))) {
+      for (Machine machine : machines) {
+        for (String path : machine.disk().list("")) {
+          if (path.startsWith("store/")) {
+            continue; // A start makes these again from the checkpoint.
+          }
+          var entry = new ZipEntry(SITES.get(machine.id().site()) + "/" + path);
+          entry.setTime(0);
+          zip.putNextEntry(entry);
+          try (Disk.File file = machine.disk().open(path)) {
+            var bytes = ByteBuffer.allocate((int) file.size());
+            file.read(0, bytes);
+            zip.write(bytes.array());
+          }
+        }
+      }
+    }
+  }
+
+  private void loadDisks(Path fixture) throws IOException {
+    try (var zip = new ZipInputStream(Files.newInputStream(fixture))) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        String[] siteAndPath = entry.getName().split("/", 2);
+        Disk disk = machines.get(SITES.indexOf(siteAndPath[0])).disk();
+        try (Disk.File file = disk.open(siteAndPath[1])) {
+          file.write(0, ByteBuffer.wrap(zip.readAllBytes()));
+        }
+      }
+    }
+  }
+}
