@@ -13,4 +13,5 @@ Maven starts a module only once the modules that it uses have passed their tests
 
 Both times are of one run from a fresh clone, on four cores of a busy machine. The first, 12 min 53 s, shared its cores with other builds, but matches the earlier figure of 13 minutes. In the second each JVM was told that the machine had 8 GB.
 
-The eight slowest tests in virtual time were then tagged as long, for a margin. The server's tests are now the longest path, at 3.5 minutes. They wait on real sockets and clocks, so they still run one at a time.
+That was too little margin. With the eight slowest tests tagged as long and some new ones added, a run took 10 min 25 s while the machine's load was about 100 on 32 cores.
+So seven classes were tagged too, which held about 40% of the simulator's time. The server's tests are now the longest path, at 3.5 minutes. They wait on real sockets and clocks, so they still run one at a time.

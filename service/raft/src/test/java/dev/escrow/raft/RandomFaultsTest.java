@@ -9,19 +9,18 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Random faults under load, watched by {@link History}; then all is mended and must recover. */
+@Tag("long")
 class RandomFaultsTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
   private static final long SEEDS = Long.getLong("seeds", 300);
 
   @Test
-  @Tag("long")
   void everyPromiseHolds() {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(RandomFaultsTest::run);
   }
 
   /** These are applied one at a time, between other events: see {@link Applier}. */
   @Test
-  @Tag("long")
   void everyPromiseHoldsWithLargeEntries() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 10))
         .parallel()
@@ -29,7 +28,6 @@ class RandomFaultsTest {
   }
 
   @Test
-  @Tag("long")
   void everyPromiseHoldsOnWorseDisks() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()
@@ -44,7 +42,6 @@ class RandomFaultsTest {
   }
 
   @Test
-  @Tag("long")
   void everyPromiseHoldsWhileNodesStayAway() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()
@@ -52,7 +49,6 @@ class RandomFaultsTest {
   }
 
   @Test
-  @Tag("long")
   void everyPromiseHoldsThroughLargeEditsOfTheMembers() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()
@@ -60,7 +56,6 @@ class RandomFaultsTest {
   }
 
   @Test
-  @Tag("long")
   void everyPromiseHoldsWhileTwoMachinesRunAsOneNode() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 3))
         .parallel()
@@ -68,7 +63,6 @@ class RandomFaultsTest {
   }
 
   @Test
-  @Tag("long")
   void everyPromiseHoldsWithTwinsWhileTheMembersChange() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
         .parallel()
@@ -76,7 +70,6 @@ class RandomFaultsTest {
   }
 
   @Test
-  @Tag("long")
   void aMajorityCommitsBesideLinksThatStayBroken() {
     LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 6))
         .parallel()

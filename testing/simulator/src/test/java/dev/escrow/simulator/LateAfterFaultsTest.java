@@ -8,10 +8,12 @@ import dev.escrow.workload.check.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Right answers that come late: see journal/bug-late-near-faults.md. */
+@Tag("long")
 class LateAfterFaultsTest {
   @Test
   void aLaggingWitnessMakesNoPurchaseLate() {

@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -10,6 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * Seeds with a late or wrong answer that nothing explains: see journal/bug-stale-forward.md. Any
  * change of timing can make one pass by chance, so they are judged together.
  */
+@Tag("long")
 class LateSeedsTest {
   private final Seeds seeds =
       new Seeds(Story.NETWORK, Policies.SHIPPED, false).withMachine(MachineKind.ONE_CORE);

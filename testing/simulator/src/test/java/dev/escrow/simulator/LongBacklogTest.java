@@ -10,12 +10,14 @@ import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A cut of days leaves a backlog of tens of thousands of files. Neither the files that a node holds
  * open nor the work of its loop may grow with their number. Here the files are tiny instead.
  */
+@Tag("long")
 class LongBacklogTest {
   private static final int FILES = 1000;
   private static final int FEW = 100;

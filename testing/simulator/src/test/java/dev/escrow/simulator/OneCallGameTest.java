@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Each ID has one call, of which the nodes make copies as leaders change at both ends and links
  * fail. Its refusal is final, and its yes is no replay.
  */
+@Tag("long")
 class OneCallGameTest {
   private static final List<String> SITES = List.of("iad", "syd", "fra", "ord");
 

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** How often a site of 20 makes entries, and how its followers' calls fit in between them. */
+@Tag("long")
 class PacingTest {
   private static final Hardware SLOW = Hardware.withPacketCost(Duration.ofNanos(400_000));
 

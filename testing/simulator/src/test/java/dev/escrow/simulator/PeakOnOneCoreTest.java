@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -16,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * Three sites of slow one-core machines take their shares of the peak for a second, and then a
  * tenth of that. Their callers retry until they are answered.
  */
+@Tag("long")
 class PeakOnOneCoreTest {
   private static final String WORKLOAD =
       """
