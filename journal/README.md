@@ -243,7 +243,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Cold starts](cold-starts.md) | Stands |
 | [The first redemptions](first-redemptions.md) | Stands |
 | [Warming up every role in spare time](warming-up.md) | Stands |
-| [Why opening accounts is slow, and why the audit is late](opening-accounts.md) | A record |
+| [Why opening accounts is slow, and why the audit is late](opening-and-audit.md) | A record |
 | [Stalls in a cut, and faults on one machine](stalls-in-a-cut.md) | A record |
 | [What an entry and a call still cost](cost-of-an-entry.md) | Stands |
 | [Where the peak's tail comes from](the-tail-at-the-peak.md) | Stands |

@@ -1,44 +1,44 @@
-# Why opening accounts is slow, and why the audit is late
+# Where the opening's time goes
 
-Status: current.
+Status: current. The goal of 15 s for 2 million accounts is missed, and nothing here has been changed to reach it.
 
-**Finding.** The stewards' leaders' loops limit the opening, and their profile is flat. Tuning gained 5% at most, so it was not kept. **Opening 2 million accounts still takes about 60 s, against a target of 15.**
-The closing audit is late because each of its calls needs up to 412 ms even on idle machines, which leaves 88 ms for every queue on its way.
+## Measurements
 
-## Where the opening's time goes
+Four sites of 3 opened 2 million accounts on 16 cores of a quiet 32-core machine, with TLS, at `7d6f368d` and `960d853c`. The rate was flat from the fifth second on, at about 43,000 a second.
 
-We opened `peak.json`'s accounts on 12 sites of 3 nodes, on a 32-core virtual machine. Six runs of `ee897709` and `d33c359e` took 57 to 67 s. The two busiest loops ran for about 70% of the time, and waited for a core for up to 18%.
-In one profile the loops had 74% of the nodes' CPU. These are shares of the CPU at the two stewards `iad` and `fra`.
+| The driver halves its window after an answer slower than | Seconds, in turns | The nodes' CPU seconds in their loops | In compilers | In collectors | In other threads |
+|---|--:|--:|--:|--:|--:|
+| 500 ms, as shipped | 52.7, 57.0, 46.4 | 250 to 298 | 56 to 75 | 34 to 38 | About 70 |
+| 900 ms | 49.6, 44.8, 49.6 | 242 to 270 | 55 to 66 | 32 to 36 | About 65 |
 
-| Work | Share |
+So a purchase takes about 135 µs of the twelve loops. Only half of the cores were busy, so the limit is probably the busiest leader's one thread, which we did not measure apart.
+
+In the simulator, with warm code and no sockets, the four leaders take 41 µs between them. The profile is flat:
+
+| Part | µs |
 |---|--:|
-| Other sites' messages: copies of their sales, requests to witness, loans and replies | 24% |
-| Placing the new rights | 12% |
-| Deciding the site's own purchases | 11% |
-| The rest of the loop, such as the log, the links and timers | About 27% |
-| Within those, finding rows in the tables | 10% |
+| Deciding the purchase, with its requests to witnesses | 5.5 |
+| Placing its rights | 4.6 |
+| Receiving copies and attests, and the witnesses' replies | 7 |
+| Decoding, loans and other receiving | 4.5 |
+| Links and forwarded calls | 5 |
+| Lookups and batching | 2.3 |
+| Background writes | 2.7 |
+| The log, the clients and the rest | 9 |
 
-Every sale is copied to every site, so that it outlives the loss of any of them. So all 36 nodes add a row, a name, an ID and two spool records for each account. The target leaves each node about 6 µs for a purchase, where it now spends about 15.
+The first four rows run on all three replicas. With twelve sites, every one of 36 nodes adds a book, a holding, a name, an ID and two list entries for each purchase, at about 4.5 µs. That alone is 10 s of 32 cores.
 
-## Tuning, not kept
+## Wrong guesses
 
-[The patch](opening-accounts.patch) prefetches the rows for copies and for requests to witness, and remembers a row that has just been added. It also replaces three streams with loops, and ends the scan for overdue forwarded calls at the first young one.
-The build that we measured also prefetched both tables' rows for a site's own purchases.
+- **That the driver's window was the limit.** A purchase with two witnesses takes up to about 400 ms, so the slightest queue halves the window. But the simulator opens 400,000 accounts in under 4 s with that rule, and a longer limit gained under 10%, within the runs' spread. We kept 500 ms.
+- **That one step was to blame.** The needless work that we found comes to about 12%: bulk frames are read once more for IDs that they never name, a witness is sent both an attest and a copy, each kept copy is encoded again, and every open forwarded call is visited at each tick.
 
-Eight sites of one node opened a million accounts on an otherwise idle 32-core machine. Two stewards' loops were 94 to 96% busy in every run.
-The opening took 20 s without the patch and 19 s with it, in one run each, timed to a second. That is within the noise.
+## What would reach the goal
 
-## What to try next
+A site that is neither the steward nor a witness would have to store a batch of copies unopened, and a purchase would have to lend to fewer than all sites. The first lengthens a fence, and the second makes more [first redemptions wait](waits-on-the-wan.md).
 
-1. Send the copies of an entry's sales as one packed block, and store it unopened at sites that are neither steward nor heir. That changes a format, and how accounts are listed.
-2. Decode each message once at a leader. It is now decoded to check the frame, to list its IDs, to prefetch its rows and to apply it.
-3. Place a new account's rights without computing `Shares`, which is mostly arithmetic on zeros.
+## The closing audit
 
-## The audit
-
-The audit drains about 10,000 accounts within one second, and then overdraws each. Both calls must hear from all 12 sites.
-In the simulator, where work takes no time, the drains took 119 to 412 ms, with medians of 332 to 392 by site. The overdrafts took 247 to 411 ms.
-
-On real processes with [the warm-up](warming-up.md) and a quiet host, two audits had 149 and about 930 late answers. The examples that they printed were right answers after 513 and 516 ms.
-In a third run the host kept the cores waiting, and we logged every call. All twelve sites had late drains, and the drains' medians were 433 to 515 ms. The late ones came in spells, and the first 0.9 s had none.
-So we infer queues on a full machine, and not one slow route or cold code. The audit's pace and checks are unchanged.
+In the same runs it read its 10,000 accounts within 3 s, and ended within 5, with 1,617 to 7,538 late answers and nothing unsettled. `audited_after_s` includes the 10 s of quiet before it.
+On four cores with six nodes it took 7 s. There the compilers and collectors had 39% of the CPU, since nothing had gathered or refused in bulk before, and `Reads.flush` had 1%. We had suspected that method, because it visits every waiting read in each entry.
+Nothing in it is quadratic: in the simulator, without the optimising compiler, its profile is flat too. Each account costs a poll, a gathering and a refusal, which every node applies, and the audit starts 10,000 a second at any scale.

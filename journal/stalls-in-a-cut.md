@@ -30,7 +30,7 @@ We found two possible causes by reading, and reproduced neither. The patch remov
 
 ## Faults on one machine
 
-`faults.json` and `churn.json` each ran once at a tenth of their scale, with 36 nodes on a 32-core virtual machine. The build was `9cdb0c60` with this patch and [the tuning of purchases](opening-accounts.md). The host kept the cores waiting for 1,865 and 594 CPU seconds.
+`faults.json` and `churn.json` each ran once at a tenth of their scale, with 36 nodes on a 32-core virtual machine. The build was `9cdb0c60` with this patch and [the tuning of purchases](opening-and-audit.md). The host kept the cores waiting for 1,865 and 594 CPU seconds.
 
 - **`faults.json` collapsed.** Of 11.6 million requests, none was overspent, lost, charged twice or wrongly refused. But 7.7 million attempts were late, and the check counted 17,858 as unsettled. About 1,200 violations came in the first 50 s, and then up to 120,000 a second.
 - **`churn.json` did not finish** in 380 s. It had 7 violations in its first 37 s, and about 45,000 a second by 75 s. Their kinds are unknown.

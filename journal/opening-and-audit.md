@@ -1,0 +1,44 @@
+# Why opening accounts is slow, and why the audit is late
+
+Status: current.
+
+**Finding.** The stewards' leaders' loops limit the opening, and their profile is flat. Tuning gained 5% at most, so it was not kept. **Opening 2 million accounts still takes about 60 s, against a target of 15.**
+The closing audit is late because each of its calls needs up to 412 ms even on idle machines, which leaves 88 ms for every queue on its way.
+
+## Where the opening's time goes
+
+We opened `peak.json`'s accounts on 12 sites of 3 nodes, on a 32-core virtual machine. Six runs of `ee897709` and `d33c359e` took 57 to 67 s. The two busiest loops ran for about 70% of the time, and waited for a core for up to 18%.
+In one profile the loops had 74% of the nodes' CPU. These are shares of the CPU at the two stewards `iad` and `fra`.
+
+| Work | Share |
+|---|--:|
+| Other sites' messages: copies of their sales, requests to witness, loans and replies | 24% |
+| Placing the new rights | 12% |
+| Deciding the site's own purchases | 11% |
+| The rest of the loop, such as the log, the links and timers | About 27% |
+| Within those, finding rows in the tables | 10% |
+
+Every sale is copied to every site, so that it outlives the loss of any of them. So all 36 nodes add a row, a name, an ID and two spool records for each account. The target leaves each node about 6 µs for a purchase, where it now spends about 15.
+
+## Tuning, not kept
+
+[The patch](opening-accounts.patch) prefetches the rows for copies and for requests to witness, and remembers a row that has just been added. It also replaces three streams with loops, and ends the scan for overdue forwarded calls at the first young one.
+The build that we measured also prefetched both tables' rows for a site's own purchases.
+
+Eight sites of one node opened a million accounts on an otherwise idle 32-core machine. Two stewards' loops were 94 to 96% busy in every run.
+The opening took 20 s without the patch and 19 s with it, in one run each, timed to a second. That is within the noise.
+
+## What to try next
+
+1. Send the copies of an entry's sales as one packed block, and store it unopened at sites that are neither steward nor heir. That changes a format, and how accounts are listed.
+2. Decode each message once at a leader. It is now decoded to check the frame, to list its IDs, to prefetch its rows and to apply it.
+3. Place a new account's rights without computing `Shares`, which is mostly arithmetic on zeros.
+
+## The audit
+
+The audit drains about 10,000 accounts within one second, and then overdraws each. Both calls must hear from all 12 sites.
+In the simulator, where work takes no time, the drains took 119 to 412 ms, with medians of 332 to 392 by site. The overdrafts took 247 to 411 ms.
+
+On real processes with [the warm-up](warming-up.md) and a quiet host, two audits had 149 and about 930 late answers. The examples that they printed were right answers after 513 and 516 ms.
+In a third run the host kept the cores waiting, and we logged every call. All twelve sites had late drains, and the drains' medians were 433 to 515 ms. The late ones came in spells, and the first 0.9 s had none.
+So we infer queues on a full machine, and not one slow route or cold code. The audit's pace and checks are unchanged.
