@@ -30,8 +30,8 @@ import java.util.stream.Collectors;
  * attempts through the Java library, writes each in the format of wire.py, and audits as
  * recorder.py does. It judges nothing.
  *
- * <p>ballast.py starts it. Each line of its input lists the sites that callers use from then on.
- * An empty line keeps callers away, and a full stop ends the load.
+ * <p>ballast.py starts it. Each line of its input lists the sites that callers use from then on. An
+ * empty line keeps callers away, and a full stop ends the load.
  */
 final class Ballast {
   static final long TIMEOUT_NANOS = 3_000_000_000L;
@@ -228,7 +228,11 @@ final class Ballast {
   void audit() {
     List<Request> all = List.copyOf(requests);
     step("settled", accounts, ACCOUNTS_AUDITED_AT_ONCE, this::readBack);
-    step("resolve", all.stream().filter(r -> !r.counted).toList(), IDS_AUDITED_AT_ONCE, this::resolve);
+    step(
+        "resolve",
+        all.stream().filter(r -> !r.counted).toList(),
+        IDS_AUDITED_AT_ONCE,
+        this::resolve);
     step("resolved", accounts, ACCOUNTS_AUDITED_AT_ONCE, a -> read("read", any(sites), a));
     step("drain", accounts, ACCOUNTS_AUDITED_AT_ONCE, this::drain);
     step("replay", all, IDS_AUDITED_AT_ONCE, this::replay);
@@ -385,7 +389,12 @@ final class Ballast {
     static String fields(Reply reply) {
       return switch (reply) {
         case Reply.Yes yes ->
-            "\"units\":" + yes.units() + ",\"site\":\"" + yes.site() + "\",\"replayed\":" + yes.replayed();
+            "\"units\":"
+                + yes.units()
+                + ",\"site\":\""
+                + yes.site()
+                + "\",\"replayed\":"
+                + yes.replayed();
         case Reply.LocalBalance view -> "\"site\":\"" + view.site() + "\",\"held\":" + view.held();
         case Reply.Balance view ->
             "\"complete\":true" + held(view.held()) + totals(view.purchased(), view.redeemed());
@@ -393,7 +402,9 @@ final class Ballast {
             "\"complete\":false"
                 + held(view.held())
                 + view.totals()
-                    .map(t -> totals(t.purchased(), t.redeemed()) + ",\"unchecked\":" + t.unchecked())
+                    .map(
+                        t ->
+                            totals(t.purchased(), t.redeemed()) + ",\"unchecked\":" + t.unchecked())
                     .orElse("");
         default -> throw new IllegalStateException("no call here can get " + reply);
       };

@@ -104,6 +104,9 @@ class Feeds:
             remaining, total = read["reply"]["remaining"], sum(map(change, events))
             if total != remaining and not self.timeline.loss:
                 yield "feeds_do_not_add_up", read, f"the events add up to {total}, and {remaining} remain"
+            listed = sum(event["units"] for event in events if event["type"] == "write_off")
+            if listed != self.timeline.written_off_at_last.get(read["account"], 0):
+                yield "feeds_do_not_add_up", read, f"the events write off {listed}, which is not what `escrow credit` lists"
             for last in [c for c in calls if c.get("query") == dict(until=END_OF_TIME)][-1:]:
                 if last.get("reply", {}).get("closing") != remaining:
                     yield "wrong_statement", last, f"it closes with {last.get('reply', {}).get('closing', last['code'])}, and {remaining} remain"

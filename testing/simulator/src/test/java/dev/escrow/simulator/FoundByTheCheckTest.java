@@ -12,13 +12,41 @@ import dev.escrow.node.Node;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code testing/blackbox/run} found on real processes, retold in virtual time. */
 class FoundByTheCheckTest {
+  @Test
+  @ExpectedToFail(value = "The freeze takes 2.2 s", withExceptions = AssertionError.class)
+  void aRefundOrAFreezeIsAnsweredInTwoSecondsWhileALinkFlaps() {
+    var story = new Story(1, "fra", "iad", "sin");
+    story.buy("fra", story.ownId(), 900).answer();
+    String id = story.ownId();
+    story.redeem("iad", id, 10).answer();
+
+    Wires.Fault cut = story.isolate("iad");
+    story.pass(20);
+    List<Asked> asked =
+        Stream.of(Call.refund(ACCOUNT, id, 5), Call.freeze(ACCOUNT))
+            .map(call -> story.ask(story.leader("iad"), call, Duration.ofSeconds(10)))
+            .toList();
+    for (int flap = 0; flap < 4; flap++) {
+      story.pass(800);
+      cut.heal();
+      story.pass(400);
+      cut = story.isolate("iad");
+    }
+    cut.heal();
+
+    asked.forEach(Asked::answer);
+    assertThat(asked).allSatisfy(call -> assertThat(call.tookMillis()).isLessThan(2_000));
+  }
+
   @Test
   void anOnlyAttemptThatWasCommittingWhenItsLeaderDiedIsNotCalledAReplay() {
     var story = new Story(3, "iad");

@@ -113,7 +113,16 @@ class RolesTest {
   @ParameterizedTest
   @CsvSource({"3, DISK", "3, PROCESSOR", "20, DISK", "20, PROCESSOR"})
   void aSlowLeaderHandsOverWithinTwoSeconds(int size, Slowness slowness) {
-    Site site = Site.running(1, size);
+    assertThatASlowLeaderHandsOver(Site.running(1, size), slowness);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, DISK", "3, PROCESSOR", "20, DISK", "20, PROCESSOR"})
+  void aSlowLeaderAmongUnevenMachinesHandsOverWithinTwoSeconds(int size, Slowness slowness) {
+    assertThatASlowLeaderHandsOver(unevenSite(1, size), slowness);
+  }
+
+  private static void assertThatASlowLeaderHandsOver(Site site, Slowness slowness) {
     site.runMillis(6_000);
     int slow = site.leader();
 
