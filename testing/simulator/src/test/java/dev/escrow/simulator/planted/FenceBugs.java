@@ -98,9 +98,12 @@ final class FenceBugs {
           new Bug(
               "token-ahead-of-ids",
               "A slot's token overtakes the IDs of its purchases",
-              "ledger/purchase/Suspensions",
-              "Lane.BULK",
-              "Lane.URGENT",
+              List.of(
+                  new Bug.Edit("ledger/purchase/Suspensions", "Lane.BULK", "Lane.URGENT"),
+                  new Bug.Edit(
+                      "ledger/purchase/Suspensions",
+                      "holdsToken(slot) && !awaitsIds(slot)",
+                      "holdsToken(slot)")),
               new TestClass("ledger/purchase/SuspensionsTest")),
           new Bug(
               "sale-untold",
