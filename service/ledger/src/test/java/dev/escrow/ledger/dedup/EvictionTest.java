@@ -41,6 +41,25 @@ class EvictionTest {
   }
 
   @Test
+  void aRecordWhoseMatchIsOnlyInMemoryStaysUntilTheLogHasThatMatch() {
+    ChargeRecord matched = log.charge(PAYER, 2);
+    log.feed(index, PAYER);
+    log.charge(PAYER + 1, 2);
+    log.generation += ChargeRecord.WINDOW + 1;
+    for (int member : log.members()) {
+      log.feed(index, member);
+    }
+
+    index.advance(log);
+    assertThat(storage.records()).containsExactly(matched);
+
+    log.log(index.report());
+    index.advance(log);
+    assertThat(log.matches).hasSize(1);
+    assertThat(storage.records()).doesNotContain(matched);
+  }
+
+  @Test
   void aRecoveringReplicaIsNotToldThatTheIndexHasTheRecord() {
     List<RecoveryPage> pages = new ArrayList<>();
     var request =

@@ -28,7 +28,7 @@ final class ExpiryBugs {
               "ledger/dedup/Overflow",
               "matcher.earliestUnloggedGeneration() - 1",
               "Long.MAX_VALUE",
-              TestClass.INDEX_GAME),
+              TestClass.EVICTION),
           new Bug(
               "evict-before-lookups-finish",
               "A full index evicts a record while a lookup of it is under way",

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  */
 record TestClass(String name) implements Hunter {
   static final TestClass ORACLE = new TestClass("ledger/OracleTest");
+  static final TestClass EVICTION = new TestClass("ledger/dedup/EvictionTest");
   static final TestClass INDEX_GAME = new TestClass("ledger/dedup/IndexGameTest");
 
   /** A bug can make a test loop for ever, which does not count as a catch. */
