@@ -382,6 +382,20 @@ The later two held 64 and 29 elections for its 289, and settled, as the independ
 The first run went on to 5.9 million a second for 20 s. But the account's steward takes in only about 1.1 million IDs a second, which is the lasting limit: it needed
 100 s to catch up, and that run's audit failed, as its overdraft (never charged) was not refused within a minute.
 
+### The last runs before the ledger was rebuilt
+
+The nodes ran on small virtual machines, which differed in speed twofold and talked through tunnels that used their own cores. Each row is one run. `testing/tools/machines/play --help` shows how to repeat it.
+
+| Workload, and nodes | Target: p50, p99, p99.9; late per million | Result | Verdict |
+|---|---|---|---|
+| `peak`, 144 of two cores | 15, 35, 60; 10 | 18.7, 70, 182; 8.4 | **Missed,** but for late answers |
+| `peak`, 239 of one core | 30, 80, 250; 100 | It collapsed, with 41 million late answers and 10,968 `unsettled` | **Missed** |
+| `peak` at half its rate, all 436 of one core | | 34, 153, 309; about 900. At the full rate it collapsed | **Missed** |
+| `faults`, 144 of two cores | p50 15; 500 | 25, 4,461, 27,951; 24,400. The load fell behind at times | **Missed** |
+| `one-site`, 60 of one core | 15, 25, 50; 1 | 57, 837, 1,728; 39,300 | **Missed** |
+| `wipe`, 26 of one core, with real losses of power | No late answer | 111,064 and 210,370 late of 7.2 million on slow machines, and 10 to 111,224 on quick ones | **Missed** |
+| One account at 600,000 a second, 36 of four cores | | 4.4, 15, 29, and in a second run 5.0, 14, 24 | |
+
 ## One site, and its faults
 
 On 8 cores of the busy machine (load 15 to 23), taking turns with an earlier commit and the peers. These are all the runs.

@@ -1,6 +1,6 @@
 # Giving a large site's duties to its fastest machines
 
-Status: current, except that [speed is now measured over seconds, and fronts keep their role longer](one-core-machines.md#what-was-changed).
+Status: current, except that [speed is now measured over seconds, and fronts keep their role longer](one-core-machines.md#what-was-changed), and that [roles now count cores](whole-customer.md#only-the-leader-is-full).
 
 **Decision.** In a site of eight or more small machines, each node reports its speed to the leader. The fastest leads, the next relay, and those after them are the fronts (`Roles`). Nodes that hold a duplicate index count as half as fast. Nothing is logged. The relays still have one level, and followers still apply an entry in one piece.
 
