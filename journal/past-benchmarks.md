@@ -1,9 +1,43 @@
 # Past benchmarks
 
-Status: a record. These are all the published runs up to `ee897709`, with their commits and the worse runs. [BENCHMARKS.md](../BENCHMARKS.md) has the current figures.
+Status: a record. These are all the published runs up to `654d4914`, with their commits and the worse runs. [BENCHMARKS.md](../BENCHMARKS.md) has the current figures.
 
 Every run has syncs on and checks every answer. A figure is one run unless several are shown. "Busy" means a
 32-core machine that other work kept at a load of 25 to 100, so times taken there are rough.
+
+## The peak at `654d4914`
+
+This is `./escrow bench workloads/peak.json --nodes 3 --tls` on a quiet 32-core virtual machine. The previous release is `d183e898`. The bytes written are the block device's count.
+
+The two builds took turns, three times each, with new data for every run. Nothing was overspent, lost, charged twice, wrongly refused or left unsettled, but **all six runs fail on late answers.**
+The load lasts 150 s. The waits leave out its first 30 s, which run at about half the rate; the counts of late answers include them.
+
+| | Target | `654d4914` | The previous release | Verdict |
+|---|--:|--:|--:|---|
+| p50 | 4 | 12.9; 12.1; 11.7 | 12.4; 12.6; 14.0 | **Missed** |
+| p99 | 10 | 89; 66; 63 | 215; 299; 80 | **Missed** |
+| p99.9 | 20 | 190; 134; 131 | 721; 1,149; 161 | **Missed** |
+| p99 of the calls that waited for no other site | | 87; 64; 62 | Not reported | |
+| Their p99.9 | | 146; 97; 101 | Not reported | |
+| Calls that waited for another site | 0.06% | 0.096% | 0.070%, of redemptions alone | **Missed** |
+| Their p50 | | 271; 264; 258 | Not reported | |
+| Their p99.9 | | 510; 452; 464 | Not reported | |
+| Late, of 53 million | 0 | 85,062; 128,934; 5,516 | 180,621; 78,520; 99,334 | **Missed** |
+| Of those, counted in the first 15 s | 0 | 83,999; 128,282; 4,441 | 140,127; 99; 99,280 | **Missed** |
+| In the rest of the load | 0 | 63; 1; 3 | 40,494; 78,421; 54 | **Missed** |
+| After the load | 0 | 1,000; 651; 1,072 | 0; 0; 0 | **Missed** |
+| CPU | 18 | 52.7; 52.3; 52.1 | 49.3; 48.6; 48.1 | **Missed** |
+| Bytes between sites, for each call | 25 | 24.7; 24.9; 24.9 | 25.4; 25.4; 25.4 | Met |
+| Bytes written to disk, for each call | 500 | 1,000; 1,010; 1,010 | 1,540; 1,560; 1,560 | **Missed** |
+| Data left, GB | | 37 | 24 | |
+| Opening the accounts, s | 15 | 62; 67; 61 | 57; 58; 57 | **Missed** |
+| The host's delay, CPU seconds | | 5.0; 9.0; 2.0 | 10.0; 4.3; 3.4 | |
+
+`654d4914` carried the load in every run. It also writes the feed of events, which the previous release lacks, and takes 8% more CPU by medians.
+In the previous release's second run the driver fell behind, and sent 98,000 calls well after they were due.
+
+**An [earlier build without the feed](#the-peak-at-ee897709) had only 34 to 417 late answers,** and a slightly shorter tail. It ran on another host, where the previous release took 11% less CPU, and we have not traced the difference.
+Most slow local calls [wait for a steward's leader, whose loop is saturated](the-tail-at-the-peak.md) on so crowded a machine.
 
 ## The peak at `ee897709`
 

@@ -66,12 +66,19 @@ A store's shared filters take up to 19 MiB, and under 5% of the filters' budget,
 
 ## Tried, and not kept
 
-Each was switched on in turns within a run of twelve sites. The first three runs were already behind, so they rule out only a large gain.
+Each was switched on in turns within a run of twelve sites. The runs of the first three trials were already behind, so they rule out only a large gain.
 
 - **Short time slices** for loops, listeners and syncs halved the syncs' wait for a core, and left the loops' as it was.
 - **A lower priority, or the idle class,** for compilers and merges gained nothing.
 - **Filter tests off the loop,** and **two entries in flight,** gained nothing.
 - **A core of its own** for each of the two busiest loops lowered `fra`'s p99 from 21 to 53 ms to about 20. It raised `iad`'s from 36 to 44 ms to 72 to 100, in all three runs. `iad` had the last core and still waited for it, so we guess that the core also served interrupts.
+
+## What the whole peak then showed
+
+These short runs missed two things that [the published runs](../BENCHMARKS.md#the-peak) met. Neither is traced.
+
+- **One run slowed down from 105 s on,** with local waits of up to 725 ms. The previous release's two worse runs did so too. Merges, and the first reviews of placement at 120 s, fall in that time.
+- **One run collapsed on a busy host.** In its last seconds, 150 s after the load, 10.7 million calls were still open and none was being answered. We do not know whether the driver had given those up or the nodes had stalled.
 
 ## What stands between this and the floor
 

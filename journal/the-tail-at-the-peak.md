@@ -61,7 +61,7 @@ The device took 247 to 268 MB a second at the peak, or **620 to 670 bytes a call
 | `RecordTable.find` loads all its keys' slots before it probes | In a flood its share of the CPU fell from 7.1 and 6.9% to 4.6 and 4.4% |
 | The index loads 64 sorted rows ahead as it writes them; a tick no longer scans an empty hash table; two streams are loops | These had 1.7%, 0.6% and 0.6% of the CPU. We did not measure them alone |
 
-**Together they show no gain in [the published peak](../BENCHMARKS.md#the-peak),** whose build also has the feed, refunds and a sliced index. Its local p99.9 was 97 to 146 ms, against 84 to 113 before. Its CPU was 8% above the release's in the same turns, against 21% before. It wrote 1,010 bytes a call.
+**Together they show no gain in [the peak at `654d4914`](past-benchmarks.md#the-peak-at-654d4914),** whose build also has the feed, refunds and a sliced index. Its local p99.9 was 97 to 146 ms, against 84 to 113 before. Its CPU was 8% above the release's in the same turns, against 21% before. It wrote 1,010 bytes a call.
 Its cold start was far worse, with 4,441 to 128,282 late answers against 34 to 345. [The cause was the compilers](warming-up.md), and not the fixed young generation.
 
 ## Tried, and not kept
