@@ -44,6 +44,23 @@ The first four were in code that was under an hour old. Three of them needed fou
 - **A busy account after a heal.** In run 504 an account with 7,500 calls a second ran short during a cut or a pause. About 6,000 of its calls were still `unavailable` or `overloaded` up to 1.5 s after the heal, where a second is allowed. A simulated cut at 6,000 calls a second did not show it, but that had neither retries nor the library.
 - **A redemption beside a refund of its ID** is still `unavailable` now and then, after about 35 ms and with no fault near. That happened up to 7 times in a run.
 
+## The large site that fell behind
+
+In the last check's run 521, the only steward was a site of 20. Its local redemptions had a median wait of 10 ms at first, 150 ms after 70 s and over 600 ms after 150 s. In each cut of that site the median fell to between 10 and 25 ms.
+Even its idle followers logged over 20 s of stalls in a minute, while a small site's node on the same cores logged half a second.
+
+The first guess was that replicas read IDs from disk as they applied other sites' messages. That was wrong. In run 524, with a steward of nine, each of two followers made 2 blocking reads in all, and no node had a full collection.
+
+| A follower in run 524, in 699 samples | Share |
+|---|--:|
+| `Ledger.apply` | 53% |
+| Of that, `Steward.review` | 21% |
+| `Matcher.advance` | 16% |
+| Of that, hashing the last report's matches again after every entry | 14% |
+
+A follower's processor use rose from 25% to about 40% of a core as more accounts ran dry. Every replica of a steward applies every site's asks, and a cut removes those. With 20 replicas, no optimising compiler and 15% of the time stolen by the host, that may have filled the machine.
+But the check's own probe saw the cores full for only 20 s, so the cause is not proven. Removing the repeated hashing in `Matcher.advance` is the first thing to try.
+
 ## What the judges of billing let through
 
 Nobody but their author had read them. They are now stricter in these ways, and the first gap had hidden the second finding above.
@@ -110,4 +127,5 @@ The same tester read the altered tests and checkers from `d33c359e` on, and six 
 | Seeds with `--billing` or `--moves` | Every fourth now has a fence in place of its old workload, so those seeds do not compare with earlier runs |
 | `ExpiryAndAlertsTest` | Its fake feed now states the clocks' error. `FeedClocksTest` shows apart that sites find it, and `spot expiry_with_a_fast_clock` plays both together |
 | `PacingTest` | It plays no fault. It failed by 0.9 ms, and now averages three seconds instead of one, with the same limits |
+| Two planted bugs that had come to survive | Both are caught again. One now removes a second guard too. The other has a directed test, since `IndexGameTest` no longer meets it |
 | `RefundsTest`, `HoldsTest`, `UpgradeIT`, `SuspensionsTest`, `LossesBounded` | As strict or stricter. Five tests that were expected to fail must now pass |
