@@ -127,5 +127,5 @@ The stewards' leaders have almost no slack on two cores, and they meet the saved
 2. The lead still follows a machine's passing speed. At sjc it moved three times in 30 s, though no burst of late answers followed.
 3. After a failover in a mixed site, a one-core node usually leads for 5 to 10 s. We did not try that at the peak. Elections could favour the larger machines.
 4. A new site still waits for its slowest machine. Those of the 436 took up to 43 s.
-5. `escrow size` allows one core up to 40,000 a second, and two up to 110,000. We set those limits while taking iad's share for 107,000. For a steward, 32,000 and 80,000 are what was measured.
+5. `escrow size` at first allowed one core up to 40,000 a second, and two up to 110,000. We set those limits while taking iad's share for 107,000. For a steward, 32,000 and 80,000 are what was measured, and it now uses those.
 6. The busiest site need not be a steward. We did not try that, nor `faults.json` on four cores, nor `growth.json`, whose busiest site has three times the load that a two-core leader just carries.

@@ -29,8 +29,8 @@ final class SizeCommand implements Runnable {
   private record Machine(int memoryGib, double readsPerId, long readsPerSecond, boolean enough) {}
 
   // The site's redemptions a second that real machines carried with slack: see BENCHMARKS.md.
-  private static final int ONE_CORE_RATE = 40_000;
-  private static final int TWO_CORE_RATE = 110_000;
+  private static final int ONE_CORE_RATE = 32_000;
+  private static final int TWO_CORE_RATE = 80_000;
 
   /** With a UUID for its request ID. */
   private static final int BYTES_PER_EVENT = 30;
