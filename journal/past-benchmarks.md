@@ -463,3 +463,18 @@ Throughput is bound by the leader's one loop, with two cores still idle; and CPU
 | The same, 20 nodes on 32 idle cores | Median 260 ms, worst 277; every counter zero | With `--nodes 20` |
 | An empty disk, 2 million accounts | Serving in 5.5 s, its copy verified (one run, 5 cores in all); 8.2 s in an earlier run | `./escrow bench workloads/catch-up.json` |
 | Twice the capacity | Keeps 86% at worst, at two to four times | In [the journal](overload.md) |
+
+## The previous release beside its peers
+
+Three replicas and their load shared 8 cores of a busy 32-core virtual machine. `d183e898` and the peers took turns, and both runs of each are shown.
+
+| | Target | escrow | PostgreSQL 15 | Valkey 9.1 | Verdict |
+|---|---|--:|--:|--:|---|
+| A flood on 2 million skewed accounts, thousands a second | 2.5 times the best peer | 578; 469 | 554; 372 | 227; 173 | **Missed** |
+| Its p99.9 | Half of PostgreSQL's | 193; 223 | 74; 106 | 104; 153 | **Missed** |
+| Its CPU | | 7.5; 9.6 | 12.2; 16.5 | 8.3; 10.1 | |
+| A flood on one account, thousands a second | 2.5 times the best peer | 788; 634 | 560; 485 | 360; 275 | **Missed** |
+| Its CPU | | 6.0; 6.7 | 7.8; 8.0 | 5.0; 6.3 | |
+| p99.9 at 33,000 a second | 8 | 26; 9.5 | 5.4; 26 | Fell behind; 81 | **Missed** |
+| Its CPU | 22 | 41; 50 | 87; 80 | 17; 26 | **Missed** |
+| HTTPS, thousands a second | 100 | 74 to 84; 50 to 57 | | | **Missed** |

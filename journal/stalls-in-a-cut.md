@@ -11,6 +11,21 @@ So a stall of 150 ms makes all of a site's open calls late, and their retries ad
 
 A smaller cut has no such stall. Four sites of one node took 36,000 calls a second on four cores, with `fra` cut off for 35 s. No local wait passed 98 ms, and none of 2 million requests had a violation of any kind.
 
+## The kinds of violation
+
+We shortened `peak-cut.json` to 310,000 accounts and 40 s, with the full rate from 8 s and the cut from 13 to 33 s. It ran once at `13b9de0e`, without the patch, on 36 nodes and a quiet 32-core machine.
+**All 148,599 violations were late answers.** Nothing was overspent, lost, charged twice, wrongly refused or left unsettled, and no node raised an alarm about UDP. The whole file has still not been run to its verdict.
+
+| When they were counted | Late |
+|---|--:|
+| The cold start, and the rise to the peak | 0 |
+| The cut | 12 |
+| From 33 to 37 s, just after the heal | 144,240 |
+| From 38 to 46 s | 1,349 |
+| The audit | 2,998 |
+
+So in this run the heal did the harm, and the patch would not have helped. The examples were `overloaded` answers at `fra`, the site that had been cut off. We suspect its backlogs of IDs and reports, but took no profile.
+
 ## Three rules
 
 | A call is not timed if | Result |
