@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>testing/known-bugs</module>
     <module>service/base</module>
     <module>service/ledger</module>
     <module>service/host</module>
@@ -133,6 +134,12 @@
         <groupId>dev.escrow</groupId>
         <artifactId>escrow-commands</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.escrow</groupId>
+        <artifactId>escrow-known-bugs</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.grpc</groupId>

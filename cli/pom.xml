@@ -42,6 +42,10 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

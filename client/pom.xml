@@ -22,6 +22,10 @@
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty-shaded</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

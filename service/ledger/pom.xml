@@ -28,6 +28,10 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

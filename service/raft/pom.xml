@@ -41,5 +41,9 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 </project>

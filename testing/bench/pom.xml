@@ -31,5 +31,9 @@
       <groupId>dev.escrow</groupId>
       <artifactId>escrow-workload</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -32,5 +32,9 @@
       <groupId>dev.escrow</groupId>
       <artifactId>escrow-world</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.escrow</groupId>
+      <artifactId>escrow-known-bugs</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -88,6 +88,9 @@ public final class Sites {
   /** It applies to a ledger from its next {@link #reload}. */
   public HoldLimits holdLimits = HoldLimits.STANDARD;
 
+  /** The version that every site's entries accept, but for those in {@link #versions}. */
+  public int version = ProtocolVersion.NEWEST;
+
   /** By site, the version that its entries accept. It may be one that no release knows. */
   final Map<Integer, Integer> versions = new HashMap<>();
 
@@ -165,7 +168,14 @@ public final class Sites {
                 timing,
                 List.of(),
                 List.of(),
-                List.of()));
+                List.of(),
+                Entry.Disks.AMPLE,
+                null,
+                Map.of(),
+                List.of(),
+                List.of(),
+                Entry.WHOLE_FEED,
+                versions.getOrDefault(site, version)));
     runIndexes(site);
   }
 
@@ -599,7 +609,7 @@ public final class Sites {
             reports,
             confirmations,
             Entry.WHOLE_FEED,
-            versions.getOrDefault(site, ProtocolVersion.OLDEST));
+            versions.getOrDefault(site, version));
     byte[] logged = entry.encode(new Encoder()).take();
     ledger(site).apply(versions.containsKey(site) ? entry : Entry.decode(new Decoder(logged)));
   }

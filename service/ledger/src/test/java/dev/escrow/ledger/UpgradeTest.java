@@ -17,6 +17,7 @@ class UpgradeTest {
   private final Sites sites = new Sites(3, 50, new Layered());
 
   UpgradeTest() {
+    sites.version = OLD;
     sites.meet();
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import dev.escrow.base.Invariants;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.client.core.Retrier;
 import dev.escrow.node.request.Intake;
 import dev.escrow.simulator.Story.Asked;
@@ -558,17 +559,26 @@ class FinalRefusalsTest {
   @Test
   @ExpectedToFail(
       value = "its confirmation takes a round trip: see journal/bug-lost-hang-up.md",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink() {
-    var story = new Story(3, "iad", "sin");
-    story.buy("sin", story.mintedId("sin"), 1000).answer();
-    slowDown(story, "iad", "sin", 200);
-    String id = story.mintedId("sin");
-    NodeRef node = story.follower("iad", 1);
-    story.ask(node, Call.lookup(ACCOUNT, id), Duration.ofSeconds(2)).answer();
+    // The time that it takes depends on where the call falls between the sites' heartbeats.
+    long worstMillis = 0;
+    for (int pauseMillis = 0; pauseMillis < 200; pauseMillis += 13) {
+      var story = new Story(3, "iad", "sin");
+      story.buy("sin", story.mintedId("sin"), 1000).answer();
+      slowDown(story, "iad", "sin", 200);
+      story.pass(pauseMillis);
+      String id = story.mintedId("sin");
+      NodeRef node = story.follower("iad", 1);
+      story.ask(node, Call.lookup(ACCOUNT, id), Duration.ofSeconds(2)).gets("not_found", 700);
 
-    assertThat(story.ask(node, Call.redeem(ACCOUNT, id, 10)).tookMillis())
-        .isLessThanOrEqualTo(500 + 236 + 400);
+      Story.Asked redemption = story.ask(node, Call.redeem(ACCOUNT, id, 10));
+      assertThat(redemption.answer()).isIn("yes", "unavailable");
+      worstMillis = Math.max(worstMillis, redemption.tookMillis());
+    }
+
+    assertThat(worstMillis).isLessThanOrEqualTo(1400);
+    KnownBug.showsIf(worstMillis > 500 + 236 + 400, "answered after " + worstMillis + " ms");
   }
 
   @ParameterizedTest

@@ -130,11 +130,6 @@ class ReleasedFilesTest {
 
   private void playAHistoryThatEndsInACut() {
     start();
-    for (int version = ProtocolVersion.OLDEST; version < ProtocolVersion.NEWEST; version++) {
-      int next = version + 1;
-      Reply _ = await(IAD, done -> nodes[IAD].orders().acceptVersion(next, done));
-      world.runFor(Duration.ofSeconds(1));
-    }
     succeed(IAD, Call.purchase("acme", "order", BOUGHT));
     succeed(FRA, Call.purchase("frozen", "order", 5));
     succeed(FRA, Call.freeze("frozen"));

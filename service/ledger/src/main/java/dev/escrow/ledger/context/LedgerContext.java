@@ -14,7 +14,6 @@ import dev.escrow.ledger.model.View;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.RunningDigest;
 import dev.escrow.ledger.state.Table;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -145,14 +144,13 @@ public final class LedgerContext {
 
   /**
    * Whether the other site may not know of this one. This site's cluster file may be wrong to call
-   * it a founder, until a sure founder's header has confirmed that. Those are the sites up to the
-   * last of the first stewards.
+   * it a founder, until a sure founder's header has confirmed that.
    */
   public boolean mayBeUnknownTo(int other) {
     if (reconfiguration.hasHeardFrom(other)) {
       return false;
     }
-    int sureFounders = Collections.max(topology.stewards()) + 1;
+    int sureFounders = topology.sureFounders();
     return self >= sureFounders
         && IntStream.range(0, sureFounders).noneMatch(reconfiguration::hasHeardFrom);
   }

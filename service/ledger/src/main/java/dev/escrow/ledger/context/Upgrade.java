@@ -27,9 +27,22 @@ public final class Upgrade implements Component {
   private int active;
   private int target;
 
+  /** It only guides a leader, and is not saved, since the next header tells it again. */
+  private int activeElsewhere;
+
   Upgrade(LedgerContext site) {
     this.site = site;
     beginAt(ProtocolVersion.OLDEST);
+  }
+
+  /**
+   * The version for a log's first entry. A site that may be joining must not end its cluster's way
+   * back to an older release, so it begins at the oldest and follows {@link #activeElsewhere}.
+   */
+  public int firstVersion() {
+    return site.self < site.topology.sureFounders()
+        ? ProtocolVersion.NEWEST
+        : ProtocolVersion.OLDEST;
   }
 
   /** The log's first entry decides this, since the replicas' releases may differ. */
@@ -53,6 +66,11 @@ public final class Upgrade implements Component {
     return target;
   }
 
+  /** The newest version that another site has been heard to follow. */
+  public int activeElsewhere() {
+    return activeElsewhere;
+  }
+
   public SiteVersions versions() {
     return new SiteVersions(active, accepted());
   }
@@ -65,18 +83,20 @@ public final class Upgrade implements Component {
     activateIfAllHaveAccepted();
   }
 
-  /** Only a site that has joined during or after an upgrade can be behind a sender. */
+  /** Only a new site can be behind a sender. */
   public boolean canRead(SiteVersions sender) {
     return sender.active() <= accepted();
   }
 
   public boolean isNews(int from, SiteVersions sender) {
-    return sender.accepted() > Math.max(acceptedBy[from], active);
+    return sender.accepted() > Math.max(acceptedBy[from], active)
+        || sender.active() > Math.max(activeElsewhere, accepted());
   }
 
   /** Takes a header, so that no message is read under an older version than it was written in. */
   public void observe(int from, SiteVersions sender) {
     noteAccepted(from, sender.accepted());
+    activeElsewhere = Math.max(activeElsewhere, sender.active());
     active = Math.max(active, Math.min(sender.active(), accepted()));
     activateIfAllHaveAccepted();
   }

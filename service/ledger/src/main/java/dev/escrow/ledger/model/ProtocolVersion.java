@@ -11,11 +11,14 @@ public final class ProtocolVersion {
   /** The version of release 1.0. */
   public static final int FIRST = 11;
 
-  /** The oldest version that this release can run. A new site begins at it. */
+  /** The version after that of release 1.0, which CHANGELOG.md describes. */
+  public static final int SECOND = 12;
+
+  /** The oldest version that this release can run. */
   public static final int OLDEST = 11;
 
   /** Raise it with the first change since the last release to what nodes decide, send or save. */
-  public static final int NEWEST = 11;
+  public static final int NEWEST = 12;
 
   private ProtocolVersion() {}
 

@@ -8,6 +8,7 @@ import dev.escrow.base.Limits;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.steward.InsufficiencyProof;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -162,6 +163,14 @@ public record Topology(
   public int refundRecorderOf(Key account) {
     int steward = stewardOf(account);
     return steward < founders() ? steward : Integer.numberOfTrailingZeros(roster().members());
+  }
+
+  /**
+   * How many sites are founders for certain, whatever a cluster file says. Those are the sites up
+   * to the last of the first stewards.
+   */
+  public int sureFounders() {
+    return Collections.max(stewards) + 1;
   }
 
   /** The slots of which the site is the steward, a bit each. */

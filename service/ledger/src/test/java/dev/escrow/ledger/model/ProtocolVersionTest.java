@@ -38,6 +38,7 @@ class ProtocolVersionTest {
 
   private void play(SplittableRandom random) {
     var sites = new Sites(4, List.of(0, 1), random.nextBoolean() ? 250 : 50, new Layered());
+    sites.version = ProtocolVersion.OLDEST;
     List<Sites.Pending> answers = new ArrayList<>();
     int lost = 0;
     for (int step = 0; step < STEPS; step++) {

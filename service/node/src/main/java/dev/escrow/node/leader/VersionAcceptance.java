@@ -9,7 +9,9 @@ import java.util.Optional;
 /**
  * Chooses the version that a leader's entries name, and so when its site accepts the next one: see
  * {@link Upgrade}. That takes an operator's order or another site's acceptance. Every member must
- * also have said in this term that it knows the version, since any other would halt at the entry.
+ * also have said in this term that it knows the version, since any other would halt at the entry. A
+ * new site takes up its cluster's version without that word, since the other sites would refuse
+ * such a member anyway.
  */
 public final class VersionAcceptance {
   private final ReplicatedLog log;
@@ -22,7 +24,7 @@ public final class VersionAcceptance {
     this.log = log;
     this.ledger = ledger;
     upgrade = ledger.site.upgrade;
-    version = upgrade.accepted();
+    version = ledger.hasEntries() ? upgrade.accepted() : upgrade.firstVersion();
     proposedVersion = version;
   }
 
@@ -48,6 +50,9 @@ public final class VersionAcceptance {
   }
 
   void tick() {
+    if (ProtocolVersion.isKnown(upgrade.activeElsewhere())) {
+      version = Math.max(version, upgrade.activeElsewhere());
+    }
     if (upgrade.target() > version) {
       tryToAccept(version + 1);
     }
