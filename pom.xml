@@ -39,7 +39,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- testing/tools/long-tests runs these, and the tests on real processes. -->
-    <excludedGroups>long</excludedGroups>
+    <excludedGroups>long,alone</excludedGroups>
     <!-- For the modules whose tests keep virtual time, and so can share a JVM and its cores. -->
     <classesSideBySide>
       -Djunit.jupiter.execution.parallel.enabled=true
@@ -429,6 +429,16 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
+        <configuration>
+          <!-- A test that hangs prints its threads. If it ignores the interrupt, its JVM is ended. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = 10 m
+              junit.jupiter.execution.timeout.threaddump.enabled = true
+            </configurationParameters>
+          </properties>
+          <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

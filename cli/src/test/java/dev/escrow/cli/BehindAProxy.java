@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -154,14 +155,25 @@ abstract class BehindAProxy {
       var sockets = Tls.trusting(cluster.dir.resolve("tls/ca.pem")).getSocketFactory();
       try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), front)) {
         socket.getOutputStream().write(request.getBytes(US_ASCII));
-        Thread.sleep(100); // HAProxy 2.6 misses a hang-up only if the body came apart.
+        awaitRead(socket); // HAProxy 2.6 misses a hang-up only if the body came apart.
         socket.getOutputStream().write("{\"units\": 1}".getBytes(US_ASCII));
-        Thread.sleep(200);
+        awaitRead(socket);
+        Thread.sleep(200); // The caller's timeout.
       }
       return lookUpPatiently(node, id) == 404 ? Optional.of(id) : Optional.empty();
-    } catch (IOException | InterruptedException e) {
+    } catch (Exception e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** Returns once the kernel lists no unread bytes at the proxy's end of the connection. */
+  private void awaitRead(Socket socket) throws Exception {
+    var unread =
+        Pattern.compile(
+            ":%04X \\w+:%04X \\w+ \\w+:(?!0{8})".formatted(front, socket.getLocalPort()));
+    SharedDemo.await(
+        "the proxy has read",
+        () -> !unread.matcher(Files.readString(Path.of("/proc/net/tcp"))).find());
   }
 
   private int lookUpPatiently(int port, String id) throws InterruptedException {

@@ -143,7 +143,6 @@ class FaultsIT {
       Call warmUp = Call.localBalance(account);
       assertThat(attempt(fra, warmUp, node, SharedDemo.PATIENCE).join()).isInstanceOf(Reply.class);
       demo.cluster().nodes("fra").get(node).pause();
-      Thread.sleep(100); // A signal takes effect a little after it is sent.
       Call late = Call.redeem(account, "late-" + node, 1);
       assertThat(attempt(fra, late, node, Duration.ofMillis(300)).join())
           .isEqualTo(AttemptListener.Silence.TIMED_OUT);

@@ -36,12 +36,11 @@ class OtherClientsIT {
         Run.of(new ProcessBuilder("sh", "-c", "command -v node && command -v npm")).exit() == 0,
         "install Node.js and npm to test a stock gRPC client");
     Path folder = Files.createDirectories(Path.of("target/node"));
-    for (String file : List.of("package.json", "client.js")) {
+    for (String file : List.of("package.json", "package-lock.json", "client.js")) {
       Path source = Path.of("src/test/node", file);
       Files.copy(source, folder.resolve(file), StandardCopyOption.REPLACE_EXISTING);
     }
-    var npm =
-        new ProcessBuilder("npm", "install", "--no-package-lock", "--no-audit", "--ignore-scripts");
+    var npm = new ProcessBuilder("npm", "ci", "--prefer-offline", "--no-audit", "--ignore-scripts");
     Run install = Run.of(npm.directory(folder.toFile()));
     assertThat(install.exit()).as(install.err()).isZero();
 

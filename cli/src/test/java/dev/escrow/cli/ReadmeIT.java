@@ -12,9 +12,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** Runs the README's examples as they are written, in their order. */
 @ExtendWith(SharedDemo.Provider.class)
 class ReadmeIT {
-  /** The time in which a person reads one answer and types the next command. */
-  private static final long TYPING_MILLIS = 3_000;
-
   private static final String PROGRAM =
       """
       import dev.escrow.api.*;
@@ -41,7 +38,7 @@ class ReadmeIT {
   void itsCommandsCurlAndJavaAllWork() throws Exception {
     for (String line : example("./escrow buy").lines().toList()) {
       shell(line.replaceFirst("( +#.*)?$", " --dir \"\\$DEMO\""));
-      Thread.sleep(TYPING_MILLIS);
+      awaitEffectOf(line);
     }
     assertThat(demo.balance("acme").remaining()).isZero();
 
@@ -60,6 +57,17 @@ class ReadmeIT {
                 demo.token()));
     assertThat(java.out()).as(java.err()).isEqualTo("started\n");
     assertThat(demo.balance("acme").remaining()).isEqualTo(97);
+  }
+
+  /** Waits for what happens while a person reads one answer and types the next command. */
+  private void awaitEffectOf(String command) throws Exception {
+    if (command.contains(" buy ")) {
+      SharedDemo.await("sin has its share", () -> demo.held("sin", "acme") >= 10);
+    } else if (command.contains(" fault cut ")) {
+      demo.awaitCutOff("sin");
+    } else if (command.contains(" fault heal")) {
+      demo.cluster().awaitLinks();
+    }
   }
 
   private static String example(String opening) throws IOException {

@@ -109,6 +109,10 @@ final class SharedDemo implements AutoCloseable {
   /** Returns once both sides have noticed. */
   void cutOff(String site) throws Exception {
     fault(new Order.Cut(site, "rest", false));
+    awaitCutOff(site);
+  }
+
+  void awaitCutOff(String site) throws Exception {
     for (String other : SITES) {
       if (!other.equals(site)) {
         await(site + " is cut off", () -> sees(site, other, "cut") && sees(other, site, "cut"));

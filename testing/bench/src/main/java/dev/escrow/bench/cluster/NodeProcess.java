@@ -136,9 +136,11 @@ public final class NodeProcess {
     }
   }
 
+  /** Returns once it stands still. */
   public synchronized void pause() {
-    if (!powerless) {
-      paused = signal("STOP");
+    if (!powerless && process != null && signal("STOP")) {
+      paused = true;
+      awaitFrozen(process);
     }
   }
 

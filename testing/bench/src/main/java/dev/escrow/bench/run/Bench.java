@@ -76,6 +76,7 @@ public final class Bench {
     out.printf("starting %d nodes in %s%n", layout.nodes().size(), folder);
     try (var cluster = LocalCluster.start(folder, layout, extras(tls));
         var lookout = new Lookout(endpoints(cluster.file(), cluster.credentials()))) {
+      cluster.injector().seed(workload.seed());
       var faults = new LocalFaults(cluster, lookout);
       var restarts =
           new FutureTask<>(

@@ -106,6 +106,7 @@ final class Connection {
     return new Pipe(
         source,
         () -> injector.link(sender, receiver),
+        injector.losses(),
         bytes -> injector.count(sender, receiver, bytes));
   }
 }

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Passes on one node's datagrams to another, as late as their link is slow, or drops them. */
 @SuppressWarnings("FutureReturnValueIgnored") // A datagram that cannot be sent is just lost.
@@ -28,7 +27,7 @@ final class Datagrams extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     var datagram = new DatagramPacket(((DatagramPacket) message).content(), target);
     Link link = injector.link(from, to);
-    if (ThreadLocalRandom.current().nextDouble() < link.loss()) {
+    if (link.loss() > 0 && injector.losses().nextDouble() < link.loss()) {
       datagram.release();
     } else {
       injector.count(from, to, datagram.content().readableBytes());

@@ -10,10 +10,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
 
 /**
  * A wide-area network on one machine: a proxy for TCP and UDP that delays, cuts and degrades links.
@@ -23,12 +25,22 @@ public final class Injector implements AutoCloseable {
   private final int[][] rttMillis;
   private final List<Impairment> impairments = new CopyOnWriteArrayList<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final Random losses = new Random(0);
   private final LongAdder wanBytes = new LongAdder();
   private final EventLoopGroup threads =
       Sockets.threads("injector", Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4));
 
   public Injector(int[][] rttMillis) {
     this.rttMillis = rttMillis;
+  }
+
+  /** Decides which packets a lossy link drops from now on. */
+  public void seed(long seed) {
+    losses.setSeed(seed);
+  }
+
+  RandomGenerator losses() {
+    return losses;
   }
 
   /** Returns the address that {@code from} must dial to reach {@code to}, who listens at target. */

@@ -9,9 +9,9 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
 
   private final Channel source;
   private final Supplier<Link> currentLink;
+  private final RandomGenerator losses;
   private final IntConsumer sentBytes;
   private final ArrayDeque<ByteBuf> held = new ArrayDeque<>();
   private final ArrayDeque<Parcel> travelling = new ArrayDeque<>();
@@ -36,7 +37,8 @@ final class Pipe extends ChannelInboundHandlerAdapter {
   private long bytesInside;
   private boolean timerSet;
 
-  Pipe(Channel source, Supplier<Link> currentLink, IntConsumer sentBytes) {
+  Pipe(Channel source, Supplier<Link> currentLink, RandomGenerator losses, IntConsumer sentBytes) {
+    this.losses = losses;
     this.source = source;
     this.currentLink = currentLink;
     this.sentBytes = sentBytes;
@@ -86,7 +88,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     while (!link.isCut() && !held.isEmpty()) {
       ByteBuf bytes = held.remove();
       sentBytes.accept(bytes.readableBytes());
-      long travelNanos = link.travelNanos(bytes.readableBytes(), ThreadLocalRandom.current());
+      long travelNanos = link.travelNanos(bytes.readableBytes(), losses);
       travelling.add(new Parcel(bytes, System.nanoTime() + travelNanos));
     }
     deliver();
