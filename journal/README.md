@@ -361,4 +361,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The simulator took a held grant for lost rights](bug-held-grants-taken-for-lost.md) | Fixed |
 | Bug: [Some right answers are late near faults](bug-late-near-faults.md) | Fixed in part |
 | Bug: [Tests and checks that had been loosened](bug-loosened-tests.md) | Fixed in part |
+| [CI could fail by chance](bug-ci-fails-by-chance.md) | Fixed in part |
+| [Tests of open bugs accepted any failure](bug-expected-failures-took-anything.md) | Fixed |
 | Bug: [Late answers from six seeds and three real runs](bug-traced-late-answers.md) | Fixed in part |

@@ -1,8 +1,10 @@
 package dev.escrow.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.base.Invariants;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
@@ -32,17 +34,17 @@ class BeyondTheFaultModelTest extends LossStories {
   @Test
   @ExpectedToFail(
       value = "No copy of the purchase ever left the lost site",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aPurchaseThatASiteAcknowledgedWhileCutOffFromAllOthersOutlivesIt() {
     cutTheStewardOffAndSend(mintedOrder(STEWARD, 40));
 
-    assertThat(purchased()).isEqualTo(140);
+    assertThat(KnownBug.showsAs(100L, purchased())).isEqualTo(140);
   }
 
   @Test
   @ExpectedToFail(
       value = "No word of the refund ever left the lost site",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aRefundThatASiteAcknowledgedWhileCutOffFromAllOthersOutlivesIt() {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 100));
@@ -52,34 +54,37 @@ class BeyondTheFaultModelTest extends LossStories {
     Invariants.check(refund instanceof Answer.Refunded, "a site that is alone says yes");
     fence(EAST);
 
-    assertThat(purchased()).isEqualTo(104);
+    var balance = (Answer.Balance) requireNonNull(sites.settle(STEWARD, new Request.Balance(ACME)));
+    assertThat(KnownBug.showsAs(100L, balance.purchased())).isEqualTo(104);
   }
 
   @Test
   @ExpectedToFail(
       value = "To the survivors the ID is new, and an empty account must refuse a new ID",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void anIdThatASiteChargedWhileCutOffFromAllOthersIsNotToldInsufficient() {
     cutTheStewardOffAndSend(redeem("job", 100));
 
-    assertThat(sites.settle(HEIR, redeem("job", 100))).isNotEqualTo(No.INSUFFICIENT);
+    assertThat(KnownBug.showsAs(No.INSUFFICIENT, sites.settle(HEIR, redeem("job", 100))))
+        .isIn(No.UNDECIDED, new Yes(100, STEWARD, true));
   }
 
   @Test
   @ExpectedToFail(
       value = "The heir cannot tell it from the retry of a purchase that was credited and spent",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aNewPurchaseUnderAnOwnIdIsCreditedBeforeTheAccountIsReopened() {
     cutTheStewardOffAndSend(order("last order", 40));
 
-    assertThat(sites.settle(HEIR, order("new order", 40))).isInstanceOf(Yes.class);
+    assertThat(KnownBug.showsAs(No.SUSPENDED, sites.settle(HEIR, order("new order", 40))))
+        .isInstanceOf(Yes.class);
   }
 
   @Test
   @ExpectedToFail(
       value =
           "The two lost sites were cut off from all others, so no copy of the purchase ever left them",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aPurchaseOutlivesItsSellerAndItsWitness() {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 100));
@@ -91,13 +96,13 @@ class BeyondTheFaultModelTest extends LossStories {
     sites.send(HEIR, new Request.Fence(WEST, true));
     sites.runUntilSettled();
 
-    assertThat(purchased()).isEqualTo(140);
+    assertThat(KnownBug.showsAs(100L, purchased())).isEqualTo(140);
   }
 
   @Test
   @ExpectedToFail(
       value = "The yes waits for two other sites, and not for the copies to the rest",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aPurchaseOutlivesItsSellerAndBothWitnesses() {
     sites = new Sites(4, 50, new NoLoans());
     sites.settle(STEWARD, order("order", 100));
@@ -107,11 +112,13 @@ class BeyondTheFaultModelTest extends LossStories {
     loseAndFence(STEWARD, HEIR, WEST);
     Invariants.check(!sites.ledger(EAST).isCounting(), "the census has ended");
 
+    var balance = (Answer.Balance) requireNonNull(sites.settle(EAST, new Request.Balance(ACME)));
+    KnownBug.showsIf(acknowledged == 140 && balance.purchased() == 100, "the top-up is gone");
     assertPurchased(acknowledged);
   }
 
   @Test
-  @ExpectedToFail(value = "An ID is kept at three sites", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "An ID is kept at three sites", withExceptions = KnownBug.class)
   void anIdOutlivesThreeSitesThatAreLostTogether() {
     sites = new Sites(4, 50, new NoLoans());
     List<Request> jobs = IntStream.range(0, 20).mapToObj(job -> redeem("job" + job, 1)).toList();
@@ -124,6 +131,8 @@ class BeyondTheFaultModelTest extends LossStories {
     List<Pending> retries = sites.sendAll(EAST, jobs);
     sites.runUntilSettled();
 
+    KnownBug.showsIf(
+        retries.stream().allMatch(retry -> retry.answer == No.INSUFFICIENT), "all are refused");
     assertThat(retries).extracting(retry -> retry.answer).containsOnly(new Yes(1, WEST, true));
   }
 }

@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
@@ -156,7 +157,7 @@ class IdFromTheFutureTest {
   @Test
   @ExpectedToFail(
       value = "bounded disks cannot keep the IDs that had expired by every clock",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aFreshIdIsServedAtTheTimeOfOneThatHadExpiredByEveryClock() {
     sites.wallMillis += YEAR;
     passTogether(48);
@@ -165,7 +166,8 @@ class IdFromTheFutureTest {
     sites.wallMillis -= YEAR;
     pass(363 * 4, 6 * HOUR);
 
-    assertThat(sites.settle(EAST, redeemNow(GLOBEX, "fresh"))).isInstanceOf(Yes.class);
+    assertThat(KnownBug.showsAs(No.EXPIRED, sites.settle(EAST, redeemNow(GLOBEX, "fresh"))))
+        .isInstanceOf(Yes.class);
   }
 
   private void passTogether(int hours) {

@@ -4,6 +4,7 @@ import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.base.Invariants;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
@@ -231,11 +232,13 @@ class MostUnitsTest {
   @Test
   @ExpectedToFail(
       value = "a site that is cut off cannot know whether another has just sold the most",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aHugePurchaseIsDecidedInACut() {
     var sites = new Sites(3, 50, new EvenSplit());
     sites.isolate(EAST);
 
-    assertThat(sites.send(EAST, order(sites, "east", EAST, Units.MAX)).isYes()).isTrue();
+    var purchase = sites.send(EAST, order(sites, "east", EAST, Units.MAX));
+    KnownBug.showsIf(purchase.answer == null || purchase.answer == No.UNDECIDED, "it is undecided");
+    assertThat(purchase.isYes()).isTrue();
   }
 }

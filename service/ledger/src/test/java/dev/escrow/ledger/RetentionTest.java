@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Objections;
@@ -282,13 +283,14 @@ class RetentionTest {
   @Test
   @ExpectedToFail(
       value = "nothing tells this ID from one that has expired",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aCallersSlowClockChangesNoYesUnderAPeriodOfMinutes() {
     buy("first", 100);
     setRetentionEverywhere(20 * 60);
     var fresh = new RequestId(Sites.key("m"), EAST, sites.wallMillis - HOUR / 2);
 
-    assertThat(sites.settle(EAST, new Request.Redeem(ACME, fresh, 1))).isInstanceOf(Yes.class);
+    assertThat(KnownBug.showsAs(No.EXPIRED, sites.settle(EAST, new Request.Redeem(ACME, fresh, 1))))
+        .isInstanceOf(Yes.class);
   }
 
   @Test

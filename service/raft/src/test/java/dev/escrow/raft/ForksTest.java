@@ -2,6 +2,7 @@ package dev.escrow.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle.Objection;
 import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Wire;
@@ -161,11 +162,13 @@ final class ForksTest {
   }
 
   @Test
-  @ExpectedToFail("They cannot tell that theirs is the true branch; see journal/bug-forked-log.md")
+  @ExpectedToFail(
+      value = "They cannot tell that theirs is the true branch; see journal/bug-forked-log.md",
+      withExceptions = KnownBug.class)
   void twoTrueDisksOfThreeServeBesideAFork() {
     leaveOneNodeOnTheFork(20, 2);
     site.runMillis(11_000);
 
-    assertThat(site.ready(0)).isTrue();
+    KnownBug.showsIf(!site.ready(0), "the site waits");
   }
 }

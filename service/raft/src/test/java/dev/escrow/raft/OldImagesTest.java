@@ -2,6 +2,7 @@ package dev.escrow.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle.Outgrown;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle.Silence;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle.Unconfirmed;
@@ -298,11 +299,12 @@ class OldImagesTest {
   @Test
   @ExpectedToFail(
       value = "A site that lost power, and reaches no other site, waits for an operator",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aSiteThatLostPowerStartsWithNobodysWord() {
     Site site = Site.running(7, 3);
 
-    assertThat(startsFrom(site, takeImages(site, 3), site.founders, site.founders)).isTrue();
+    KnownBug.showsIf(
+        !startsFrom(site, takeImages(site, 3), site.founders, site.founders), "the site waits");
   }
 
   /** They see just what they saw when the site was new. */
@@ -333,14 +335,14 @@ class OldImagesTest {
   @Test
   @ExpectedToFail(
       value = "A copy of a site's only node starts on an operator's word, though the first runs on",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aCopyOfASitesOnlyNodeDoesNotServeBesideIt() {
     Site site = Site.running(20, 1);
 
     site.disk(Site.TWIN).restore(site.disk(0).snapshot());
     site.machine(Site.TWIN).start();
 
-    assertThat(comesToVote(site, Set.of(Site.TWIN)) && site.ready(0)).isFalse();
+    KnownBug.showsIf(comesToVote(site, Set.of(Site.TWIN)) && site.ready(0), "both serve");
   }
 
   /** They see just what the site would see if it had lost power when the images were taken. */

@@ -86,6 +86,14 @@ class ChargedMachinesTest {
         .containsExactly("2.000 s: iad-2 replaces iad-1");
   }
 
+  /** {@code BenchIT} judges this workload by the wall clock, which a starved machine can fail. */
+  @Test
+  void theSmokeWorkloadKeepsEveryPromise() throws IOException {
+    assertThat(report(scenario("smoke", 3, 1)).path("violations"))
+        .hasSize(6)
+        .allMatch(count -> count.asLong() == 0);
+  }
+
   private static Scenario scenario(String file, int nodes, double scale) throws IOException {
     Workload workload = WorkloadFile.read(Path.of("../../workloads/" + file + ".json"));
     return Scenario.of(workload.withNodes(nodes).scaled(scale), Policies.named(Policies.SHIPPED));

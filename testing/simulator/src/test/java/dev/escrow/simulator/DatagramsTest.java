@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Decoders;
 import dev.escrow.workload.faults.NodeRef;
@@ -111,7 +112,7 @@ class DatagramsTest {
   @Test
   @ExpectedToFail(
       value = "A connection's silence may be a lost packet, so without UDP a cut takes 10 s",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void withoutUdpACutGetsItsVerdictAfterItsFirstSecond() {
     var story = new Story(3, "iad", "fra");
     story.blockUdp();
@@ -119,7 +120,7 @@ class DatagramsTest {
     story.isolate("fra");
     story.pass(1_200);
 
-    story.redeem("fra", story.ownId(), 1).gets("cut_off", 200);
+    story.redeem("fra", story.ownId(), 1).knownToBeUnavailable().gets("cut_off", 200);
   }
 
   @Test

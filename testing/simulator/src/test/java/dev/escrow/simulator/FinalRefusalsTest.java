@@ -288,11 +288,12 @@ class FinalRefusalsTest {
   @Test
   @ExpectedToFail(
       value = "a deadline is on the clock that stood still: see journal/bug-suspended-machines.md",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void anAttemptDoesNotEnterAfterADeadlineThatPassedInASuspension() {
     var story = new Story(1, "iad");
 
-    assertThat(afterADeadlineInASuspension(story, story.leader("iad"), 0)).isEqualTo("not_found");
+    assertThat(KnownBug.showsAs("yes", afterADeadlineInASuspension(story, story.leader("iad"), 0)))
+        .isEqualTo("not_found");
   }
 
   @ParameterizedTest
@@ -686,7 +687,7 @@ class FinalRefusalsTest {
   @ExpectedToFail(
       value =
           "a plain HTTP request does not say when it was sent: see journal/bug-charged-after-hanging-up.md",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void anUndatedAttemptThatAProxyHeldUntilAfterATopUpIsNotCharged() {
     var story = new Story(3, "iad");
     String id = story.ownId();
@@ -697,7 +698,7 @@ class FinalRefusalsTest {
     story.buy("iad", story.ownId(), 10).answer();
     story.pass(3000);
 
-    assertThat(lookUp(story, "iad", id).answer()).isEqualTo("not_found");
+    assertThat(KnownBug.showsAs("yes", lookUp(story, "iad", id).answer())).isEqualTo("not_found");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.node.Node;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.model.DiskSpace;
@@ -191,7 +192,7 @@ class FullDisksTest {
   @Test
   @ExpectedToFail(
       value = "A recount needs all unsettled records at once, so the index evicts none before it",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aFullStewardRecoversWithoutAnOperatorThoughASiteIsFencedMeanwhile() {
     Story story = storyOf(3, "iad", "ord", "fra");
     story.cluster.site(0).forEach(node -> node.machine().disk().setCapacity(2 * CAPACITY));
@@ -206,7 +207,9 @@ class FullDisksTest {
 
     story.pass(FORGOTTEN_MILLIS);
 
-    assertThat(story.ask(story.leader("fra"), Call.balance(Story.ACCOUNT)).complete()).isTrue();
+    Reply balance = story.ask(story.leader("fra"), Call.balance(Story.ACCOUNT)).reply();
+    KnownBug.showsIf(balance instanceof Reply.PartialBalance, "the balance stays incomplete");
+    assertThat(balance).isInstanceOf(Reply.Balance.class);
   }
 
   private static Story withAStewardThatFraHasFilled() {

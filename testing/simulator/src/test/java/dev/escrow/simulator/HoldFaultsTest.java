@@ -5,6 +5,7 @@ import static dev.escrow.simulator.Story.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.faults.NodeRef;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -47,13 +48,16 @@ class HoldFaultsTest {
   @Test
   @ExpectedToFail(
       value = "A far site's late yes is not kept for the retry, since the hold may close",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aRetryInACutLearnsOfAHoldThatAFarSiteHasMade() {
     Story story = threeSitesWith900Units();
     story.isolate("fra");
     story.pass(2000);
 
-    assertThat(insist(story, "iad", Call.hold(ACCOUNT, story.mintedId("sin"), 5, 600)))
+    assertThat(
+            KnownBug.showsAs(
+                "unavailable",
+                insist(story, "iad", Call.hold(ACCOUNT, story.mintedId("sin"), 5, 600))))
         .isEqualTo("yes");
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.check.Cause;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,9 +110,9 @@ class LateAfterFaultsTest {
   @ExpectedToFail(
       value =
           "the top-up ends the kept refusal, and the steward is too far to be asked again in time",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void inAPartitionARetryGetsAFarStewardsRefusalAfterATopUpThatHasBeenSpent() {
-    retryInAPartition(10).gets("cut_off", 200);
+    retryInAPartition(10).knownToBeUnavailable().gets("cut_off", 200);
   }
 
   private static Story.Asked retryInAPartition(long toppedUpAndSpent) {

@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.model.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,9 +60,9 @@ class PeakOnOneCoreTest {
   @Test
   @ExpectedToFail(
       value = "The leaders of the busiest sites need more than one core at the peak",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noAnswerIsLateAtThePeak() {
-    assertThat(report.at("/violations/late").asInt(-1)).isZero();
+    KnownBug.showsUpTo(400_000, report.at("/violations/late").asInt(-1), "late answers");
   }
 
   /** The report has the waits of the last second's calls. */

@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.model.WorkloadFile;
 import java.io.IOException;
@@ -83,18 +84,22 @@ class RecoveryTest {
   @Test
   @ExpectedToFail(
       value = "The retries that an outage saves up come back faster than one core can serve them",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void afterThatOutageNoRetryIsTurnedAway() {
-    assertThat(afterAnOutage.at("/violations/late").asInt(-1)).isZero();
+    KnownBug.showsUpTo(20_000, afterAnOutage.at("/violations/late").asInt(-1), "late answers");
   }
 
   @Test
   @ExpectedToFail(
       value = "Fresh calls share the leader's one core with the retries that an outage saves up",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void afterThatOutageFreshCallsWaitAsUsual() {
-    assertUsualMedian(afterAnOutage);
-    assertUsualTail(afterAnOutage);
+    JsonNode waits = localWaits(afterAnOutage);
+    assertThat(waits.get("max").asDouble()).isLessThan(200);
+    KnownBug.showsIf(
+        waits.get("p50").asDouble() >= 2 * usualMedianMillis
+            || waits.get("p99").asDouble() >= 2 * usualTailMillis,
+        "the median or the tail has doubled");
   }
 
   private static void assertUsualMedian(JsonNode report) {

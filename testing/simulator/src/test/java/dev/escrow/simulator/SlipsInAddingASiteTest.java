@@ -6,6 +6,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.world.Machine;
@@ -137,7 +138,7 @@ final class SlipsInAddingASiteTest {
   @Test
   @ExpectedToFail(
       value = "it sees just what a new site sees whose file wrongly calls it a founder",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aTrueFounderThatIsCutOffFromItsFirstStartSells() {
     Rig fresh = new Rig(1, List.of(3, 3), "iad", "fra");
     fresh.world.wires().unplug(id -> id.site() == 1);
@@ -145,10 +146,7 @@ final class SlipsInAddingASiteTest {
     String id = MintedId.mint("fra", fresh.world.wallMillis(), fresh.world.splitRandom());
 
     String answer = fresh.insist(1, Call.purchase("acme", id, 50));
-    if (!List.of("yes", "replayed", "unavailable").contains(answer)) {
-      throw new IllegalStateException("the answer is " + answer);
-    }
-    assertThat(answer).isNotEqualTo("unavailable");
+    assertThat(KnownBug.showsAs("unavailable", answer)).isIn("yes", "replayed");
   }
 
   private static void foundAfresh(Rig fresh) {
@@ -167,9 +165,9 @@ final class SlipsInAddingASiteTest {
   @Test
   @ExpectedToFail(
       value = "two sites of what may be four are no majority without the first",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void theFirstOfThreeSitesStartsAfterALossOfPowerWhileAFourthIsOnlyListed() {
-    assertThat(startsWhileAFourthIsListed(0)).isTrue();
+    KnownBug.showsIf(!startsWhileAFourthIsListed(0), "the site waits");
   }
 
   /** The majority for the fence needs the new site, which takes no messages until then. */

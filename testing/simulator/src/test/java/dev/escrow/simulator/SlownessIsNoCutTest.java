@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.NodeId;
 import dev.escrow.workload.faults.NodeRef;
 import java.util.LinkedHashSet;
@@ -100,12 +101,14 @@ class SlownessIsNoCutTest {
   @Test
   @ExpectedToFail(
       value = "Until a packet comes, this looks like a cut, whose verdict is due after 1.2 s",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aLinkThatGrowsSlowerByMoreThanACutsFirstSecondIsNoCut() {
     var story = new Story(1, "iad", "fra");
     story.delayOneWay("iad", "fra", 1_500);
 
-    assertThat(answersAtFra(story, 2_000)).doesNotContain("cut_off");
+    var answers = answersAtFra(story, 2_000);
+    assertThat(answers).isSubsetOf("insufficient", "unavailable", "cut_off");
+    KnownBug.showsIf(answers.contains("cut_off"), "it is taken for a cut");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.client.core.Connector;
 import dev.escrow.client.core.Dispatcher;
 import dev.escrow.client.core.Retrier;
@@ -129,6 +130,12 @@ final class Story {
     long tookMillis() {
       var _ = answer();
       return tookMillis;
+    }
+
+    /** Ends a test of an open bug if the answer is a prompt {@code unavailable}. */
+    Asked knownToBeUnavailable() {
+      KnownBug.showsIf(answer().equals("unavailable") && tookMillis <= 200, "it has no verdict");
+      return this;
     }
 
     void gets(String answer, long withinMillis) {

@@ -3,11 +3,13 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -49,9 +51,11 @@ class TracedLateAnswersTest {
   @Test
   @ExpectedToFail(
       value = "a node that wakes takes what it reads after its second tick for new",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aCutStandsIfAWokenLeaderTakes50MillisToReadItsOldDatagrams() {
-    assertThat(answersAsALeaderWakesAndReadsAfter(50)).containsOnly("cut_off");
+    var answers = answersAsALeaderWakesAndReadsAfter(50);
+    assertThat(answers).contains("cut_off").isSubsetOf("cut_off", "unavailable");
+    KnownBug.showsUpTo(50, Collections.frequency(answers, "unavailable"), "calls have no verdict");
   }
 
   /** The simulated node reads all at once, so the steward's last datagrams are held on the wire. */

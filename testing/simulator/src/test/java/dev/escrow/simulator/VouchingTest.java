@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.config.Cluster;
@@ -103,14 +104,14 @@ class VouchingTest {
   @ExpectedToFail(
       value =
           "It cannot tell its machines from old images, so it waits for the heal or an operator",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aSiteThatLosesPowerInACutServesWithinThirtySeconds() {
     cut(FRA);
     restartMachines(FRA);
 
     rig.pass(30_000);
 
-    assertThat(serves(FRA)).isTrue();
+    KnownBug.showsIf(!serves(FRA), "the site waits");
   }
 
   @Test
@@ -427,7 +428,7 @@ class VouchingTest {
   @ExpectedToFail(
       value =
           "Most of the sites vouch for old images, if a minority has fenced them and they run on",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void oldImagesDoNotStartOnTheWordOfAMajorityThatAMinorityHasFenced() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
     Wires.Fault cut = cut(FRA);
@@ -439,7 +440,8 @@ class VouchingTest {
     goBackTo(images);
     cut.heal();
 
-    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3))).isFalse();
+    KnownBug.showsIf(
+        rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3)), "the images lead");
   }
 
   /** It cannot tell that from having been fenced by the two others. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Machine;
@@ -201,14 +202,14 @@ class WaitingInAPartitionTest {
   @Test
   @ExpectedToFail(
       value = "the far site must first borrow from other far sites",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aFarSitesRefusalReachesTheFirstRetryThoughTheStewardIsCutOff() {
     cutOff("iad");
     String id = story.mintedId("sin");
     story.redeem("gru", id, 10).answer();
     story.pass(500);
 
-    assertThat(story.redeem("gru", id, 10).answer()).isEqualTo("cut_off");
+    assertThat(story.redeem("gru", id, 10).knownToBeUnavailable().answer()).isEqualTo("cut_off");
   }
 
   /** The machine wakes with both of its clocks behind, and what was sent meanwhile is lost. */

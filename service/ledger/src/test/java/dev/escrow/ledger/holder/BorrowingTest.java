@@ -3,6 +3,7 @@ package dev.escrow.ledger.holder;
 import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.EvenSplit;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
@@ -226,9 +227,10 @@ class BorrowingTest {
   @Test
   @ExpectedToFail(
       value = "only the steward can prove a balance too small, and it must hear from every site",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aConnectedSiteRefusesTooMuchThoughItsStewardIsPartitioned() {
     cutTheStewardFromFar();
-    assertThat(sites.settle(EAST, job(4_001))).isEqualTo(No.INSUFFICIENT);
+    assertThat(KnownBug.showsAs(No.UNDECIDED, sites.settle(EAST, job(4_001))))
+        .isEqualTo(No.INSUFFICIENT);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.server.config.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -73,11 +74,11 @@ class ConnectionLimitTest {
   @ExpectedToFail(
       value =
           "until it has shown a token, it is like the strangers: see journal/bug-strangers-hold-too-much.md",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void strangersDoNotEvictTheFirstHandshakeFromANewAddress() throws IOException {
     Channel handshake = connect();
     floodFromManyAddresses();
-    assertThat(handshake.isOpen()).isTrue();
+    KnownBug.showsIf(!handshake.isOpen(), "it was evicted");
   }
 
   private void floodFromManyAddresses() throws IOException {
