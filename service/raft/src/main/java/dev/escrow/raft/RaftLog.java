@@ -21,6 +21,7 @@ import dev.escrow.raft.model.Position;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.model.StateMachine;
+import dev.escrow.raft.recovery.KnownLoss;
 import dev.escrow.raft.recovery.Mark;
 import dev.escrow.raft.recovery.Recovery;
 import dev.escrow.raft.recovery.Rivals;
@@ -37,6 +38,7 @@ import dev.escrow.raft.wal.Replay;
 import dev.escrow.raft.wal.Segments;
 import dev.escrow.raft.wal.Syncer;
 import dev.escrow.raft.wire.Message;
+import dev.escrow.raft.wire.Message.Loss;
 import dev.escrow.raft.wire.Peers;
 import dev.escrow.raft.wire.Wire;
 import java.util.Collections;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,6 +131,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Consensus consensus;
   private final Rivals rivals;
   private final Mark mark;
+  private final KnownLoss loss;
   private final Vouching vouching;
   private final Recovery recovery;
   private final Elections elections;
@@ -171,6 +175,7 @@ public final class RaftLog implements ReplicatedLog {
     consensus = new Consensus(peers.self(), replica, host.loop(), settings.recentBytes());
     rivals = new Rivals(replica);
     mark = new Mark(host.bootMemory(), replica, peers.self());
+    loss = new KnownLoss(host);
     vouching = new Vouching(host, replica, others);
     recovery =
         new Recovery(
@@ -180,6 +185,7 @@ public final class RaftLog implements ReplicatedLog {
             checkpoints,
             rivals,
             mark,
+            loss,
             vouching,
             random,
             new Terms());
@@ -241,7 +247,7 @@ public final class RaftLog implements ReplicatedLog {
     peers.onPulse(elections::feltPulse);
     peers.onExit(this::peerExited);
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
-    load(recovery::begin);
+    load(() -> true, recovery::begin);
   }
 
   @Override
@@ -445,8 +451,14 @@ public final class RaftLog implements ReplicatedLog {
         && departures.hasDrained(node, ticks);
   }
 
-  /** The newest of the machine's entries that this node holds but has not applied, if any. */
+  /**
+   * The newest of the machine's entries that this node holds but has not applied, if any. After a
+   * loss there is none, since a deposed leader may have written it later than those that are lost.
+   */
   public Optional<byte[]> newestUnapplied() {
+    if (role.isLoading() || recovery.knowsOfLoss()) {
+      return Optional.empty();
+    }
     for (Entry entry : replica.tail().reversed()) {
       if (entry.content() instanceof Content.Data data) {
         return Optional.of(data.bytes());
@@ -473,21 +485,33 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   /**
-   * What was read is durable before anybody hears of it. That takes no write, so a node with a full
-   * disk still answers the roll call.
+   * What was read is durable before anybody hears of it, and so is any loss that it shows. Without
+   * a loss that takes no write, so a node with a full disk still answers the roll call.
+   *
+   * @param mayLackEntries whether the log that was read may be short of what the node has promised
    */
-  private void load(Replay.Outcome outcome) {
+  private void load(BooleanSupplier mayLackEntries, Runnable done) {
     Replay.Outcome resume =
         damaged ->
-            host.disk()
-                .syncNames(
-                    () -> {
-                      consensus.rebuild();
-                      mark.synced();
-                      role.setLoading(false);
-                      outcome.replayed(damaged && !checkpoints.wereDiscarded());
-                    });
+            loss.add(
+                mayLackEntries.getAsBoolean() ? lossShownByLog(damaged) : Loss.NONE,
+                () -> {
+                  consensus.rebuild();
+                  mark.synced();
+                  role.setLoading(false);
+                  done.run();
+                });
     new Replay(host, replica, segments, checkpoints.restore(founders), resume).start();
+  }
+
+  private Loss lossShownByLog(boolean damaged) {
+    if (checkpoints.wereDiscarded()) {
+      return Loss.NONE;
+    }
+    if (damaged) {
+      return Loss.DAMAGE;
+    }
+    return replica.last().equals(Position.ORIGIN) ? Loss.EVERYTHING : Loss.NONE;
   }
 
   /** Starts again from the disk, which has a new checkpoint or has proved damaged. */
@@ -496,15 +520,16 @@ public final class RaftLog implements ReplicatedLog {
     settle();
     role.setLoading(true);
     Position before = replica.last();
-    Replay.Outcome outcome =
-        damaged -> {
+    BooleanSupplier wentBack = () -> !replica.last().reaches(before);
+    Runnable loaded =
+        () -> {
           following.reloaded();
-          if (!replica.last().reaches(before)) {
-            recovery.begin(damaged);
+          if (wentBack.getAsBoolean()) {
+            recovery.begin();
           }
           done.run();
         };
-    syncer.onceSynced(() -> host.loop().execute(() -> load(outcome)));
+    syncer.onceSynced(() -> host.loop().execute(() -> load(wentBack, loaded)));
   }
 
   private void receiveNote(NodeId from, Channel channel, byte[] message) {

@@ -8,10 +8,13 @@ import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Wire;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
 /** The two nodes of three that have the last entries come back without them. */
 class EmptiedMajorityTest {
+  private static final int FIRST_FRAME_BYTE = 20;
+
   private final Site site = Site.running(1, 3);
   private final int stale = site.leader();
   private final List<Integer> current = site.followers();
@@ -53,6 +56,96 @@ class EmptiedMajorityTest {
       assertThat(site.tally(node).count).as("entries that it has copied").isPositive();
       assertThat(site.log(node).obstacle()).contains(new Emptied(current));
     }
+  }
+
+  @Test
+  void nodesThatAnEarlierLeaderHasFilledStillCountAsEmptyAfterARestart() {
+    fillFromADeposedLeader(node -> site.disk(node).wipe());
+
+    site.losePower(List.of(current.getFirst()));
+    site.machine(current.getLast()).kill();
+    site.start(current);
+    assertWaitsForDisks();
+  }
+
+  @Test
+  void nodesThatAnEarlierLeaderHasMendedStillCountAsDamagedAfterARestart() {
+    fillFromADeposedLeader(this::damageLog);
+
+    current.forEach(node -> site.machine(node).kill());
+    site.start(current);
+    assertWaitsForDisks();
+  }
+
+  /** It would be later than the last yes, and so tell the operator that nothing is lost. */
+  @Test
+  void whatADeposedLeaderWroteAfterWakingIsNotShownAsTheNewestEntry() {
+    fillFromADeposedLeader(node -> site.disk(node).wipe());
+    site.machine(stale).kill();
+    site.machine(stale).start();
+
+    assertWaitsForDisks();
+    site.founders.forEach(node -> assertThat(site.log(node).newestUnapplied()).isEmpty());
+  }
+
+  @Test
+  void aNodeThatHasCaughtUpNoLongerCountsAsEmpty() {
+    site.attended = false;
+    for (int node : current) {
+      emptyAndRestart(node);
+      site.awaitRecovery();
+    }
+
+    site.founders.forEach(node -> site.machine(node).kill());
+    site.start(site.founders);
+    site.awaitRecovery();
+  }
+
+  @Test
+  void anEmptyNodeThatCannotSaveThatFactCopiesNothingUntilItCan() {
+    int full = current.getFirst();
+    site.disk(full).setCapacity(0);
+    emptyAndRestart(full);
+    site.runMillis(1000);
+    assertThat(site.tally(full).count).isZero();
+
+    site.disk(full).setCapacity(1 << 30);
+    site.awaitRecovery();
+  }
+
+  @Test
+  void anOperatorCanGiveDamagedDisksUp() {
+    site.attended = false;
+    site.runMillis(3000);
+    current.forEach(node -> site.machine(node).kill());
+    current.forEach(this::damageLog);
+    site.start(current);
+    assertWaitsForDisks();
+
+    site.attended = true;
+    site.awaitRecovery();
+  }
+
+  @Test
+  void anOperatorCanGiveTheDisksUpThoughARetiredNodeIsGone() {
+    site.want(Set.of(1, 2, 3));
+    site.machine(3).start();
+    site.awaitRecovery();
+    site.runMillis(3000);
+    site.machine(0).losePower();
+    site.attended = false;
+    site.founders = Set.of(0, 1, 2, 3);
+
+    site.losePower(List.of(1, 2, 3));
+    site.disk(1).wipe();
+    site.disk(2).wipe();
+    site.start(List.of(1, 2, 3));
+    site.assertStalled();
+    site.runMillis(3000);
+    assertThat(site.log(3).obstacle()).contains(new Emptied(List.of(1, 2)));
+
+    site.attended = true;
+    site.awaitRecovery();
   }
 
   @Test
@@ -115,6 +208,34 @@ class EmptiedMajorityTest {
     fresh.founders.forEach(
         node -> fresh.machine(node).execute(() -> fresh.log(node).allowFounding()));
     fresh.awaitRecovery();
+  }
+
+  private void fillFromADeposedLeader(IntConsumer loseData) {
+    site.attended = false;
+    site.machine(stale).pause();
+    var cut = site.unplug(Set.of(stale));
+    site.awaitEntries(100);
+    current.forEach(node -> site.machine(node).kill());
+    current.forEach(loseData::accept);
+    site.start(current);
+    cut.heal();
+    site.machine(stale).resume();
+    assertWaitsForDisks();
+    for (int node : current) {
+      assertThat(site.tally(node).count).as("entries that it has copied").isPositive();
+    }
+  }
+
+  private void assertWaitsForDisks() {
+    site.assertStalled();
+    site.runMillis(3000);
+    current.forEach(node -> assertThat(site.log(node).obstacle()).contains(new Emptied(current)));
+  }
+
+  /** Every file is damaged, so that the node finds no later term either. */
+  private void damageLog(int node) {
+    var disk = site.disk(node);
+    disk.list("log/").forEach(path -> disk.corrupt(path, FIRST_FRAME_BYTE));
   }
 
   private void emptyAndRestart(int node) {

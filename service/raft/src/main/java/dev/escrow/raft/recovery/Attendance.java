@@ -45,15 +45,14 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
   }
 
   /**
-   * The nodes to ask. If most of the members that the best log names have nothing, the site is new
-   * or has moved to other nodes. Only then are retired nodes asked, which may be gone for good.
+   * The nodes to ask. If no answer shows a log, the site is new or has moved to other nodes. Only
+   * then are all retired nodes asked, which may be gone for good. A log tells which of them had
+   * left before its end, and {@link MembersProof} sees to the rest.
    */
   Members roll() {
     Present best = best();
-    Members named = best.named();
-    boolean mostAreBlank = count(named, Present::blank) >= named.majority();
     Members coming = wanted.and(best.goal()).and(best.committedGoal());
-    return named.and(coming).and(mostAreBlank ? founders : Members.NONE);
+    return best.named().and(coming).and(best.blank() ? founders : Members.NONE);
   }
 
   /** Whether every node on the roll has answered. */
@@ -135,11 +134,14 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
   @Nullable String objection() {
     Present best = best();
     List<Present> all = List.copyOf(answers.values());
-    if (all.stream().filter(Present::damaged).count() >= best.named().majority()) {
-      return "a majority of the site's disks are damaged, so entries may be lost for good";
+    int damaged = count(best.named(), Present::damaged);
+    if (damaged == best.named().size()) {
+      return "all of the site's disks are damaged, so entries may be lost for good; put a sound one"
+          + " back, or fence the site";
     }
     // A blank log names newcomers too, so the damaged may be all the members that the site had.
-    if (best.blank() && all.stream().anyMatch(Present::founded)) {
+    if (best.blank()
+        && (damaged >= best.named().majority() || all.stream().anyMatch(Present::founded))) {
       return "the only copies of the site's data are damaged; it must not be founded again";
     }
     // A majority of each list could elect a leader of its own.

@@ -102,6 +102,7 @@ public final class Recovery {
   private final Listener listener;
   private final Rivals rivals;
   private final Mark mark;
+  private final KnownLoss loss;
   private final MembersProof proof;
   private final ForkCheck forks;
   private final RollAnswers answers;
@@ -111,7 +112,7 @@ public final class Recovery {
   private boolean proven;
   private boolean caughtUp;
   private boolean hasBeenAnswered;
-  private Loss loss = Loss.NONE;
+  private Position provenAt = Position.ORIGIN;
   private @Nullable String objection;
   private @Nullable Position floor;
   private Members lost = Members.NONE;
@@ -135,6 +136,7 @@ public final class Recovery {
       Checkpoints checkpoints,
       Rivals rivals,
       Mark mark,
+      KnownLoss loss,
       Vouching vouching,
       RandomGenerator random,
       Listener listener) {
@@ -144,6 +146,7 @@ public final class Recovery {
     this.checkpoints = checkpoints;
     this.rivals = rivals;
     this.mark = mark;
+    this.loss = loss;
     this.random = random;
     this.listener = listener;
     proof = new MembersProof(vouching);
@@ -152,14 +155,7 @@ public final class Recovery {
   }
 
   /** Begins a run, on a log that has just been read from disk. */
-  public void begin(boolean knownDamaged) {
-    if (knownDamaged) {
-      loss = Loss.DAMAGE;
-    } else if (replica.last().equals(Position.ORIGIN) && !checkpoints.wereDiscarded()) {
-      loss = Loss.EVERYTHING;
-    } else if (loss == Loss.DAMAGE) {
-      loss = Loss.NONE;
-    }
+  public void begin() {
     revoke();
     callRoll();
   }
@@ -237,9 +233,21 @@ public final class Recovery {
 
   private void prove() {
     proven = true;
-    loss = Loss.NONE;
+    provenAt = replica.last();
+    forgetLossOnceSynced();
     proof.forgetConfirmation();
     mark.set();
+  }
+
+  private void forgetLossOnceSynced() {
+    if (loss.get() != Loss.NONE && proven && replica.syncedLast().reaches(provenAt)) {
+      loss.forget();
+    }
+  }
+
+  /** Whether this node's disk, or most of its site's, are known to have lost entries. */
+  public boolean knowsOfLoss() {
+    return !proven && (loss.get() != Loss.NONE || attendance(recentAnswers()).mostAreBereft());
   }
 
   /** Whether this node's acknowledgements may count towards a majority. */
@@ -376,6 +384,7 @@ public final class Recovery {
 
   /** Roll calls wait for the runs to be synced, so they hear of that at once. */
   public void synced() {
+    forgetLossOnceSynced();
     if (!replica.runsAreSynced()) {
       return;
     }
@@ -568,7 +577,7 @@ public final class Recovery {
         proven(),
         listener.hasLeader(),
         listener.stalled(),
-        loss,
+        proven ? Loss.NONE : loss.get(),
         checkpoints.anyWasBegun(),
         mark.position());
   }

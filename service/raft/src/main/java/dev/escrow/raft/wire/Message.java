@@ -201,7 +201,7 @@ public sealed interface Message {
   enum Loss {
     NONE,
     DAMAGE,
-    /** The process found the disk empty, whatever it has copied since. */
+    /** The node found the disk empty, whatever it has copied since. */
     EVERYTHING
   }
 
