@@ -157,9 +157,12 @@ final class LedgerMachine implements StateMachine {
 
   /**
    * The feed gives way a margin before its site would turn callers away. If there is little room,
-   * it takes half.
+   * it takes half. A node that is catching up cannot tell, since what it copies is not yet its feed.
    */
   private long roomForFeedBytes() {
+    if (!node.log().ready()) {
+      return Entry.WHOLE_FEED;
+    }
     long onDiskBytes = ledger.site.feed.appendedBytes() - freedFeedBytes;
     long roomBytes = onDiskBytes + node.log().bytesUntilLow();
     return Math.max(roomBytes - node.log().marginBytes(), roomBytes / 2);

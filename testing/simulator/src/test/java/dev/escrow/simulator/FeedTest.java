@@ -99,6 +99,24 @@ class FeedTest {
   }
 
   @Test
+  void oneNodesSmallLimitDropsNothingWhileAnotherNodeIsSilent() {
+    site.redeem(JOBS);
+    int leader = site.leader();
+    int odd = (leader + 1) % 3;
+    site.feedBytes = 1;
+    site.losePower(List.of(odd));
+    site.start(List.of(odd));
+    site.pass(5_000);
+    assertThat(eventsAt(odd)).hasSize(JOBS + 1);
+
+    site.losePower(List.of(leader));
+    site.pass(3_000);
+    site.redeem(JOBS + 1);
+
+    assertThat(eventsAt(odd)).hasSize(JOBS + 2);
+  }
+
+  @Test
   void anIdleFeedKeepsUpWithTheClock() {
     var first = (FeedReply.Events) site.events(0, EventQuery.fromOldest());
     site.pass(60_000);

@@ -7,7 +7,6 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *       whose files have no such figure begins with the longest, which drops no ID early.
  *   <li>A digest that a majority has goes into the next entry. Any replica that has another halts
  *       at that entry, this one included.
- *   <li>The feed keeps as many bytes as a majority can keep.
+ *   <li>The feed keeps as many bytes as a majority can keep. A member that has not been heard from
+ *       counts as able to keep it all, since a trimmed event is gone for good.
  * </ul>
  */
 public final class ReplicaComparison {
@@ -74,8 +74,8 @@ public final class ReplicaComparison {
     feedBytes =
         summaries.stream()
             .map(ReplicaSummary::feedBytes)
-            .sorted(Comparator.reverseOrder())
-            .skip(members / 2)
+            .sorted()
+            .skip((members - 1) / 2)
             .findFirst()
             .orElse(Entry.WHOLE_FEED);
   }
