@@ -1,5 +1,6 @@
 package dev.escrow.server.machine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
@@ -13,14 +14,22 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.Arrays;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file in a folder that the machine empties when it starts, such as one on a tmpfs. */
+/**
+ * A file in a folder that the machine empties when it starts, such as one on a tmpfs. The folder
+ * may be on a disk by mistake, so the file is stamped with the kernel's ID of this boot.
+ */
 public final class RuntimeFile implements BootMemory {
   private static final Logger LOG = LoggerFactory.getLogger(RuntimeFile.class);
 
+  /** It follows the bytes, where a release that writes no stamp does not look. */
+  private static final String STAMP_PREFIX = "\nwritten in boot ";
+
+  private final String stamp;
   private final Path folder;
   private final Path file;
   private final Path data;
@@ -33,6 +42,11 @@ public final class RuntimeFile implements BootMemory {
    * @param owner tells this node of this cluster from any other
    */
   public RuntimeFile(Path folder, Path data, String owner) {
+    this(folder, data, owner, kernelsBootId());
+  }
+
+  RuntimeFile(Path folder, Path data, String owner, String bootId) {
+    this.stamp = STAMP_PREFIX + bootId;
     String key = owner + " " + data.toAbsolutePath().normalize();
     this.folder = folder;
     this.file = folder.resolve("escrow-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
@@ -45,7 +59,7 @@ public final class RuntimeFile implements BootMemory {
     try {
       UserPrincipal owner = Files.getOwner(file, NOFOLLOW_LINKS);
       if (owner.equals(Files.getOwner(data)) || owner.equals(ownerOfANewFile())) {
-        return Files.readAllBytes(file);
+        return unlessOfAnotherBoot(Files.readAllBytes(file));
       }
       throw new SetupException(file + " belongs to another user; delete it");
     } catch (NoSuchFileException _) {
@@ -59,7 +73,7 @@ public final class RuntimeFile implements BootMemory {
   public void write(byte[] bytes) {
     written = bytes.clone();
     try {
-      if (bytes.length == 0 || !replaceWith(bytes)) {
+      if (bytes.length == 0 || !replaceWith(stamped(bytes))) {
         Files.deleteIfExists(file);
       }
     } catch (IOException e) {
@@ -75,6 +89,25 @@ public final class RuntimeFile implements BootMemory {
     if (written.length > 0 && Files.isDirectory(folder) && Files.notExists(file)) {
       write(written);
     }
+  }
+
+  /** Only Linux has one. */
+  private static String kernelsBootId() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  private byte[] stamped(byte[] bytes) {
+    return (new String(bytes, ISO_8859_1) + stamp).getBytes(ISO_8859_1);
+  }
+
+  private byte[] unlessOfAnotherBoot(byte[] content) {
+    String text = new String(content, ISO_8859_1);
+    int end = text.lastIndexOf(STAMP_PREFIX);
+    return end < 0 ? content : Arrays.copyOf(content, text.endsWith(stamp) ? end : 0);
   }
 
   /** The process's user, who need have no name. */

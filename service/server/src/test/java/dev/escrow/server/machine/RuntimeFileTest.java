@@ -28,6 +28,24 @@ class RuntimeFileTest {
   }
 
   @Test
+  void aFileThatOutlastsARestartOfTheMachineIsNotBelieved() {
+    new RuntimeFile(runtime, data, "iad-0", "first").write(new byte[] {-1, 0});
+
+    assertThat(new RuntimeFile(runtime, data, "iad-0", "first").read()).containsExactly(-1, 0);
+    assertThat(new RuntimeFile(runtime, data, "iad-0", "second").read()).isEmpty();
+  }
+
+  @Test
+  void theFileOfAReleaseThatWroteNoStampIsReadWhole() throws IOException {
+    memoryOf("iad-0").write(new byte[] {1});
+    try (Stream<Path> files = Files.list(runtime)) {
+      Files.write(files.findFirst().orElseThrow(), new byte[] {4, 2});
+    }
+
+    assertThat(memoryOf("iad-0").read()).containsExactly(4, 2);
+  }
+
+  @Test
   void aWriteThatFailsLeavesNoEarlierBytes() throws IOException {
     memoryOf("iad-0").write(new byte[] {1});
     try (Stream<Path> files = Files.list(runtime)) {
