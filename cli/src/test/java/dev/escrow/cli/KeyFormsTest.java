@@ -8,7 +8,11 @@ import dev.escrow.server.config.SetupException;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
+import javax.crypto.SecretKey;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,6 +85,55 @@ class KeyFormsTest {
 
     assertThat(init()).isZero();
     assertThat(load().alarm()).isEmpty();
+  }
+
+  @Test
+  void aRevokedNodesNewKeyIsOnTheCurveOfTheOthers() throws Exception {
+    moveToP384("iad-0");
+    moveToP384("iad-1");
+    assertThat(init()).isZero();
+    SecretKey before = secretWithPeer(load());
+
+    assertThat(init("--dismiss=iad-1")).isZero();
+
+    assertThat(load().alarm()).isEmpty();
+    assertThat(secretWithPeer(load())).isNotNull().isNotEqualTo(before);
+  }
+
+  @Test
+  void initListsNoKeysOnDifferentCurves() throws Exception {
+    moveToP384("iad-1");
+
+    assertThat(init()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(load().alarm()).isEmpty();
+  }
+
+  @Test
+  void aListedKeyOnAnotherCurveStillRevokesTheOldOne() throws Exception {
+    Tls running = load();
+    moveToP384("iad-1");
+    replace("nodes.pem", "cat iad-0.pem iad-1.pem");
+
+    running.reload();
+
+    for (Tls tls : List.of(running, load())) {
+      assertThat(secretWithPeer(tls)).isNull();
+      assertThat(tls.alarm()).get().asString().contains("iad/iad-1", "curve");
+    }
+  }
+
+  private void moveToP384(String node) throws IOException, InterruptedException {
+    replace(node + ".key", "openssl ecparam -genkey -name secp384r1");
+    replace(
+        node + ".pem",
+        ("openssl req -new -key %1$s.key -subj /CN=%1$s | openssl x509 -req -CA ca.pem -CAkey ca.key"
+                + " -set_serial 1 -extfile <(echo subjectAltName=URI:spiffe://escrow/iad/%1$s)")
+            .formatted(node));
+  }
+
+  private @Nullable SecretKey secretWithPeer(Tls tls) {
+    ClusterFile file = ClusterFile.read(dir.resolve("cluster.json"));
+    return tls.secretSharedWith(file, file.find("iad-1"));
   }
 
   private Tls load() {

@@ -1,6 +1,7 @@
 package dev.escrow.server.security;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigInteger;
 import java.security.AlgorithmParameters;
@@ -9,6 +10,7 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.PublicKey;
+import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAPrivateKey;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.ECParameterSpec;
@@ -23,6 +25,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.KDF;
 import javax.crypto.spec.HKDFParameterSpec;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.crypto.ec.CustomNamedCurves;
 import org.bouncycastle.math.ec.FixedPointCombMultiplier;
 
@@ -32,7 +36,7 @@ import org.bouncycastle.math.ec.FixedPointCombMultiplier;
  * has a line of text with the public half.
  */
 final class AgreementKeys {
-  private static final String CURVE = "secp256r1";
+  static final String CURVE = "secp256r1";
   private static final byte[] PURPOSE = "escrow agreement key 1".getBytes(US_ASCII);
 
   /** 128 bits more than the curve's order has, so that the remainder has no usable bias. */
@@ -45,6 +49,23 @@ final class AgreementKeys {
 
   static PrivateKey of(PrivateKey nodeKey) throws GeneralSecurityException {
     return nodeKey instanceof RSAPrivateKey rsa ? derive(rsa).getPrivate() : nodeKey;
+  }
+
+  /** Whether two agreement keys are on the same curve. */
+  static boolean fit(PrivateKey own, PublicKey peer) {
+    return own instanceof ECKey ours
+        && peer instanceof ECKey theirs
+        && ours.getParams().getCurve().equals(theirs.getParams().getCurve());
+  }
+
+  /** The curve of the agreement key that goes with a node's key. */
+  static String curveOf(PublicKey nodeKey) {
+    if (!(nodeKey instanceof ECKey)) {
+      return CURVE;
+    }
+    var algorithm = SubjectPublicKeyInfo.getInstance(nodeKey.getEncoded()).getAlgorithm();
+    var id = ASN1ObjectIdentifier.getInstance(algorithm.getParameters());
+    return requireNonNullElse(CustomNamedCurves.getName(id), id.getId());
   }
 
   static KeyPair derive(RSAPrivateKey nodeKey) throws GeneralSecurityException {

@@ -22,9 +22,12 @@ import java.security.interfaces.RSAPrivateKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
@@ -79,14 +82,27 @@ public final class Authority {
       Map<String, PublicKey> derived =
           Files.exists(list) ? AgreementKeys.in(Files.readAllBytes(list)) : Map.of();
       Instant validFrom = nextValidFrom(folder);
+      String curve = commonestCurve(folder, file);
       var certificates = new StringBuilder();
       for (NodeId node : file.nodeIds()) {
         Path certificate = folder.resolve(file.member(node).name() + ".pem");
         if (!Files.exists(certificate)) {
           boolean hasKey = Files.exists(folder.resolve(file.member(node).name() + ".key"));
-          certify(folder, file, node, hasKey ? listed.get(Tls.uri(file, node)) : null, validFrom);
+          certify(
+              folder,
+              file,
+              node,
+              hasKey ? listed.get(Tls.uri(file, node)) : null,
+              curve,
+              validFrom);
         } else if (lacksASharedName(certificate, file.sites().get(node.site()))) {
-          certify(folder, file, node, Pem.certificates(certificate)[0].getPublicKey(), validFrom);
+          certify(
+              folder,
+              file,
+              node,
+              Pem.certificates(certificate)[0].getPublicKey(),
+              curve,
+              validFrom);
         }
         X509Certificate issued = Pem.certificates(certificate)[0];
         if (issued.getPublicKey() instanceof RSAKey) {
@@ -97,6 +113,12 @@ public final class Authority {
               AgreementKeys.line(uri, known != null ? known : agreementKey(keyFile, issued)));
         }
         certificates.append(Pem.text(Pem.CERTIFICATE, issued.getEncoded()));
+      }
+      Map<String, List<String>> curves = nodesByCurve(folder, file);
+      if (curves.size() > 1) {
+        throw new SetupException(
+            "nodes can reach each other only with keys on one curve, and RSA counts as %s; replace the odd pairs in %s, or delete them: %s"
+                .formatted(AgreementKeys.CURVE, folder, curves));
       }
       SecretFiles.write(list, certificates.toString());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
@@ -126,7 +148,13 @@ public final class Authority {
   /** Gives the node a new key, so that the new {@link #NODES_FILE} shuts the old one out. */
   public static void revoke(Path folder, ClusterFile file, NodeId node) {
     try {
-      certify(folder, file, node, /* listedKey= */ null, nextValidFrom(folder));
+      certify(
+          folder,
+          file,
+          node,
+          /* listedKey= */ null,
+          commonestCurve(folder, file),
+          nextValidFrom(folder));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new SetupException("cannot make a certificate in " + folder, e);
     }
@@ -153,7 +181,7 @@ public final class Authority {
 
   private static void found(Path folder)
       throws IOException, GeneralSecurityException, OperatorCreationException {
-    PublicKey key = makeKey(folder.resolve(KEY_FILE));
+    PublicKey key = makeKey(folder.resolve(KEY_FILE), AgreementKeys.CURVE);
     var name = new X500Principal("CN=escrow authority " + SecretFiles.randomHex(4));
     X509v3CertificateBuilder certificate =
         draft(name, name, key, Instant.now().minus(CLOCK_ERROR), AUTHORITY_LIFE)
@@ -163,7 +191,12 @@ public final class Authority {
   }
 
   private static void certify(
-      Path folder, ClusterFile file, NodeId node, @Nullable PublicKey listedKey, Instant validFrom)
+      Path folder,
+      ClusterFile file,
+      NodeId node,
+      @Nullable PublicKey listedKey,
+      String curve,
+      Instant validFrom)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     X509Certificate authority = Pem.certificates(folder.resolve(CERTIFICATE_FILE))[0];
     PrivateKey authorityKey = Pem.privateKey(folder.resolve(KEY_FILE));
@@ -182,7 +215,7 @@ public final class Authority {
             .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     Path keyFile = folder.resolve(member.name() + ".key");
-    PublicKey key = listedKey != null ? listedKey : makeKey(keyFile);
+    PublicKey key = listedKey != null ? listedKey : makeKey(keyFile, curve);
     var subject = new X500Principal("CN=" + member.name());
     X509v3CertificateBuilder certificate =
         draft(authority.getSubjectX500Principal(), subject, key, validFrom, NODE_LIFE)
@@ -200,9 +233,32 @@ public final class Authority {
     sign(certificate, authorityKey, folder.resolve(member.name() + ".pem"));
   }
 
-  private static PublicKey makeKey(Path path) throws GeneralSecurityException {
+  /**
+   * The names of the nodes that have a certificate, by the curve on which they agree on secrets.
+   */
+  private static Map<String, List<String>> nodesByCurve(Path folder, ClusterFile file) {
+    Map<String, List<String>> nodes = new TreeMap<>();
+    for (NodeId node : file.nodeIds()) {
+      String name = file.member(node).name();
+      Path certificate = folder.resolve(name + ".pem");
+      if (Files.exists(certificate)) {
+        String curve = AgreementKeys.curveOf(Pem.certificates(certificate)[0].getPublicKey());
+        nodes.computeIfAbsent(curve, _ -> new ArrayList<>()).add(name);
+      }
+    }
+    return nodes;
+  }
+
+  private static String commonestCurve(Path folder, ClusterFile file) {
+    return nodesByCurve(folder, file).entrySet().stream()
+        .max(Comparator.comparingInt(nodes -> nodes.getValue().size()))
+        .map(Map.Entry::getKey)
+        .orElse(AgreementKeys.CURVE);
+  }
+
+  private static PublicKey makeKey(Path path, String curve) throws GeneralSecurityException {
     var generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    generator.initialize(new ECGenParameterSpec(curve));
     KeyPair keys = generator.generateKeyPair();
     Pem.write(path, Pem.PRIVATE_KEY, keys.getPrivate().getEncoded());
     return keys.getPublic();

@@ -10,8 +10,10 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.crypto.KeyAgreement;
@@ -35,6 +37,9 @@ final class NodeKeys {
   private byte[] lastContent = new byte[0];
   private volatile Map<String, Listed> byUri = Map.of();
   private volatile @Nullable String trouble;
+
+  /** These count as unlisted, so that the rest of the list still revokes what it should. */
+  private volatile List<String> onOtherCurves = List.of();
 
   NodeKeys(Path path, PrivateKey ownKey) {
     this.path = path;
@@ -82,6 +87,11 @@ final class NodeKeys {
   }
 
   Optional<String> alarm() {
+    if (trouble == null && !onOtherCurves.isEmpty()) {
+      return Optional.of(
+          "this node refuses %s, whose keys in %s are on another curve than its own; give all nodes keys on one curve"
+              .formatted(String.join(", ", onOtherCurves), path));
+    }
     return Optional.ofNullable(trouble);
   }
 
@@ -92,6 +102,7 @@ final class NodeKeys {
         Map<String, Listed> latest = new HashMap<>();
         Map<String, PublicKey> derived = AgreementKeys.in(content);
         PrivateKey own = AgreementKeys.of(ownKey);
+        List<String> odd = new ArrayList<>();
         for (var node : certificatesIn(path).entrySet()) {
           Listed known = byUri.get(node.getKey());
           PublicKey key = node.getValue().getPublicKey();
@@ -103,10 +114,15 @@ final class NodeKeys {
                     + node.getKey()
                     + "; run escrow init");
           }
+          if (!AgreementKeys.fit(own, peer)) {
+            odd.add(node.getKey());
+            continue;
+          }
           boolean same = known != null && known.key.equals(key) && known.agreementKey.equals(peer);
           latest.put(node.getKey(), same ? known : agree(own, peer, node.getValue()));
         }
         byUri = latest;
+        onOtherCurves = odd.stream().sorted().toList();
         lastContent = content;
       }
     } catch (IOException | GeneralSecurityException e) {
