@@ -94,6 +94,7 @@ final class LedgerMachine implements StateMachine {
       follow(new Decoder(entry));
     }
     announceVersion();
+    node.packetRouter().forgetSettledNotices();
     seen.note(loop.nanos(), ledger.entries(), ledger.nowMillis());
     if (node.log().ready()) {
       ledgerClock.note(loop.nanos(), ledger.nowMillis());
@@ -157,7 +158,8 @@ final class LedgerMachine implements StateMachine {
 
   /**
    * The feed gives way a margin before its site would turn callers away. If there is little room,
-   * it takes half. A node that is catching up cannot tell, since what it copies is not yet its feed.
+   * it takes half. A node that is catching up cannot tell, since what it copies is not yet its
+   * feed.
    */
   private long roomForFeedBytes() {
     if (!node.log().ready()) {

@@ -411,6 +411,7 @@ public final class Node {
     reporter.noteBeacons();
     lookups.tick();
     forwarding.tick();
+    packetRouter.tick(now);
     indexes.advance();
     keepalive.standBy(cluster.topology().size(), serving());
     if (log.leads() && !log.backed()) {
@@ -471,6 +472,7 @@ public final class Node {
         changeLeader();
       }
       if (leader != null || hearsLeader(Timing.LEADER_DOUBTED_NANOS)) {
+        packetRouter.passNoticesOn();
         interregnum.release();
       }
     }

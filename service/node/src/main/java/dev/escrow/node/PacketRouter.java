@@ -8,6 +8,7 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Reach;
+import dev.escrow.node.config.Millis;
 import dev.escrow.node.config.Timing;
 import dev.escrow.node.detector.LinkStateTable;
 import dev.escrow.node.leader.Leader;
@@ -40,6 +41,8 @@ final class PacketRouter {
   /** It is far more than any site sends, and leaves room for a {@link Parcel}'s wrapping. */
   private static final int MAX_PACKET_BYTES = Network.MAX_MESSAGE_BYTES - 64;
 
+  private static final long REPEAT_NOTICES_NANOS = Millis.toNanos(100);
+
   private final Node node;
   private final Host host;
   private final int site;
@@ -55,6 +58,8 @@ final class PacketRouter {
   private final Authenticator authenticator;
   private final Map<Channel, Network.Receiver> receivers = new EnumMap<>(Channel.class);
   private final Pieces pieces = new Pieces();
+  private final FenceNotices notices;
+  private long passedNoticesNanos;
 
   PacketRouter(
       Node node,
@@ -80,6 +85,8 @@ final class PacketRouter {
     site = host.self().site();
     alarm = new Alarm(host.loop());
     authenticator = new Authenticator(host);
+    notices = new FenceNotices(host.disk());
+    passedNoticesNanos = host.loop().nanos();
   }
 
   void start() {
@@ -128,6 +135,36 @@ final class PacketRouter {
 
   private boolean isFenced(int other) {
     return other != site && node.ledger().topology().roster().isFenced(other);
+  }
+
+  /** A node that is catching up repeats no notice, since the log may have it already. */
+  void tick(long nowNanos) {
+    if (nowNanos - passedNoticesNanos >= REPEAT_NOTICES_NANOS && log.ready()) {
+      passNoticesOn();
+    }
+  }
+
+  /** A new leader must get its node's {@link FenceNotices} before it makes an entry. */
+  void passNoticesOn() {
+    passedNoticesNanos = host.loop().nanos();
+    forgetSettledNotices();
+    if (node.leads() || node.hearsLeader(Timing.LEADER_DOUBTED_NANOS)) {
+      for (NodeId sender : notices.senders()) {
+        guarded(sender, () -> receivePacket(sender, Envelope.noticeOfFence(sender.site(), site)));
+      }
+    }
+  }
+
+  /** Call it after each entry, since the next may withdraw an objection. */
+  void forgetSettledNotices() {
+    notices.forget(this::noticeIsSettled);
+  }
+
+  /** Whether the log has that node's notice of a fence, or the node has no say. */
+  private boolean noticeIsSettled(NodeId sender) {
+    return (log.ready() && (node.ledger().objections().fencedBy() >> sender.site() & 1) != 0)
+        || isFenced(sender.site())
+        || refuses(sender);
   }
 
   Optional<String> alarm() {
@@ -271,6 +308,11 @@ final class PacketRouter {
         keepalive.sayFenced(from);
       }
       return;
+    }
+    if (envelope.equals(new Envelope(Envelope.Kind.FENCED, origin.site(), site))
+        && !noticeIsSettled(origin)) {
+      notices.add(origin);
+      passedNoticesNanos = host.loop().nanos();
     }
     if (origin.site() != site && !ticker.justResumed()) {
       linkStates.sawPacket(origin.site(), envelope.kind(), host.loop().nanos());

@@ -277,8 +277,9 @@ public final class ElectionKeepalive {
    * both ways, since either TCP or UDP may be blocked.
    */
   public void sayFenced(NodeId to) {
-    tell(to, Envelope.Kind.FENCED);
-    host.network().send(to, Channel.EXPRESS, envelope(Envelope.Kind.FENCED, to.site()).take());
+    byte[] notice = Envelope.noticeOfFence(site, to.site());
+    host.network().send(to, Channel.SITES, notice);
+    host.network().send(to, Channel.EXPRESS, notice);
   }
 
   /** So that two sites that have fenced each other find out, though neither has more to say. */

@@ -219,6 +219,11 @@ public record Packet(
       return out.tag(FORMAT).count(kind.ordinal()).count(from).count(to);
     }
 
+    /** The whole packet by which one site tells another that it has fenced it. */
+    public static byte[] noticeOfFence(int from, int to) {
+      return new Envelope(Kind.FENCED, from, to).encode(new Encoder()).take();
+    }
+
     public static Envelope decode(Decoder in, int sites) {
       int format = in.tag();
       if (format != FORMAT) {

@@ -45,6 +45,7 @@ final class Dialer {
   private final NettyLoop loop;
   private final Complaints complaints;
   private final BiConsumer<NodeId, SiteSizes.Report> sizesHearer;
+  private final BiConsumer<NodeId, Channel> lastWords;
   private ClusterFile file;
   private long serial;
   private long wanSentBytes;
@@ -58,7 +59,8 @@ final class Dialer {
       SiteSizes sizes,
       NettyLoop loop,
       Complaints complaints,
-      BiConsumer<NodeId, SiteSizes.Report> sizesHearer) {
+      BiConsumer<NodeId, SiteSizes.Report> sizesHearer,
+      BiConsumer<NodeId, Channel> lastWords) {
     this.file = file;
     this.self = self;
     this.tls = tls;
@@ -68,6 +70,7 @@ final class Dialer {
     this.loop = loop;
     this.complaints = complaints;
     this.sizesHearer = sizesHearer;
+    this.lastWords = lastWords;
   }
 
   void reconfigure(ClusterFile changed) {
@@ -139,6 +142,7 @@ final class Dialer {
                     "another node answered, or its certificate is revoked");
                 // It may have been restored from an image, and the greeting tells it so.
                 greet(socket, to, bulk, roundTripMillis);
+                lastWords.accept(to, socket);
                 socket.flush();
                 if (!bulk && tls.provesNewerKey(handler, file, to)) {
                   closeAfterSizes(socket, to, roundTripMillis);

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.config.Cluster;
+import dev.escrow.node.wire.Packet.Envelope;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.machine.ConnectionLimit;
@@ -100,7 +101,17 @@ public final class PeerNetwork implements Network {
     this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
     this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
     this.dialer =
-        new Dialer(file, self, tls, addresses, seals, sizes, loop, complaints, this::hearSizes);
+        new Dialer(
+            file,
+            self,
+            tls,
+            addresses,
+            seals,
+            sizes,
+            loop,
+            complaints,
+            this::hearSizes,
+            this::tellIfFenced);
     this.datagrams = new Datagrams(loop, seals, addresses, this::deliverDatagram);
   }
 
@@ -251,6 +262,19 @@ public final class PeerNetwork implements Network {
 
   private boolean isFenced(NodeId node) {
     return node.site() != self.site() && fenced.contains(file.sites().get(node.site()).name());
+  }
+
+  /**
+   * A fenced site spends until it hears of its fence, so it is told even on a connection that is
+   * about to be refused. The fence is no secret, and the peer has checked this node's certificate.
+   */
+  private void tellIfFenced(NodeId peer, io.netty.channel.Channel socket) {
+    if (isFenced(peer)) {
+      ByteBuf notice = socket.alloc().ioBuffer();
+      Frames.write(
+          notice, Channel.SITES.ordinal(), Envelope.noticeOfFence(self.site(), peer.site()));
+      socket.writeAndFlush(notice);
+    }
   }
 
   private boolean isRetired(NodeId node) {
@@ -415,6 +439,7 @@ public final class PeerNetwork implements Network {
       String cluster = file.identityUpTo(Math.max(from.site(), self.site()));
       require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
       require(claim.to().equals(self), "it was meant for another node");
+      tellIfFenced(from, socket);
       if (!worksWith(claim.dialect())) {
         if (!unlisted && proves(socket, from)) {
           noteIncompatible(from, claim.dialect());

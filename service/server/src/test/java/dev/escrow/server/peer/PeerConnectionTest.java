@@ -38,6 +38,7 @@ class PeerConnectionTest {
               new SiteSizes(0),
               loop,
               new Complaints(),
+              (_, _) -> {},
               (_, _) -> {});
       var link = new PeerConnection(PEER, /* bulk= */ false, dialer, loop, _ -> {}, () -> {});
       peer.setSoTimeout(1);

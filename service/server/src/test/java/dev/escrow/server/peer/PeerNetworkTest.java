@@ -10,6 +10,7 @@ import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.node.wire.Packet.Envelope;
 import dev.escrow.server.Clusters;
 import dev.escrow.server.Mutations;
 import dev.escrow.server.config.Address;
@@ -423,15 +424,39 @@ class PeerNetworkTest {
   @Test
   void aFencedSiteIsNotBelievedAboutTheSizeOfThisOne() {
     Peer receiver = new Peer(withIad(2), IAD_0, null);
-    receiver.loop.call(
-        () -> {
-          receiver.network.noteFenced(List.of("fra"));
-          return true;
-        });
+    receiver.noteFenced("fra");
 
     new Peer(file, FRA_3, null).sendUntilHeard(receiver, Channel.SITES);
 
     assertThat(receiver.loop.call(receiver.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
+  /** Only gateways are dialled, so each case has one direction. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedNodeOfAFencedSiteIsToldOfTheFenceAndOfNothingElse(boolean revokedNodeDials) {
+    NodeId revokedId = revokedNodeDials ? FRA_3 : FRA_0;
+    NodeId survivorId = revokedNodeDials ? IAD_0 : IAD_3;
+    Tls oldKeys = tls(revokedId);
+    Authority.revoke(folder, file, revokedId);
+    Peer survivor = new Peer(file, survivorId, tls(survivorId));
+    survivor.noteFenced("fra");
+
+    Peer revoked = new Peer(file, revokedId, oldKeys);
+
+    await("the notice", () -> !revoked.heard.isEmpty());
+    String notice = new String(Envelope.noticeOfFence(0, 1), UTF_8);
+    assertThat(revoked.heard).containsOnly(new Heard(survivorId, Channel.SITES, notice));
+    assertThat(survivor.heard).isEmpty();
+  }
+
+  @Test
+  void aRevokedNodesNoticeOfAFenceIsNotBelieved() {
+    Peer revoked = new Peer(file, FRA_0, tls(FRA_0));
+    revoked.noteFenced("iad");
+    Authority.revoke(folder, file, FRA_0);
+
+    assertNeitherHears(new Peer(file, IAD_0, tls(IAD_0)), revoked);
   }
 
   @Test
@@ -851,6 +876,14 @@ class PeerNetworkTest {
           () -> {
             send(other.self, channel, text);
             return other.texts(channel).contains(text);
+          });
+    }
+
+    void noteFenced(String site) {
+      loop.call(
+          () -> {
+            network.noteFenced(List.of(site));
+            return true;
           });
     }
 
