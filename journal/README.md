@@ -147,6 +147,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Cuts that recurred faster than a census kept it from ever ending](bug-recurring-cuts.md) | Superseded by [reconfiguration](reconfiguration.md) |
 | Bug: [After the period was shortened to minutes, a fence listed duplicates and did not return them](bug-refund-after-a-shortened-period.md) | Superseded by [generations](generations.md) |
 | Bug: [A fence wrote off units that had been spent](bug-write-off-of-spent-units.md) | Partly superseded by [write-offs-from-totals](write-offs-from-totals.md) |
+| Bug: [A fenced site that was dismissed spent its units again](bug-dismissed-site-spends.md) | Fixed |
 
 ### A site's log and its members
 
@@ -187,6 +188,9 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A leader that was to be removed kept winning the lead back](bug-retired-leader-wins-again.md) | Fixed |
 | Bug: [Two intact nodes of three wait for the third: no fix is possible](bug-two-intact-nodes-of-three-wait.md) | No fix is possible |
 | Bug: [A site waited for a node that had left, for newcomers, or for a node that refused its leader](bug-waiting-for-retired-and-new-nodes.md) | Fixed |
+| Bug: [A restart made an emptied node pass for an old disk](bug-loss-forgotten-at-a-restart.md) | Fixed |
+| Bug: [No command started a site with one sound disk](bug-bereft-site-cannot-be-started.md) | Fixed |
+| Bug: [A runtime folder on a disk let old images start](bug-runtime-folder-on-a-disk.md) | Fixed in part |
 
 ### The store and its disks
 
@@ -212,6 +216,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [After a burst and a quiet night, nodes ran out of heap at every start](bug-quiet-restart.md) | Fixed |
 | Bug: [Damage that nobody read lay unseen](bug-unread-rot.md) | Fixed |
 | Bug: [Followers repeated a leader's wrong stored ID](bug-wrong-stored-ids.md) | Fixed |
+| Bug: [One node's short disk trimmed its whole site's feed](bug-feed-trimmed-by-one-node.md) | Fixed |
 
 ### The links between sites
 
@@ -296,6 +301,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Slips that gave a secret away, or kept a leaked one good](bug-secrets-and-slips.md) | Fixed |
 | Bug: [A caller with no token could kill a node, or lock others out](bug-strangers-hold-too-much.md) | Fixed in part |
 | Bug: [A call that asked to wait could be charged a minute after its token was revoked](bug-waiting-past-a-token.md) | Fixed |
+| Bug: [A revocation had no effect among P-384 keys](bug-revocation-on-another-curve.md) | Fixed |
 
 ### Installing and operating
 
