@@ -471,16 +471,16 @@ class PeerNetworkTest {
   @Test
   void aNodeWithOtherRulesOrFormatsIsNotHeard() throws Exception {
     Peer receiver = new Peer(file, IAD_0, null);
-    byte[] hello = hello(IAD_1, IAD_0).encode();
-    hello[hello.length - 1] ^= 1;
-    ByteBuf bytes = Unpooled.buffer();
-    Frames.write(bytes, Frames.HELLO, hello);
-    Frames.write(bytes, Channel.CALLS.ordinal(), "a call".getBytes(UTF_8));
+    var otherRules =
+        new Dialect(OURS.spoken(), OURS.oldest(), OURS.spoken() - 1, OURS.fingerprint());
+    var otherFormats =
+        new Dialect(OURS.spoken(), OURS.oldest(), OURS.newest(), (short) (OURS.fingerprint() ^ 1));
 
-    inject(ByteBufUtil.getBytes(bytes));
+    inject(hello(IAD_1, IAD_0, otherRules), Channel.CALLS);
+    inject(hello(IAD_1, IAD_0, otherFormats), Channel.CALLS);
 
     assertThat(receiver.heard).isEmpty();
-    assertThat(receiver.counter("escrow_peer_refused_connections_total")).isOne();
+    assertThat(receiver.counter("escrow_peer_refused_connections_total")).isEqualTo(2);
   }
 
   @Test
