@@ -34,6 +34,7 @@ GROUP BY account ORDER BY account
 INCOMPLETE_SITES = """
 SELECT site FROM sites WHERE state != 'fenced' AND through_ms < :until
 UNION SELECT site FROM gaps WHERE until_ms >= :since AND since_ms < :until
+UNION SELECT 'any site' WHERE NOT EXISTS (SELECT * FROM sites)
 """
 
 

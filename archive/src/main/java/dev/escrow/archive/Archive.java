@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one writer of an archive, which the archiver's threads use in turns. Their changes gather in
@@ -23,6 +24,9 @@ final class Archive implements AutoCloseable {
 
   /** It is fair, so that a site with a backlog keeps neither a commit nor another site waiting. */
   private final ReentrantLock turn = new ReentrantLock(true);
+
+  /** Later callers get it too, so the archiver ends with the cause, whichever thread is first. */
+  private @Nullable RuntimeException failure;
 
   Archive(Path folder) throws IOException {
     this.folder = folder;
@@ -47,8 +51,12 @@ final class Archive implements AutoCloseable {
   <T> T call(Function<Tables, T> action) {
     turn.lock();
     try {
+      if (failure != null) {
+        throw failure;
+      }
       return action.apply(tables);
     } catch (RuntimeException | Error e) {
+      failure = e instanceof RuntimeException known ? known : new IllegalStateException(e);
       tables.close();
       throw e;
     } finally {
@@ -71,7 +79,11 @@ final class Archive implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    change(Tables::close);
-    lock.close();
+    turn.lock();
+    try (lock) {
+      tables.close();
+    } finally {
+      turn.unlock();
+    }
   }
 }

@@ -16,11 +16,16 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What each request to the archiver means. docs/billing.md says the same for callers. */
-record ArchiveRoutes(Archive archive, TokenCheck tokens) {
+record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics) {
   private static final int ALERTS_PER_PAGE = 1_000;
 
   FullHttpResponse answer(String method, String uri, @Nullable String authorization) {
     Target target = Target.of(uri);
+    if (target.path().equals("/metrics") && method.equals("GET")) {
+      try (Tables tables = archive.snapshot()) {
+        return metrics.of(tables);
+      }
+    }
     String account = target.path().equals("/v1/alerts") ? null : target.segment(2);
     if (account != null
         && !target.segments().equals(List.of("v1", "accounts", account, "statement"))) {

@@ -5,30 +5,32 @@ import dev.escrow.server.config.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A running archiver: its {@link Archive}, the {@link Task}s that fill that, and its HTTP port. */
 public final class Archiver implements AutoCloseable {
-  /**
-   * A site to copy. The archiver closes its client.
-   *
-   * @param nodes how many addresses the client has
-   */
-  public record Site(String name, EscrowClient client, int nodes) {}
+  /** The sites to copy. It is asked every second, so the archiver follows new sites and nodes. */
+  public interface Directory {
+    /** The gRPC addresses of each site. */
+    Map<String, List<String>> sites();
+
+    /** The archiver closes the client. */
+    EscrowClient connect(String site, List<String> addresses) throws IOException;
+  }
 
   /**
    * @param tls for the HTTP port, or null for none
    * @param expire whether to withdraw what is left of expired purchases
    * @param webhook where to post alerts, if anywhere
+   * @param sameCluster the operator's word that this is the archive's cluster, for want of a proof
    */
   public record Settings(
       Path folder,
@@ -36,45 +38,54 @@ public final class Archiver implements AutoCloseable {
       @Nullable SSLContext tls,
       TokenCheck tokens,
       boolean expire,
-      @Nullable URI webhook) {}
+      @Nullable URI webhook,
+      boolean sameCluster) {}
 
-  private final List<Site> sites;
+  private final Sources sources;
   private final Archive archive;
   private final ArchiveListener listener;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private volatile boolean isCopying;
 
-  public Archiver(List<Site> sites, Settings settings) throws IOException {
-    this.sites = sites;
+  /** It serves what it has at once, and copies once the sites prove to be the archive's own. */
+  public Archiver(Directory directory, Settings settings) throws IOException {
     archive = new Archive(settings.folder);
-    archive.change(
-        tables ->
-            tables.coverage().copyOnly(sites.stream().map(Site::name).collect(Collectors.toSet())));
-    archive.commit();
-    List<Task> tasks = new ArrayList<>();
-    if (settings.webhook != null) {
-      tasks.add(new Webhook(settings.webhook, settings.folder.resolve("webhook-secret"), archive));
-    }
+    var writer = new PageWriter(archive);
+    sources = new Sources(directory, archive, writer, this::repeat);
+    Task webhook =
+        settings.webhook == null
+            ? null
+            : new Webhook(settings.webhook, settings.folder.resolve("webhook-secret"), archive);
+    var metrics = new ArchiveMetrics(() -> isCopying, settings.expire);
     listener =
         new ArchiveListener(
-            settings.listen, settings.tls, new ArchiveRoutes(archive, settings.tokens));
-    var writer = new PageWriter(archive);
-    List<FeedCopier> copiers =
-        sites.stream()
-            .map(site -> new FeedCopier(site.name, site.client::events, archive, writer))
-            .toList();
-    var sources = new Sources(sites, copiers, new SiteWatch(sites, archive), archive);
-    tasks.addAll(copiers);
-    tasks.addAll(
-        List.of(
+            settings.listen, settings.tls, new ArchiveRoutes(archive, settings.tokens, metrics));
+    if (webhook != null) {
+      repeat(webhook);
+    }
+    repeat(
+        () -> {
+          if (!isCopying) {
+            new Admission(sources.sites(), archive, settings.sameCluster).await();
+            beginCopying(writer, settings.expire);
+          }
+          return sources.step();
+        });
+  }
+
+  private void beginCopying(PageWriter writer, boolean expire) {
+    sources.copyAll();
+    List.of(
             writer,
             sources.watch(),
             new Reconciler(sources, archive),
-            new Alerter(sources, archive)));
-    if (settings.expire) {
-      tasks.add(new Expirer(sources, archive));
+            new Alerter(sources, archive))
+        .forEach(this::repeat);
+    if (expire) {
+      repeat(new Expirer(sources, archive));
     }
-    tasks.forEach(this::repeat);
+    isCopying = true;
   }
 
   public URI uri() {
@@ -107,10 +118,10 @@ public final class Archiver implements AutoCloseable {
   public void close() throws IOException {
     listener.close();
     threads.shutdownNow();
-    sites.forEach(site -> site.client.close());
+    sources.close();
     threads.close();
     try (archive) {
-      if (!failure.isDone()) {
+      if (isCopying && !failure.isDone()) {
         archive.commit();
       }
     }

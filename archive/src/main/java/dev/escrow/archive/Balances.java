@@ -5,6 +5,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads many accounts' balances, from a cluster or from an archive. */
 public final class Balances {
-  /** Units that remain in an account: one line of an export. */
+  /** One line of an export: units that remain in an account, or if negative, that it owes. */
   public record Line(String account, long units, @Nullable Instant expiresAt) {}
+
+  /** The archive has a site's events up to that number, which are all from before that time. */
+  public record Progress(String site, long seq, Instant through, boolean isFenced) {}
+
+  /**
+   * What an export stands on.
+   *
+   * @param complete false if the archive leaves out a site, or awaits adjustments
+   */
+  public record Basis(boolean complete, List<Progress> sites) {}
 
   private Balances() {}
 
@@ -30,22 +41,37 @@ public final class Balances {
 
   /**
    * Hands over what remains according to the archive in that folder, whose archiver may be running.
-   *
-   * @return false if the archive leaves out a site, or awaits adjustments
+   * An account is in debt if the archive has its spending, but not the purchase that paid for it.
    */
-  public static boolean export(Path folder, Consumer<Line> out) {
+  public static Basis export(Path folder, Consumer<Line> out) {
     try (Tables tables = Tables.forReading(folder)) {
       tables
           .database()
           .forEach(
-              "SELECT account, remaining FROM balances WHERE remaining > 0 AND account != '' ORDER BY account",
+              "SELECT account, remaining FROM balances WHERE remaining != 0 AND account != '' ORDER BY account",
               row -> new Line(row.getString(1), row.getLong(2), null),
               whole -> split(whole, tables.lots().leftAt(whole.account, Long.MAX_VALUE), out));
-      return tables.coverage().addsUp();
+      List<Progress> sites = new ArrayList<>();
+      tables
+          .coverage()
+          .cursors()
+          .forEach(
+              (site, at) ->
+                  sites.add(
+                      new Progress(
+                          site,
+                          at.seq(),
+                          Instant.ofEpochMilli(at.throughMillis()),
+                          at.isFenced())));
+      return new Basis(tables.coverage().addsUp(), sites);
     }
   }
 
   private static void split(Line whole, List<Lot> lots, Consumer<Line> out) {
+    if (whole.units < 0) {
+      out.accept(whole);
+      return;
+    }
     long lasting = whole.units - lots.stream().mapToLong(Lot::units).sum();
     if (lasting > 0) {
       out.accept(new Line(whole.account, lasting, null));

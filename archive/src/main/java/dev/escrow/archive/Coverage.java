@@ -1,15 +1,25 @@
 package dev.escrow.archive;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** How much of each site's feed an archive has, and what it lacks. */
 record Coverage(Database database) {
   /**
    * @param seqMillis the time of the event with that number, or 0 if it was not archived
    */
-  record Cursor(long seq, long seqMillis, long throughMillis, boolean isFenced) {}
+  record Cursor(long seq, long seqMillis, long throughMillis, boolean isFenced) {
+    /** Whether this is the last event that was archived. */
+    boolean isAt(Event event) {
+      return event.seq() == seq && event.time().toEpochMilli() == seqMillis;
+    }
+  }
 
   /** Names the sites that this archiver copies. A site that is fenced stays so. */
   void copyOnly(Set<String> sites) {
@@ -21,8 +31,14 @@ record Coverage(Database database) {
     }
   }
 
+  /** A site that is new to the archive did nothing while every other was known and being read. */
   void noteSite(String site) {
-    database.update("INSERT OR IGNORE INTO sites (site, state) VALUES (?, 'uncopied')", site);
+    database.update(
+        """
+        INSERT OR IGNORE INTO sites (site, state, through_ms)
+        SELECT ?, 'uncopied', coalesce(min(through_ms), 0) FROM sites WHERE state != 'fenced'
+        """,
+        site);
   }
 
   /** Whatever the site did after it was last read is lost. */
@@ -47,26 +63,33 @@ record Coverage(Database database) {
   }
 
   Cursor cursorOf(String site) {
-    return database
-        .list(
-            "SELECT seq, seq_time_ms, through_ms, state = 'fenced' FROM sites WHERE site = ?",
-            row -> new Cursor(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4)),
-            site)
-        .getFirst();
+    return requireNonNull(cursors().get(site));
+  }
+
+  /** Each site's, in the order of their names. */
+  Map<String, Cursor> cursors() {
+    Map<String, Cursor> cursors = new TreeMap<>();
+    database.forEach(
+        "SELECT site, seq, seq_time_ms, through_ms, state = 'fenced' FROM sites",
+        row ->
+            Map.entry(
+                row.getString(1),
+                new Cursor(row.getLong(2), row.getLong(3), row.getLong(4), row.getBoolean(5))),
+        site -> cursors.put(site.getKey(), site.getValue()));
+    return cursors;
+  }
+
+  boolean isFenced(String site) {
+    return database.number("SELECT state = 'fenced' FROM sites WHERE site = ?", site) != 0;
   }
 
   void advance(String site, FeedReply.Events page) {
     database.update(
-        "UPDATE sites SET seq = ?, through_ms = ? WHERE site = ?",
+        "UPDATE sites SET seq = ?2, seq_time_ms = iif(seq = ?2, seq_time_ms, nullif(?3, 0)), through_ms = ?4 WHERE site = ?1",
+        site,
         page.next(),
-        page.through().toEpochMilli(),
-        site);
-    if (!page.events().isEmpty()) {
-      database.update(
-          "UPDATE sites SET seq_time_ms = ? WHERE site = ?",
-          page.events().getLast().time().toEpochMilli(),
-          site);
-    }
+        page.events().isEmpty() ? 0 : page.events().getLast().time().toEpochMilli(),
+        page.through().toEpochMilli());
   }
 
   /** The time up to which every site that is being copied has been read. */
@@ -76,7 +99,8 @@ record Coverage(Database database) {
 
   /** Whether the archive has every site's events from the first time until before the second. */
   boolean isComplete(long sinceMillis, long untilMillis) {
-    return database.number(
+    return knowsSites()
+        && database.number(
                 "SELECT count(*) FROM sites WHERE state != 'fenced' AND through_ms < max(?, 1)",
                 untilMillis)
             == 0
@@ -94,9 +118,14 @@ record Coverage(Database database) {
 
   /** Whether some member is not being copied, or has never been read. */
   boolean leavesSitesOut() {
-    return database.number(
-            "SELECT count(*) FROM sites WHERE state = 'uncopied' OR state = 'copied' AND through_ms = 0")
-        > 0;
+    return !knowsSites()
+        || database.number(
+                "SELECT count(*) FROM sites WHERE state = 'uncopied' OR state = 'copied' AND through_ms = 0")
+            > 0;
+  }
+
+  private boolean knowsSites() {
+    return database.number("SELECT count(*) FROM sites") > 0;
   }
 
   long gaps() {

@@ -70,14 +70,20 @@ final class Database implements AutoCloseable {
     settings.setTempStore(SQLiteConfig.TempStore.MEMORY);
     var database = new Database(folder, settings);
     if (database.number("SELECT count(*) FROM sqlite_schema") == 0) {
-      try (var schema = requireNonNull(Database.class.getResourceAsStream("schema.sql"));
-          var script = database.connection.createStatement()) {
-        script.executeUpdate(new String(schema.readAllBytes(), UTF_8));
-      } catch (SQLException e) {
-        throw database.failure(e);
-      }
+      database.runScript("schema.sql");
+      database.commit();
     }
-    return database.ofThisRelease();
+    database.ofThisRelease().runScript("additions.sql");
+    return database;
+  }
+
+  private void runScript(String name) throws IOException {
+    try (var text = requireNonNull(Database.class.getResourceAsStream(name));
+        var script = connection.createStatement()) {
+      script.executeUpdate(new String(text.readAllBytes(), UTF_8));
+    } catch (SQLException e) {
+      throw failure(e);
+    }
   }
 
   /** It sees the archive as of one moment, and holds up no writer. */

@@ -11,13 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Withdraws what is left of each expired purchase. It acts only on an archive that has caught up
  * with every site, and only on an account whose events add up. See journal/expiry-and-alerts.md.
  */
 final class Expirer implements Task {
+  private static final Logger LOG = LoggerFactory.getLogger(Expirer.class);
+
   private static final int ACCOUNTS_PER_STEP = 1_000;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -25,6 +30,7 @@ final class Expirer implements Task {
   private final Archive archive;
   private String lastAccount = "";
   private int turn;
+  private final AtomicBoolean hasWarned = new AtomicBoolean();
 
   Expirer(Sources sources, Archive archive) {
     this.sources = sources;
@@ -59,11 +65,24 @@ final class Expirer implements Task {
               (account, lots) ->
                   withdrawals.add(
                       CompletableFuture.runAsync(
-                          () -> lots.forEach(lot -> expire(site::call, archive, account, lot)),
+                          () ->
+                              lots.forEach(
+                                  lot -> expire(call -> ask(site, call), archive, account, lot)),
                           threads)));
     }
     withdrawals.forEach(CompletableFuture::join);
     return PAUSE;
+  }
+
+  /** A token that lacks the role is no reason to stop the copying. */
+  private Reply ask(EscrowClient site, Call call) {
+    Reply reply = site.call(call);
+    if (reply instanceof Reply.Problem problem
+        && problem.code() == Code.FORBIDDEN
+        && !hasWarned.getAndSet(true)) {
+      LOG.error("Nothing expires until the token also has the role withdraw");
+    }
+    return reply;
   }
 
   /** Replays the accounts' events on a snapshot, so that the feeds are copied meanwhile. */
@@ -104,10 +123,7 @@ final class Expirer implements Task {
     if (units > 0
         && cluster.apply(Call.withdraw(account, lot.expiryId(), units))
             instanceof Reply.Problem problem) {
-      if (problem.code() == Code.FORBIDDEN) {
-        throw new IllegalArgumentException(
-            "--expire takes a token that also has the role withdraw");
-      }
+
       if (problem.code() != Code.ID_REUSED) {
         return;
       }

@@ -5,9 +5,10 @@ import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.StatusResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,23 +24,23 @@ final class FeedCopier implements Task {
   private static final Duration GATHERING = Duration.ofMillis(100);
 
   private final String site;
-  private final Function<EventQuery, FeedReply> feed;
+  private final Feed feed;
   private final Archive archive;
   private final PageWriter writer;
+  private final PageSize size = new PageSize();
 
   // The number of the last event that was read, and its time.
   private long seq;
   private long seqMillis;
 
-  /** Whether the site has shown the last archived event again since it last failed to answer. */
+  /** Whether the site has shown its cluster and its last archived event since it last failed. */
   private boolean isVerified;
 
   private @Nullable Code lastFailure;
   private volatile long caughtUpNanos = System.nanoTime();
 
-  FeedCopier(
-      String site, Function<EventQuery, FeedReply> feed, Archive archive, PageWriter writer) {
-    this.site = site;
+  FeedCopier(Feed feed, Archive archive, PageWriter writer) {
+    site = feed.site();
     this.feed = feed;
     this.archive = archive;
     this.writer = writer;
@@ -62,17 +63,25 @@ final class FeedCopier implements Task {
     if (!isVerified && cursor().isFenced()) {
       return WAIT;
     }
+    if (!isVerified) {
+      Optional<StatusResponse> node = feed.status();
+      if (node.isEmpty()) {
+        return lastFailure == null ? explainSilence() : GATHERING.multipliedBy(5);
+      }
+      archive.change(tables -> tables.identity().check(site, node.get()));
+    }
     long begunNanos = System.nanoTime();
-    EventQuery query = EventQuery.fromOldest().withLimit(EventQuery.MAX_LIMIT).withPatience(WAIT);
+    EventQuery query = EventQuery.fromOldest().withLimit(size.events()).withPatience(WAIT);
     boolean rereads = !isVerified && seq > 0;
-    FeedReply reply = feed.apply(query.withAfter(seq - (rereads ? 1 : 0)));
+    FeedReply reply = feed.read(query.withAfter(seq - (rereads ? 1 : 0)));
     if (reply instanceof FeedReply.Failure failure && failure.problem().code() == Code.EXPIRED) {
-      reply = feed.apply(query);
+      reply = feed.read(query);
     }
     if (!(reply instanceof FeedReply.Events page)) {
       noteFailure(((FeedReply.Failure) reply).problem());
       return WAIT;
     }
+    size.noteRead(page.events().size(), Duration.ofNanos(System.nanoTime() - begunNanos));
     writer.add(
         site,
         newPartOf(page),
@@ -81,10 +90,12 @@ final class FeedCopier implements Task {
             caughtUpNanos = begunNanos;
           }
         });
-    seq = page.next();
     if (!page.events().isEmpty()) {
       seqMillis = page.events().getLast().time().toEpochMilli();
+    } else if (page.next() != seq) {
+      seqMillis = 0;
     }
+    seq = page.next();
     isVerified = true;
     lastFailure = null;
     return page.more() ? Duration.ZERO : GATHERING;
@@ -95,32 +106,37 @@ final class FeedCopier implements Task {
     if (page.next() < seq
         || page.events().stream()
             .limit(1)
-            .anyMatch(first -> first.seq() == seq && first.time().toEpochMilli() != seqMillis)) {
-      throw foreignFeed();
+            .anyMatch(
+                first ->
+                    first.seq() == seq
+                        && seqMillis != 0
+                        && first.time().toEpochMilli() != seqMillis)) {
+      throw Identity.foreignFeed(site);
     }
     List<Event> fresh = page.events().stream().filter(event -> event.seq() > seq).toList();
     return new FeedReply.Events(
         fresh, page.next(), page.more(), page.through(), page.clockErrors());
   }
 
-  private void noteFailure(Reply.Problem problem) {
-    switch (problem.code()) {
-      case INVALID -> throw foreignFeed();
-      case UNAUTHENTICATED, FORBIDDEN ->
-          throw new IllegalArgumentException(
-              site + " refuses the archiver's token: " + problem.detail());
-      default -> {
-        if (problem.code() != lastFailure) {
-          LOG.warn("Cannot read the feed of {}, and will keep trying: {}", site, problem.detail());
-        }
-        lastFailure = problem.code();
-        isVerified = false;
-      }
-    }
+  private Duration explainSilence() {
+    warn(new Reply.Problem(Code.UNAVAILABLE, "a node does not answer, or refuses the token"));
+    return GATHERING;
   }
 
-  private IllegalArgumentException foreignFeed() {
-    return new IllegalArgumentException(
-        "the feed of " + site + " is not the one in this archive; give a new cluster a new folder");
+  /** A refused token is no reason to stop: it may be renewed, or the site may get its key. */
+  private void noteFailure(Reply.Problem problem) {
+    if (problem.code() == Code.INVALID) {
+      throw Identity.foreignFeed(site);
+    }
+    warn(problem);
+    size.noteFailure();
+    isVerified = false;
+  }
+
+  private void warn(Reply.Problem problem) {
+    if (problem.code() != lastFailure) {
+      LOG.warn("Cannot read the feed of {}, and will keep trying: {}", site, problem.detail());
+    }
+    lastFailure = problem.code();
   }
 }

@@ -3,6 +3,7 @@ package dev.escrow.archive;
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -42,7 +43,7 @@ final class PageWriter implements Task {
           List<Event> events = new ArrayList<>();
           for (Page page : pages) {
             // After a fence, adjustments may stand for the site's events already.
-            if (!tables.coverage().cursorOf(page.site).isFenced()) {
+            if (!tables.coverage().isFenced(page.site)) {
               cover(page, tables.coverage());
               events.addAll(page.content.events());
               page.content.clockErrors().forEach(tables.lots()::allowFor);
@@ -58,13 +59,15 @@ final class PageWriter implements Task {
   private static void cover(Page page, Coverage coverage) {
     List<Event> events = page.content.events();
     long expected = coverage.cursorOf(page.site).seq() + 1;
-    if (!events.isEmpty() && events.getFirst().seq() > expected) {
+    long first = events.isEmpty() ? page.content.next() + 1 : events.getFirst().seq();
+    if (first > expected) {
       LOG.warn(
           "{} no longer keeps its events {} to {}, so adjustments will stand for them",
           page.site,
           expected,
-          events.getFirst().seq() - 1);
-      coverage.noteGap(page.site, events.getFirst().time().toEpochMilli());
+          first - 1);
+      Instant end = events.isEmpty() ? page.content.through() : events.getFirst().time();
+      coverage.noteGap(page.site, end.toEpochMilli());
     }
     coverage.advance(page.site, page.content);
   }

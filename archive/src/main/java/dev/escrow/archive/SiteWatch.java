@@ -5,14 +5,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** Learns which sites the cluster has and which are fenced, by asking its nodes in turn. */
 final class SiteWatch implements Task {
-  private final List<Archiver.Site> sites;
+  private final List<Source> sites;
   private final Archive archive;
 
   /** Where each site's feed ended when it had finished retiring. */
@@ -22,7 +19,7 @@ final class SiteWatch implements Task {
   private volatile boolean hasHeard;
   private volatile boolean seesCut;
 
-  SiteWatch(List<Archiver.Site> sites, Archive archive) {
+  SiteWatch(List<Source> sites, Archive archive) {
     this.sites = sites;
     this.archive = archive;
   }
@@ -39,19 +36,20 @@ final class SiteWatch implements Task {
   /** It keeps to a node for as long as that is ready. */
   @Override
   public Duration step() throws InterruptedException {
-    Archiver.Site site = sites.get(turn % sites.size());
-    StatusResponse status = statusOf(site, turn / sites.size() % site.nodes());
+    Source site = sites.get(turn % sites.size());
+    StatusResponse status = statusOf(site, turn / sites.size());
     if (!status.getReady()) {
       turn++;
       return Duration.ofMillis(200);
     }
-    for (Archiver.Site other : sites) {
-      if (status.getRetiringList().contains(other.name())) {
+    for (Source other : sites) {
+      if (status.getRetiringList().contains(other.site())) {
         learnFinalSeq(other);
       }
     }
     archive.change(
         tables -> {
+          tables.identity().check(site.site(), status);
           for (String retired : status.getRetiredList()) {
             tables.coverage().noteRetired(retired, finalSeqs.getOrDefault(retired, Long.MAX_VALUE));
           }
@@ -71,18 +69,14 @@ final class SiteWatch implements Task {
     return Duration.ofSeconds(1);
   }
 
-  private void learnFinalSeq(Archiver.Site site) throws InterruptedException {
-    StatusResponse status = statusOf(site, ThreadLocalRandom.current().nextInt(site.nodes()));
+  private void learnFinalSeq(Source site) throws InterruptedException {
+    StatusResponse status = statusOf(site, ThreadLocalRandom.current().nextInt());
     if (status.hasFinalSeq()) {
-      finalSeqs.put(site.name(), status.getFinalSeq());
+      finalSeqs.put(site.site(), status.getFinalSeq());
     }
   }
 
-  private static StatusResponse statusOf(Archiver.Site site, int node) throws InterruptedException {
-    try {
-      return site.client().status(node).get(2, TimeUnit.SECONDS);
-    } catch (ExecutionException | TimeoutException _) {
-      return StatusResponse.getDefaultInstance();
-    }
+  private static StatusResponse statusOf(Source site, int node) throws InterruptedException {
+    return site.statusOf(node).orElse(StatusResponse.getDefaultInstance());
   }
 }

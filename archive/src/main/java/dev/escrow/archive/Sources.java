@@ -1,19 +1,121 @@
 package dev.escrow.archive;
 
 import dev.escrow.client.EscrowClient;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The sites that an archiver copies, and how far it has caught up with them. */
-record Sources(
-    List<Archiver.Site> sites, List<FeedCopier> copiers, SiteWatch watch, Archive archive) {
+/**
+ * The sites that an archiver copies, and how far it has caught up with them. As a task, it follows
+ * the list of sites and starts a copier for each.
+ */
+final class Sources implements Task, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
+
+  private final Archiver.Directory directory;
+  private final Archive archive;
+  private final PageWriter writer;
+  private final Consumer<Task> starter;
+  private final List<Source> sites = new CopyOnWriteArrayList<>();
+  private final Map<String, FeedCopier> copiers = new ConcurrentHashMap<>();
+  private final SiteWatch watch;
+  private String lastMistake = "";
+  private boolean isClosed;
+
+  /** Connects, and writes nothing. */
+  Sources(Archiver.Directory directory, Archive archive, PageWriter writer, Consumer<Task> starter)
+      throws IOException {
+    this.directory = directory;
+    this.archive = archive;
+    this.writer = writer;
+    this.starter = starter;
+    watch = new SiteWatch(sites, archive);
+    connect();
+  }
+
+  List<Source> sites() {
+    return sites;
+  }
+
+  SiteWatch watch() {
+    return watch;
+  }
+
+  @Override
+  public Duration step() {
+    try {
+      connect();
+      lastMistake = "";
+    } catch (IOException | RuntimeException e) {
+      if (!lastMistake.equals(e.toString())) {
+        LOG.warn("Keeping the sites as they were: {}", e.getMessage());
+      }
+      lastMistake = e.toString();
+    }
+    copyAll();
+    return Duration.ofSeconds(1);
+  }
+
+  /**
+   * Starts a copier for each listed site that the cluster has named too. The list alone proves
+   * nothing, since it may have been replaced by another cluster's.
+   */
+  void copyAll() {
+    if (copiers.size() == sites.size()) {
+      return;
+    }
+    var names = sites.stream().map(Source::site).collect(Collectors.toCollection(HashSet::new));
+    archive.change(
+        tables -> {
+          names.retainAll(tables.coverage().cursors().keySet());
+          tables.coverage().copyOnly(names);
+          startCopiers(names);
+        });
+  }
+
+  private void startCopiers(Set<String> names) {
+    for (Source site : sites) {
+      if (names.contains(site.site()) && !copiers.containsKey(site.site())) {
+        var copier = new FeedCopier(site, archive, writer);
+        copiers.put(site.site(), copier);
+        starter.accept(copier);
+      }
+    }
+  }
+
+  private synchronized void connect() throws IOException {
+    for (var listed : directory.sites().entrySet()) {
+      String name = listed.getKey();
+      Source known = sites.stream().filter(site -> site.site().equals(name)).findAny().orElse(null);
+      if (isClosed || (known != null && known.connection().addresses().equals(listed.getValue()))) {
+        continue;
+      }
+      var connection =
+          new Source.Connection(directory.connect(name, listed.getValue()), listed.getValue());
+      if (known == null) {
+        sites.add(new Source(name, connection));
+      } else {
+        known.moveTo(connection);
+      }
+    }
+  }
+
   /** The clients of the sites that are not fenced. */
   List<EscrowClient> members() {
     return archive.call(
         tables ->
             sites.stream()
-                .filter(site -> !tables.coverage().cursorOf(site.name()).isFenced())
-                .map(Archiver.Site::client)
+                .filter(site -> !tables.coverage().isFenced(site.site()))
+                .map(Source::client)
                 .toList());
   }
 
@@ -22,7 +124,8 @@ record Sources(
    * moment.
    */
   boolean hasCaughtUpWith(long nanos) {
-    return watch.hasHeard() && copiers.stream().allMatch(copier -> copier.hasCaughtUpWith(nanos));
+    return watch.hasHeard()
+        && copiers.values().stream().allMatch(copier -> copier.hasCaughtUpWith(nanos));
   }
 
   /**
@@ -39,5 +142,11 @@ record Sources(
       Thread.sleep(50);
     }
     return true;
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    sites.forEach(site -> site.client().close());
   }
 }

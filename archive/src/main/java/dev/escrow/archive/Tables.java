@@ -42,6 +42,10 @@ record Tables(Database database) implements AutoCloseable {
     return new Alerts(database);
   }
 
+  Identity identity() {
+    return new Identity(database);
+  }
+
   Coverage coverage() {
     return new Coverage(database);
   }

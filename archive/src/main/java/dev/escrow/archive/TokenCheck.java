@@ -10,7 +10,6 @@ import dev.escrow.server.security.Guard;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a bearer may read the archive, by the rules that the nodes apply. */
@@ -39,7 +38,7 @@ public interface TokenCheck {
    *
    * @param sites the settings of a client for each site, which nobody else may use
    */
-  static TokenCheck byAsking(List<EscrowClient.Builder> sites) {
+  static TokenCheck byAsking(Iterable<EscrowClient.Builder> sites) {
     return (authorization, account) -> {
       if (authorization == null || !authorization.matches("(?i)Bearer [!-~]{1,8192}")) {
         return Guard.MISSING.problem();

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -150,7 +151,7 @@ class ArchiveTest {
     east.add(100, PURCHASE, "acme", "order", 10);
     east.copyTo(archive);
     archive.commit();
-    assertThat(Balances.export(folder, _ -> {})).isTrue();
+    assertThat(Balances.export(folder, _ -> {}).complete()).isTrue();
     east.add(200, REDEMPTION, "acme", "lost", 1);
     east.add(300, REDEMPTION, "acme", "kept", 1);
     east.trimmed = 2;
@@ -162,7 +163,7 @@ class ArchiveTest {
     assertThat(statement("acme", 0, 101).cursor().complete()).isTrue();
     assertThat(statement("acme", 150, 250).cursor().complete()).isFalse();
     assertThat(statement("acme", 301, 1_000).cursor().complete()).isTrue();
-    assertThat(Balances.export(folder, _ -> {})).isFalse();
+    assertThat(Balances.export(folder, _ -> {}).complete()).isFalse();
   }
 
   @Test
@@ -177,5 +178,51 @@ class ArchiveTest {
     }
 
     assertThat(statement("acme", 0, 1_000).events()).isEqualTo(east.events);
+  }
+
+  @Test
+  void anExportCarriesDebtsAndSaysHowFarEachSiteWasRead() {
+    west.throughMillis = 50;
+    west.copyTo(archive);
+    west.add(100, PURCHASE, "acme", "unarchived", 1_000);
+    east.add(200, REDEMPTION, "acme", "job", 900);
+    east.copyTo(archive);
+    List<Balances.Line> lines = new ArrayList<>();
+
+    assertThat(Balances.export(folder, lines::add).sites())
+        .containsExactly(
+            new Balances.Progress("east", 1, Instant.ofEpochMilli(201), false),
+            new Balances.Progress("west", 0, Instant.ofEpochMilli(50), false));
+    assertThat(lines).containsExactly(new Balances.Line("acme", -900, null));
+  }
+
+  @Test
+  void aBacklogIsCopiedOverALinkThatCarriesOnlySmallPages() throws InterruptedException {
+    IntStream.range(1, 900).forEach(i -> east.add(i, PURCHASE, "acme", "order-" + i, 1));
+    east.largestPage = 100;
+    var writer = new PageWriter(archive);
+    var copier = new FeedCopier(east, archive, writer);
+
+    for (int step = 0; step < 60; step++) {
+      copier.step();
+      writer.step();
+    }
+
+    assertThat(statement("acme", 0, 1_000).events()).isEqualTo(east.events);
+  }
+
+  @Test
+  void copyingGoesOnOnceARefusedTokenIsRenewed() throws InterruptedException {
+    east.add(1, PURCHASE, "acme", "order", 1);
+    var writer = new PageWriter(archive);
+    var copier = new FeedCopier(east, archive, writer);
+    east.failure = Code.UNAUTHENTICATED;
+    copier.step();
+
+    east.failure = null;
+    copier.step();
+    writer.step();
+
+    assertThat(statement("acme", 0, 9).events()).isEqualTo(east.events);
   }
 }

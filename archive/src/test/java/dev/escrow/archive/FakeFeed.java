@@ -5,18 +5,28 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.v1.StatusResponse;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One site's feed in memory. */
-final class FakeFeed {
+final class FakeFeed implements Feed {
   final String site;
   final List<Event> events = new ArrayList<>();
   final List<ClockError> clockErrors = new ArrayList<>();
   long throughMillis;
   int trimmed;
+
+  /** It is empty for release 1.0. */
+  String cluster = "";
+
+  volatile @Nullable Code failure;
+
+  /** A larger page does not get through the link. */
+  int largestPage = Integer.MAX_VALUE;
 
   FakeFeed(String site) {
     this.site = site;
@@ -52,12 +62,30 @@ final class FakeFeed {
     return "%024x".formatted(id.hashCode());
   }
 
-  FeedReply read(EventQuery query) {
+  @Override
+  public String site() {
+    return site;
+  }
+
+  @Override
+  public Optional<StatusResponse> status() {
+    return Optional.of(StatusResponse.newBuilder().setSite(site).setCluster(cluster).build());
+  }
+
+  @Override
+  public FeedReply read(EventQuery query) {
+    Code code = failure;
+    if (code != null) {
+      return new FeedReply.Failure(code, "");
+    }
     long after = query.after().orElse(trimmed);
     if (after < trimmed || after > events.size()) {
       return new FeedReply.Failure(after < trimmed ? Code.EXPIRED : Code.INVALID, "");
     }
     int end = (int) Math.min(events.size(), after + query.limit());
+    if (end - after > largestPage) {
+      return new FeedReply.Failure(Code.UNAVAILABLE, "deadline exceeded");
+    }
     return new FeedReply.Events(
         List.copyOf(events.subList((int) after, end)),
         end,
@@ -69,7 +97,7 @@ final class FakeFeed {
   /** Copies it as an archiver does that has just started. */
   void copyTo(Archive archive) {
     var writer = new PageWriter(archive);
-    var copier = new FeedCopier(site, this::read, archive, writer);
+    var copier = new FeedCopier(this, archive, writer);
     try {
       while (copier.step().isZero()) {}
     } catch (InterruptedException e) {

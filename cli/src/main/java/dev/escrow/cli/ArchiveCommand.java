@@ -10,9 +10,12 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,7 @@ import picocli.CommandLine.Option;
       "    --to /var/lib/escrow-archive --listen 127.0.0.1:8400"
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the required options.
-final class ArchiveCommand implements Callable<Void> {
+final class ArchiveCommand implements Callable<Void>, Archiver.Directory {
   @Option(
       names = "--to",
       required = true,
@@ -85,24 +88,61 @@ final class ArchiveCommand implements Callable<Void> {
           "POST each low-balance alert there, signed with the secret in DIR/webhook-secret.")
   @Nullable URI webhook;
 
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Take the token from this file, in which it can be renewed while this runs.")
+  @Nullable Path tokenFile;
+
+  // Lets an archive go on whose cluster cannot be proven; that is no measured gain. It is off
+  // because a mistake would spoil the archive. Turn it on for one start, when the archiver asks for
+  // it. See journal/bug-archive-of-another-cluster.md.
+  @Option(
+      names = "--same-cluster",
+      description = "Vouch that this is the archive's cluster, if the archiver can find no proof.")
+  boolean sameCluster;
+
   @Mixin ClusterOptions cluster = new ClusterOptions();
+
+  /** The sites that are asked about readers' tokens, at their latest addresses. */
+  private final Map<String, EscrowClient.Builder> judges =
+      Collections.synchronizedMap(new LinkedHashMap<>());
 
   @Override
   public Void call() throws IOException {
     Address address = Address.parse(listen);
-    var settings =
-        new Archiver.Settings(folder, address, tlsFor(address), tokenCheck(), expire, webhook);
-    List<Archiver.Site> sites = new ArrayList<>();
-    for (String site : cluster.chosenSites()) {
-      sites.add(new Archiver.Site(site, cluster.connect(site), cluster.nodes(site).size()));
+    if (tokenFile != null) {
+      if (!Files.isReadable(tokenFile) || Files.isDirectory(tokenFile)) {
+        throw new IllegalArgumentException("cannot read " + tokenFile);
+      }
+      cluster.token = Files.readString(tokenFile);
     }
-    var archiver = new Archiver(sites, settings);
+    var settings =
+        new Archiver.Settings(
+            folder, address, tlsFor(address), tokenCheck(), expire, webhook, sameCluster);
+    var archiver = new Archiver(this, settings);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(archiver)));
     System.out.printf(
         "Archiving %s into %s. Statements are at %s.%n",
         String.join(", ", cluster.chosenSites()), folder, archiver.uri());
     Throwable failure = archiver.failure().join();
     throw failure instanceof RuntimeException known ? known : new IllegalStateException(failure);
+  }
+
+  @Override
+  public Map<String, List<String>> sites() {
+    String chosen = cluster.site;
+    return chosen == null ? cluster.sites() : Map.of(chosen, cluster.nodes(chosen));
+  }
+
+  @Override
+  public EscrowClient connect(String site, List<String> addresses) throws IOException {
+    EscrowClient.Builder client = cluster.settingsFor(site);
+    if (!cluster.nodes(site).equals(addresses)) {
+      throw new IOException("the cluster file changed while it was being read");
+    }
+    judges.put(site, cluster.settingsFor(site));
+    return (tokenFile == null ? client : client.tokenFile(tokenFile)).build();
   }
 
   private @Nullable SSLContext tlsFor(Address address) throws IOException {
@@ -126,12 +166,10 @@ final class ArchiveCommand implements Callable<Void> {
     return null;
   }
 
-  private TokenCheck tokenCheck() throws IOException {
-    List<EscrowClient.Builder> sites = new ArrayList<>();
-    for (String site : cluster.chosenSites()) {
-      sites.add(cluster.settingsFor(site));
-    }
-    return tokenKeys == null ? TokenCheck.byAsking(sites) : TokenCheck.withKeys(tokenKeys);
+  private TokenCheck tokenCheck() {
+    return tokenKeys == null
+        ? TokenCheck.byAsking(() -> List.copyOf(judges.values()).iterator())
+        : TokenCheck.withKeys(tokenKeys);
   }
 
   private static void stop(Archiver archiver) {

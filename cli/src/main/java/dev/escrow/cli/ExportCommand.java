@@ -6,11 +6,13 @@ import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.server.http.EventJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +51,12 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<Balances.Line> lines = new ArrayList<>();
+    List<Balances.Progress> sites = List.of();
     boolean complete;
     if (archive != null) {
-      complete = Balances.export(archive, lines::add);
+      Balances.Basis basis = Balances.export(archive, lines::add);
+      complete = basis.complete();
+      sites = basis.sites();
     } else {
       AccountsCommand.Listing listing = AccountsCommand.list(cluster, cluster.sites().keySet());
       FeedReply.Failure failure = listing.failure();
@@ -61,11 +66,38 @@ final class ExportCommand implements Callable<Integer> {
       complete = addBalances(listing, lines) && failure == null;
     }
     Files.write(file, lines.stream().map(BalanceLines::format).toList());
-    output.print(
-        Output.object().put("lines", lines.size()).put("complete", complete),
+    report(lines, complete, sites);
+    return complete ? Exit.YES : Exit.UNDECIDED;
+  }
+
+  private void report(List<Balances.Line> lines, boolean complete, List<Balances.Progress> sites) {
+    var json = Output.object().put("lines", lines.size()).put("complete", complete);
+    var text = new StringJoiner(System.lineSeparator());
+    text.add(
         "Wrote %d lines to %s.".formatted(lines.size(), file)
             + (complete ? "" : " It is incomplete: some accounts may be missing or wrong."));
-    return complete ? Exit.YES : Exit.UNDECIDED;
+    var read = json.putObject("sites");
+    for (Balances.Progress site : sites) {
+      String through = EventJson.text(site.through());
+      read.putObject(site.site())
+          .put("seq", site.seq())
+          .put("through", through)
+          .put("fenced", site.isFenced());
+      text.add(
+          "%s%s was read up to event %d, at %s."
+              .formatted(
+                  site.site(), site.isFenced() ? ", which has left," : "", site.seq(), through));
+    }
+    var debts = json.putObject("debts");
+    for (Balances.Line line : lines) {
+      if (line.units() < 0) {
+        debts.put(line.account(), -line.units());
+        text.add(
+            "%s owes %d units, which it spent from a purchase that the archive lacks."
+                .formatted(line.account(), -line.units()));
+      }
+    }
+    output.print(json, text.toString());
   }
 
   /**

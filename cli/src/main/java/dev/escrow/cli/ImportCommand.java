@@ -1,21 +1,30 @@
 package dev.escrow.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Event;
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances;
 import dev.escrow.client.EscrowClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,10 +32,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "import",
-    description = "Buy the units on each line of an export. A rerun within 30 days adds nothing.",
+    description =
+        "Buy the units on each line of an export, and take its debts. A rerun within 30 days repeats nothing.",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
-      Exit.YES + ":every line has counted",
+      Exit.YES + ":every line has counted, or is a debt for which its account is frozen",
       Exit.BAD_INPUT + ":bad input or token",
       Exit.NO + ":a line was refused",
       Exit.UNDECIDED + ":a line got no answer; run it again with the same --batch"
@@ -34,7 +44,7 @@ import picocli.CommandLine.Parameters;
     footer = {"", "Example: ./escrow import balances.jsonl --batch restore-2027-01"})
 @SuppressWarnings("NullAway.Init") // picocli fills in what is required.
 final class ImportCommand implements Callable<Integer> {
-  private static final int PURCHASES_AT_ONCE = 2_000;
+  private static final int ACCOUNTS_AT_ONCE = 2_000;
 
   @Parameters(paramLabel = "FILE")
   Path file;
@@ -49,32 +59,46 @@ final class ImportCommand implements Callable<Integer> {
   @Mixin ClusterOptions cluster = new ClusterOptions();
   @Mixin Output output = new Output();
 
+  /** The batch's purchases in the sites' feeds, by account and ID, once they have been needed. */
+  private @Nullable Map<List<String>, Event> purchases;
+
   @Override
   public Integer call() throws IOException {
-    List<Call> purchases = purchases();
-    List<Reply> replies = new ArrayList<>();
-    try (EscrowClient client = cluster.connect(cluster.site())) {
-      for (List<Call> some :
-          purchases.stream().gather(Gatherers.windowFixed(PURCHASES_AT_ONCE)).toList()) {
-        List<Reply> latest =
-            some.stream().map(client::callAsync).toList().stream()
-                .map(CompletableFuture::join)
-                .toList();
-        replies.addAll(latest);
-        if (latest.stream().noneMatch(Reply.Yes.class::isInstance)) {
+    Map<String, List<Balances.Line>> accounts = linesByAccount();
+    Map<String, AccountImport.Outcome> outcomes = new LinkedHashMap<>();
+    try (EscrowClient client = cluster.connect(cluster.site());
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (List<String> some :
+          accounts.keySet().stream().gather(Gatherers.windowFixed(ACCOUNTS_AT_ONCE)).toList()) {
+        Map<String, CompletableFuture<AccountImport.Outcome>> running = new LinkedHashMap<>();
+        for (String account : some) {
+          var work =
+              new AccountImport(
+                  batch,
+                  requireNonNull(accounts.get(account)),
+                  client::call,
+                  id -> purchase(account, id));
+          running.put(account, CompletableFuture.supplyAsync(work::run, threads));
+        }
+        running.forEach((account, outcome) -> outcomes.put(account, outcome.join()));
+        if (running.values().stream()
+            .map(each -> exitOf(each.join()))
+            .allMatch(exit -> exit != Exit.YES && exit != Exit.NO)) {
           break; // The cluster is down or the token is wrong, so the rest would fail too.
         }
       }
     }
-    report(purchases, replies);
-    return Exit.ofAll(replies.stream().mapToInt(Exit::of));
+    report(accounts.values().stream().mapToInt(List::size).sum(), outcomes);
+    return Exit.ofAll(outcomes.values().stream().mapToInt(ImportCommand::exitOf));
   }
 
-  /**
-   * Checks the whole file before anything is bought. An ID numbers a line among its account's, so a
-   * rerun is safe even if other accounts' lines have been added or removed.
-   */
-  private List<Call> purchases() throws IOException {
+  private static int exitOf(AccountImport.Outcome outcome) {
+    Reply.Problem problem = outcome.problem();
+    return problem == null ? Exit.YES : Exit.of(problem);
+  }
+
+  /** Checks the whole file before anything is bought. */
+  private Map<String, List<Balances.Line>> linesByAccount() throws IOException {
     if (!batch.matches("[!-~]{1,200}")) {
       throw new IllegalArgumentException("--batch is 1 to 200 visible ASCII characters");
     }
@@ -83,47 +107,91 @@ final class ImportCommand implements Callable<Integer> {
     }
     // A valid line is ASCII, and this decoding lets any other be refused by its number.
     List<String> lines = Files.readAllLines(file, ISO_8859_1);
-    List<Call> purchases = new ArrayList<>();
-    Map<String, Integer> linesByAccount = new HashMap<>();
+    Map<String, List<Balances.Line>> accounts = new LinkedHashMap<>();
     for (int i = 0; i < lines.size(); i++) {
       try {
         if (!lines.get(i).isBlank()) {
           Balances.Line line = BalanceLines.parse(lines.get(i));
-          purchases.add(purchaseOf(line, linesByAccount.merge(line.account(), 1, Integer::sum)));
+          add(line, accounts.computeIfAbsent(line.account(), _ -> new ArrayList<>(1)));
         }
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "%s, line %d: %s; nothing was bought".formatted(file, i + 1, e.getMessage()), e);
       }
     }
-    return purchases;
+    return accounts;
   }
 
-  private Call purchaseOf(Balances.Line line, int number) {
-    Call purchase =
-        Call.purchase(line.account(), "import:" + batch + ":" + number, line.units())
-            .expiringAt(line.expiresAt());
-    if (purchase.problem() != null) {
-      throw new IllegalArgumentException(purchase.problem());
+  private static void add(Balances.Line line, List<Balances.Line> ofItsAccount) {
+    ofItsAccount.add(line);
+    Call call =
+        line.units() < 0
+            ? Call.withdraw(line.account(), "import", -line.units())
+            : Call.purchase(line.account(), "import", line.units());
+    String mistake = call.expiringAt(line.expiresAt()).problem();
+    if (mistake != null) {
+      throw new IllegalArgumentException(mistake);
     }
-    return purchase;
+    if (ofItsAccount.size() > 1 && Math.min(line.units(), ofItsAccount.getFirst().units()) < 0) {
+      throw new IllegalArgumentException("an account that has a debt has no other line");
+    }
   }
 
-  private void report(List<Call> purchases, List<Reply> replies) {
+  private synchronized Optional<Event> purchase(String account, String id) {
+    if (purchases == null) {
+      Map<List<String>, Event> found = new HashMap<>();
+      cluster.sites().keySet().forEach(site -> findPurchases(site, found));
+      purchases = found;
+    }
+    return Optional.ofNullable(purchases.get(List.of(account, id)));
+  }
+
+  private void findPurchases(String site, Map<List<String>, Event> found) {
+    try (EscrowClient client = cluster.connect(site)) {
+      EventQuery query = EventQuery.fromOldest();
+      for (boolean more = true; more && client.events(query) instanceof FeedReply.Events page; ) {
+        for (Event event : page.events()) {
+          if (event.type() == Event.Type.PURCHASE
+              && event.id().startsWith(AccountImport.idPrefix(batch))) {
+            found.put(List.of(event.account(), event.id()), event);
+          }
+        }
+        query = query.withAfter(page.next());
+        more = page.more();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void report(int lines, Map<String, AccountImport.Outcome> outcomes) {
     int bought = 0;
     int replayed = 0;
-    for (int i = 0; i < replies.size(); i++) {
-      switch (replies.get(i)) {
-        case Reply.Problem problem ->
-            System.err.println(purchases.get(i).account() + ": " + Output.toText(problem));
-        case Reply.Yes yes when yes.replayed() -> replayed++;
-        default -> bought++;
+    int owed = 0;
+    for (var each : outcomes.entrySet()) {
+      AccountImport.Outcome outcome = each.getValue();
+      bought += outcome.counted();
+      replayed += outcome.replayed();
+      Reply.Problem problem = outcome.problem();
+      if (problem != null) {
+        System.err.println(each.getKey() + ": " + Output.toText(problem));
+      } else if (outcome.owed() > 0) {
+        owed++;
+        System.err.printf("%s owes %d units, and is frozen%n", each.getKey(), outcome.owed());
       }
     }
-    int failed = purchases.size() - bought - replayed;
+    int failed = lines - bought - replayed - owed;
     output.print(
-        Output.object().put("bought", bought).put("replayed", replayed).put("failed", failed),
+        Output.object()
+            .put("bought", bought)
+            .put("replayed", replayed)
+            .put("failed", failed)
+            .put("owed", owed),
         "%d lines were bought, %d had been already, and %d failed."
-            .formatted(bought, replayed, failed));
+                .formatted(bought, replayed, failed)
+            + (owed == 0
+                ? ""
+                : " %d accounts are frozen for debts: repeat the purchases that the archive lacks, and run this again."
+                    .formatted(owed)));
   }
 }

@@ -3,11 +3,14 @@ package dev.escrow.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.archive.Archiver;
 import dev.escrow.archive.Balances;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.demo.Demo;
+import dev.escrow.client.EscrowClient;
 import dev.escrow.local.Folders;
 import dev.escrow.local.Layout;
+import dev.escrow.server.config.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 /** The archiver on real processes, from the first purchase to the loss of the whole cluster. */
@@ -67,6 +71,7 @@ class ArchiveIT {
       }
       awaitStatements(demo);
       checkStatementAndInvoices(demo);
+      checkThatASiteWhichIsListedLaterIsCopied(demo);
       loseASiteWithUnarchivedEvents(demo);
       before = balances(demo);
       assertThat(Run.escrow("export", folder.resolve("live.jsonl"), "--dir", first).exit())
@@ -138,6 +143,42 @@ class ArchiveIT {
         .contains("not complete");
   }
 
+  private void checkThatASiteWhichIsListedLaterIsCopied(Demo demo) throws Exception {
+    var listed = new ConcurrentHashMap<>(demo.file().grpc());
+    listed.remove("sin");
+    var directory =
+        new Archiver.Directory() {
+          @Override
+          public Map<String, List<String>> sites() {
+            return listed;
+          }
+
+          @Override
+          public EscrowClient connect(String site, List<String> addresses) {
+            return EscrowClient.builder(site, addresses).token(demo.file().token()).build();
+          }
+        };
+    var settings =
+        new Archiver.Settings(
+            folder.resolve("growing"),
+            Address.parse(listen),
+            null,
+            (_, _) -> null,
+            false,
+            null,
+            false);
+    try (var archiver = new Archiver(directory, settings)) {
+      var reader = new Http(archiver.uri(), "");
+      SharedDemo.await(
+          "it misses sin",
+          () -> reader.get("/metrics").body().contains("site_copied{site=\"sin\"} 0"));
+      listed.putAll(demo.file().grpc());
+      SharedDemo.await(
+          "it has copied sin",
+          () -> figures(reader, "/statement", "closing").equals(balances(demo)));
+    }
+  }
+
   private void loseASiteWithUnarchivedEvents(Demo demo) throws Exception {
     node(demo, "sin").redeem("acme", "last-job", 5);
     demo.cluster().nodes("sin").getFirst().kill();
@@ -145,13 +186,28 @@ class ArchiveIT {
         "sin is fenced",
         () -> Run.escrow("fence", "sin", "--for-ever", "--dir", first).exit() == 0);
     awaitStatements(demo);
-    SharedDemo.await("every account is reconciled", () -> Balances.export(archive, _ -> {}));
+    SharedDemo.await(
+        "every account is reconciled", () -> Balances.export(archive, _ -> {}).complete());
   }
 
   /** It has no keys, so it asks a node about each reader's token. */
   private void checkAnArchiverOfItsOwn(Demo demo, Path home) throws Exception {
+    Path keys = home.resolve(LocalCluster.TOKEN_KEYS);
+    String token = Run.escrow("token", "issue", keys, "--role", "read").out().strip();
+    Path tokenFile = Files.writeString(home.resolve("archiver-token"), token);
+    Path log = home.resolve("archiver.log");
     Process process =
-        Run.escrowCommand("archive", "--to", home.resolve("own"), "--listen", listen, "--dir", home)
+        Run.escrowCommand(
+                "archive",
+                "--to",
+                home.resolve("own"),
+                "--listen",
+                listen,
+                "--dir",
+                home,
+                "--token-file",
+                tokenFile)
+            .redirectError(log.toFile())
             .start();
     try {
       assertThat(process.inputReader().readLine()).contains("Archiving iad");
@@ -161,6 +217,20 @@ class ArchiveIT {
           "the import is archived",
           () -> figures(archiver, "/statement", "closing").equals(balances(demo)));
       assertThat(new Http(uri, "wrong").get("/v1/accounts/acme/statement").status()).isEqualTo(401);
+      assertThat(new Http(uri, "").get("/metrics").body())
+          .contains(
+              "escrow_archive_copying 1",
+              "escrow_archive_site_copied{site=\"iad\"} 1",
+              "escrow_archive_gaps{site=\"iad\"} 0",
+              "escrow_archive_read_through_timestamp_seconds{site=\"iad\"}");
+
+      assertThat(Run.escrow("token", "revoke", keys, token).exit()).isZero();
+      SharedDemo.await("its token is refused", () -> Files.readString(log).contains("revoked"));
+      node(demo, "iad").buy("acme", "while-it-was-refused", 7);
+      Files.writeString(tokenFile, demo.file().token());
+      SharedDemo.await(
+          "it goes on with the new token",
+          () -> figures(archiver, "/statement", "closing").equals(balances(demo)));
     } finally {
       process.destroy();
       process.waitFor();

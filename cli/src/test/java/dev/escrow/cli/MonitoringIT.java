@@ -39,8 +39,15 @@ final class MonitoringIT {
   @Test
   void promtoolAcceptsTheScrapeConfigurationWithTheAlerts() throws Exception {
     Files.copy(Run.HOME.resolve("docs/alerts.yml"), folder.resolve("alerts.yml"));
+    Files.copy(FILES.resolve("archiver-alerts.yml"), folder.resolve("archiver-alerts.yml"));
     Path copy = Files.copy(FILES.resolve("prometheus.yml"), folder.resolve("prometheus.yml"));
     assertPasses(promtool("config", copy.toString()));
+  }
+
+  @Test
+  void theArchiversAlertsFireWhenItStopsLagsOrLosesEvents() throws Exception {
+    String cases = FILES.resolve("archiver-alerts-test.yml").toString();
+    assertPasses(new ProcessBuilder(Tools.program("promtool"), "test", "rules", cases));
   }
 
   @Test

@@ -301,8 +301,16 @@ public record ClusterFile(
    */
   public String identityUpTo(int lastSite) {
     Topology topology = topology();
-    String text =
-        topology.sites().subList(0, lastSite + 1) + "\n" + topology.stewards() + "\n" + secret;
+    return digestOf(
+        topology.sites().subList(0, lastSite + 1) + "\n" + topology.stewards() + "\n" + secret);
+  }
+
+  /** Tells this cluster from others. It depends on the secret alone, which never changes. */
+  public String clusterId() {
+    return digestOf("cluster\n" + secret);
+  }
+
+  private static String digestOf(String text) {
     try {
       byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
       return HexFormat.of().formatHex(digest, 0, 16);

@@ -173,6 +173,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
     View view = ingress.view();
     StatusResponse.Builder status =
         StatusResponse.newBuilder()
+            .setCluster(view.file().clusterId())
             .setSite(view.site())
             .setName(view.name())
             .setNumber(view.number())

@@ -3,6 +3,7 @@ package dev.escrow.bench.demo;
 import dev.escrow.archive.Archiver;
 import dev.escrow.archive.TokenCheck;
 import dev.escrow.bench.cluster.LocalCluster;
+import dev.escrow.client.EscrowClient;
 import dev.escrow.local.DemoFile;
 import dev.escrow.local.Endpoint;
 import dev.escrow.local.Layout;
@@ -46,16 +47,24 @@ public final class Demo implements AutoCloseable {
             null,
             TokenCheck.withKeys(folder.resolve(LocalCluster.TOKEN_KEYS)),
             true,
-            null);
-    List<Archiver.Site> sites =
-        cluster.file().sites().stream()
-            .map(
-                site ->
-                    new Archiver.Site(
-                        site.name(),
-                        cluster.credentials().clientOf(site).build(),
-                        site.nodes().size()))
-            .toList();
+            null,
+            false);
+    var sites =
+        new Archiver.Directory() {
+          @Override
+          public Map<String, List<String>> sites() {
+            Map<String, List<String>> all = new LinkedHashMap<>();
+            for (var site : cluster.file().sites()) {
+              all.put(site.name(), site.nodes().stream().map(n -> n.grpc().toString()).toList());
+            }
+            return all;
+          }
+
+          @Override
+          public EscrowClient connect(String site, List<String> addresses) {
+            return cluster.credentials().applyTo(EscrowClient.builder(site, addresses)).build();
+          }
+        };
     var archiver = new Archiver(sites, settings);
     var _ =
         archiver

@@ -1,0 +1,16 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
+import dev.escrow.api.v1.StatusResponse;
+import java.util.Optional;
+
+/** A site's feed, as the archiver reads it. Its calls block. */
+interface Feed {
+  String site();
+
+  FeedReply read(EventQuery query);
+
+  /** What one of the site's nodes says of itself, if it answers. */
+  Optional<StatusResponse> status() throws InterruptedException;
+}

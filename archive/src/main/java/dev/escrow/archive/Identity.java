@@ -1,0 +1,35 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.v1.StatusResponse;
+
+/** The cluster that an archive belongs to. Nodes of release 1.0 tell no ID. */
+record Identity(Database database) {
+  /** The cluster's ID, or the empty string until a node has told it. */
+  String cluster() {
+    return String.join("", database.list("SELECT id FROM cluster", row -> row.getString(1)));
+  }
+
+  /**
+   * Refuses a node of another site or cluster. It keeps the first ID that it is told, so it may be
+   * called only after the {@link Admission}.
+   */
+  void check(String site, StatusResponse node) {
+    String cluster = cluster();
+    if (contradicts(cluster, site, node)) {
+      throw foreignFeed(site);
+    }
+    if (cluster.isEmpty() && !node.getCluster().isEmpty()) {
+      database.update("INSERT INTO cluster VALUES (?)", node.getCluster());
+    }
+  }
+
+  static boolean contradicts(String cluster, String site, StatusResponse node) {
+    return !node.getSite().equals(site)
+        || !(cluster.isEmpty() || node.getCluster().isEmpty() || node.getCluster().equals(cluster));
+  }
+
+  static IllegalArgumentException foreignFeed(String site) {
+    return new IllegalArgumentException(
+        "the feed of " + site + " is not the one in this archive; give a new cluster a new folder");
+  }
+}

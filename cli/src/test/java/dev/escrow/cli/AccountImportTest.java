@@ -1,0 +1,102 @@
+package dev.escrow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Event;
+import dev.escrow.api.Reply;
+import dev.escrow.archive.Balances.Line;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Imports that follow each other under one batch. {@code RestoreIT} has debts, on real nodes. */
+class AccountImportTest {
+  private static final Line EXPIRING = new Line("acme", 1_000, Instant.ofEpochSecond(9_000));
+  private static final Line LASTING = new Line("acme", 1_000, null);
+  private static final Line TOP_UP = new Line("acme", 50, null);
+
+  private final Map<String, Line> bought = new HashMap<>();
+  private int purchasesUntilAFailure = Integer.MAX_VALUE;
+
+  private AccountImport.Outcome importing(Line... lines) {
+    return new AccountImport("b", List.of(lines), this::answer, this::eventOf).run();
+  }
+
+  private Reply answer(Call call) {
+    Line earlier = bought.get(call.id());
+    if (call.kind() == Call.Kind.LOOKUP_PURCHASE) {
+      return earlier == null
+          ? Reply.Problem.NO_SUCH_PURCHASE
+          : new Reply.Yes(earlier.units(), "iad", true);
+    }
+    assertThat(call.kind()).isEqualTo(Call.Kind.PURCHASE);
+    if (earlier != null) {
+      return earlier.units() == call.units()
+          ? new Reply.Yes(call.units(), "iad", true)
+          : new Reply.Problem(Code.ID_REUSED, "");
+    }
+    if (purchasesUntilAFailure-- == 0) {
+      return new Reply.Problem(Code.UNAVAILABLE, "");
+    }
+    bought.put(call.id(), new Line(call.account(), call.units(), call.expiresAt()));
+    return new Reply.Yes(call.units(), "iad", false);
+  }
+
+  private Optional<Event> eventOf(String id) {
+    return Optional.ofNullable(bought.get(id))
+        .map(
+            line ->
+                new Event(
+                    "iad",
+                    1,
+                    Instant.EPOCH,
+                    Event.Type.PURCHASE,
+                    "acme",
+                    id,
+                    "",
+                    line.units(),
+                    0,
+                    line.expiresAt()));
+  }
+
+  @Test
+  void aNewerFileAddsOnlyItsNewLine() {
+    importing(EXPIRING);
+
+    assertThat(importing(TOP_UP, EXPIRING)).isEqualTo(new AccountImport.Outcome(1, 1, 0, null));
+    assertThat(bought.values()).containsExactlyInAnyOrder(TOP_UP, EXPIRING);
+  }
+
+  @Test
+  void aNewLineOfTheSameSizeKeepsItsOwnExpiry() {
+    importing(EXPIRING);
+    importing(LASTING, EXPIRING);
+
+    assertThat(bought.values()).containsExactlyInAnyOrder(LASTING, EXPIRING);
+  }
+
+  @Test
+  void aFileThatLacksWhatWasBoughtAddsNothing() {
+    importing(TOP_UP);
+
+    assertThat(importing(LASTING, EXPIRING).problem()).extracting("code").isEqualTo(Code.ID_REUSED);
+    assertThat(bought.values()).containsExactly(TOP_UP);
+  }
+
+  @Test
+  void aRunThatBrokeOffIsFinishedByTheSameLinesInAnotherOrder() {
+    for (int done = 0; done < 3; done++) {
+      bought.clear();
+      purchasesUntilAFailure = done;
+      assertThat(importing(LASTING, TOP_UP, EXPIRING).problem()).isNotNull();
+
+      assertThat(importing(EXPIRING, LASTING, TOP_UP).problem()).isNull();
+      assertThat(bought.values()).containsExactlyInAnyOrder(LASTING, TOP_UP, EXPIRING);
+    }
+  }
+}

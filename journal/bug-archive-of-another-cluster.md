@@ -1,0 +1,20 @@
+# One start against another cluster spoilt the archive
+
+**Who found it.** A tester, on real processes, in 2 of 2 runs.
+
+**How it showed.** An archiver ran for four seconds with the file of a cluster whose site had another name. A complete statement went from 900 to 5,900, later ones stayed incomplete, and nothing expired.
+
+**Cause.** The archive did not know its cluster. It compared a site's last event, but only for a site of the same name, and it committed the list of sites before any check.
+
+**Fix.** A node's status tells a cluster ID, which is a digest of the file's secret. No ledger state or protocol version is involved, so an old cluster has its ID as soon as one node is upgraded.
+`Admission` writes nothing until a site shows the stored ID or repeats an archived event, and no site that answers contradicts either. A copier checks the ID again after each failure.
+An archive of release 1.0 takes the ID of the cluster that repeats its event. The ID is in a new table and `user_version` is unchanged, so that release can still open the file.
+A site that is listed while the archiver runs is copied only once the cluster names it. The first draft noted it at once, so replacing the file under a running archiver would have left foreign sites in the table.
+
+**What is left.** An old archive whose last events have all been dropped has no proof. It refuses to start without `--same-cluster`.
+A cluster that is founded anew with the same file has the same ID. Its events expose it, unless every site that answers has nothing to compare. An ID drawn at the founding would close that, and needs the founders to agree on one.
+An archive that is spoilt already is not mended.
+
+**Cost.** Copying starts a round trip later, or a second later if a site is silent.
+
+**Test.** `AdmissionTest`.
