@@ -374,3 +374,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A newer export under the same batch bought a line twice](bug-import-of-a-newer-export.md) | Fixed |
 | Bug: [A restore gave back spending that was archived](bug-export-dropped-debts.md) | Fixed |
 | Bug: [The archiver stopped or stalled, and no alert told](bug-archiver-stalls.md) | Fixed in part |
+| Bug: [Low-balance alerts were lost, false or doubled](bug-alerts-drifted.md) | Fixed |

@@ -49,4 +49,4 @@ An account without an expiring purchase costs nothing. The price is one statemen
 ## Alerts
 
 A redemption can be archived before the purchase that paid for it. So an alert waits until every site has been read once more, or for 3.5 s, after which it is an estimate.
-Recovery does not wait, and is judged after each event. Otherwise a top-up that is spent within one batch would suppress the next alert.
+Recovery [waits too](bug-alerts-drifted.md), and is judged after each event. Otherwise a top-up that is spent within one batch would suppress the next alert.

@@ -12,17 +12,21 @@ record Alerts(Database database) {
   /** Follows these events, which have just been appended after that position. */
   void follow(long position, List<Event> events) {
     if (database.number("SELECT EXISTS (SELECT * FROM thresholds)") != 0) {
-      // An account has recovered if it reached its threshold after any one of the events.
       database.update(
           """
-          UPDATE thresholds
-          SET remaining = remaining + rise.total, alerted = alerted AND remaining + rise.peak < threshold
+          UPDATE thresholds SET remaining = remaining + news.total
           FROM (
-            SELECT account, sum(change) AS total, max(so_far) AS peak FROM (
-              SELECT account, change, sum(change) OVER (PARTITION BY account ORDER BY time_ms, position) AS so_far
-              FROM events CROSS JOIN thresholds USING (account) WHERE position > ?)
-            GROUP BY account) AS rise
-          WHERE thresholds.account = rise.account
+            SELECT account, sum(change) AS total
+            FROM events CROSS JOIN thresholds USING (account) WHERE position > ? GROUP BY account) AS news
+          WHERE thresholds.account = news.account
+          """,
+          position);
+      database.update(
+          """
+          INSERT INTO rises
+          SELECT position, account, max(time_ms, coalesce(as_of_ms + 1, 0))
+          FROM events CROSS JOIN thresholds USING (account) LEFT JOIN lows USING (account)
+          WHERE position > ? AND change > 0 AND alerted
           """,
           position);
     }
@@ -48,6 +52,35 @@ record Alerts(Database database) {
         remaining);
   }
 
+  /** The position of the last event that awaits {@link #judgeRises}, or 0. */
+  long lastRise() {
+    return database.number("SELECT max(position) FROM rises");
+  }
+
+  /**
+   * Finds the accounts that have recovered by the events up to that position, however briefly. It
+   * goes by the events' times, so the other sites' earlier events should have been archived.
+   */
+  void judgeRises(long position) {
+    record Risen(String account, long excess, long firstMillis, long lastMillis) {}
+    List<Risen> accounts =
+        database.list(
+            """
+            SELECT account, remaining - threshold, min(time_ms), max(time_ms)
+            FROM rises CROSS JOIN thresholds USING (account) WHERE position <= ? AND alerted GROUP BY account
+            """,
+            row -> new Risen(row.getString(1), row.getLong(2), row.getLong(3), row.getLong(4)),
+            position);
+    for (Risen risen : accounts) {
+      var history = new History(database, risen.account, Long.MAX_VALUE);
+      long excessBefore = risen.excess - history.changeSince(risen.firstMillis);
+      if (excessBefore + history.greatestRise(risen.firstMillis, risen.lastMillis + 1) >= 0) {
+        database.update("UPDATE thresholds SET alerted = 0 WHERE account = ?", risen.account);
+      }
+    }
+    database.update("DELETE FROM rises WHERE position <= ?", position);
+  }
+
   /** The accounts that are below their thresholds, and have had no alert for that. */
   List<String> newlyLow() {
     return database.list(
@@ -63,6 +96,14 @@ record Alerts(Database database) {
         account,
         nowMillis,
         complete);
+    database.update(
+        "REPLACE INTO lows SELECT account, min(?2, (SELECT coalesce(max(seq_time_ms), 0) FROM sites)) FROM thresholds"
+            + stillLow,
+        account,
+        nowMillis);
+    database.update(
+        "DELETE FROM rises WHERE account IN (SELECT account FROM thresholds" + stillLow + ")",
+        account);
     database.update("UPDATE thresholds SET alerted = 1" + stillLow, account);
   }
 

@@ -36,7 +36,7 @@ final class FeedCopier implements Task {
   /** Whether the site has shown its cluster and its last archived event since it last failed. */
   private boolean isVerified;
 
-  private @Nullable Code lastFailure;
+  private volatile @Nullable Code lastFailure;
   private volatile long caughtUpNanos = System.nanoTime();
 
   FeedCopier(Feed feed, Archive archive, PageWriter writer) {
@@ -51,6 +51,10 @@ final class FeedCopier implements Task {
   /** Whether the archive has all that it will get of the site's events from before that moment. */
   boolean hasCaughtUpWith(long nanos) {
     return caughtUpNanos - nanos > 0 || cursor().isFenced();
+  }
+
+  boolean isFailing() {
+    return lastFailure != null && !cursor().isFenced();
   }
 
   private Coverage.Cursor cursor() {

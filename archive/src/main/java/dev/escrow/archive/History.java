@@ -3,6 +3,7 @@ package dev.escrow.archive;
 import dev.escrow.api.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 
 /**
@@ -44,22 +45,41 @@ record History(Database database, String account, long lastPosition) {
    * The sum of all the events before that time. The work grows with the time that has passed since.
    */
   long balanceAt(long millis) {
-    long minute = Events.minuteOf(millis);
     // SQLite would work out the view `balances` for every account before it chose one.
     return new Events(database).totalOf(account)
         + database.number("SELECT sum(remaining) FROM untotalled WHERE account = ?", account)
-        - database.number(
+        - changeSince(millis);
+  }
+
+  /** The sum of all the events from that time on. */
+  long changeSince(long millis) {
+    long minute = Events.minuteOf(millis);
+    return database.number(
             MINUTES
                 + "SELECT sum(change) FROM used CROSS JOIN minutes USING (minute) WHERE account = ?3",
             minute + 1,
             Long.MAX_VALUE,
             account)
-        - database.number(
+        + database.number(
             CHAIN
                 + "SELECT sum(change) FROM chain CROSS JOIN events USING (position) WHERE time_ms >= ?3",
             minute,
             account,
             millis);
+  }
+
+  /** The most by which the balance exceeded that at the first time, until before the second. */
+  long greatestRise(long sinceMillis, long untilMillis) {
+    var changes = new LongSummaryStatistics();
+    var rises = new LongSummaryStatistics();
+    forEach(
+        sinceMillis,
+        untilMillis,
+        event -> {
+          changes.accept(event.change());
+          rises.accept(changes.getSum());
+        });
+    return Math.max(0, rises.getMax());
   }
 
   /** Hands over the events from the first time until before the second. */

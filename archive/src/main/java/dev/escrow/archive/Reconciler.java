@@ -94,10 +94,8 @@ final class Reconciler implements Task {
     tables.lots().allowForLostDebits(account, lostCredits - units);
     if (units != 0) {
       Instant time = Instant.ofEpochMilli(tables.coverage().throughMillis());
-      tables
-          .events()
-          .append(
-              List.of(new Event("", 0, time, Event.Type.ADJUSTMENT, account, "", "", units, 0)));
+      tables.append(
+          List.of(new Event("", 0, time, Event.Type.ADJUSTMENT, account, "", "", units, 0)));
     }
     tables.coverage().markReconciled(account);
   }

@@ -128,6 +128,10 @@ final class Sources implements Task, AutoCloseable {
         && copiers.values().stream().allMatch(copier -> copier.hasCaughtUpWith(nanos));
   }
 
+  boolean missesASite() {
+    return watch.seesCut() || copiers.values().stream().anyMatch(FeedCopier::isFailing);
+  }
+
   /**
    * Waits until it has caught up with the moment of this call.
    *

@@ -1,6 +1,22 @@
--- Tables that release 1.0 lacks. An archiver adds them to any archive that it opens, and that
+-- What release 1.0 lacks. An archiver adds these tables to any archive that it opens, and that
 -- release can still use the file. Nothing that only reads an archive may rely on them.
 
 CREATE TABLE IF NOT EXISTS cluster (
   id TEXT NOT NULL -- Its one row is written once a node of the archive's cluster has told its ID.
 ) STRICT;
+
+CREATE TABLE IF NOT EXISTS lows (
+  account TEXT PRIMARY KEY,
+  as_of_ms INTEGER NOT NULL -- Its last alert told of the events up to this time.
+) STRICT, WITHOUT ROWID;
+
+CREATE TABLE IF NOT EXISTS rises (
+  position INTEGER PRIMARY KEY, -- An event by which an account may have recovered since its alert.
+  account TEXT NOT NULL,
+  time_ms INTEGER NOT NULL -- The event's time, but always after the account's as_of_ms.
+) STRICT;
+
+-- Release 1.0 left adjustments out of these balances.
+UPDATE thresholds
+SET remaining = balances.remaining, alerted = alerted AND balances.remaining < threshold
+FROM balances WHERE balances.account = thresholds.account AND balances.remaining != thresholds.remaining;

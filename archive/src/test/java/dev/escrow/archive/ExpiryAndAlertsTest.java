@@ -165,6 +165,7 @@ class ExpiryAndAlertsTest {
 
   private List<Long> alertsAt(long millis) {
     copyThrough(millis);
+    archive.change(tables -> tables.alerts().judgeRises(Long.MAX_VALUE));
     archive.change(
         tables ->
             tables
@@ -199,5 +200,67 @@ class ExpiryAndAlertsTest {
     east.add(2, THRESHOLD, ACME, "", 0);
 
     assertThat(alertsAt(3)).isEmpty();
+  }
+
+  private void alertAtFifty() {
+    east.add(1, PURCHASE, ACME, "order", 50);
+    east.add(2, THRESHOLD, ACME, "", 100);
+    assertThat(alertsAt(3)).containsExactly(50L);
+  }
+
+  @Test
+  void aRecoveryCountsThoughItsPurchaseIsArchivedAfterTheNextDebit() {
+    alertAtFifty();
+    west.add(10, PURCHASE, ACME, "top-up", 100);
+    east.add(20, REDEMPTION, ACME, "job", 100);
+
+    assertThat(alertsAt(30)).containsExactly(50L, 50L);
+  }
+
+  @Test
+  void aPurchaseThatIsArchivedBeforeAnEarlierDebitIsNoRecovery() {
+    alertAtFifty();
+    west.add(10, REDEMPTION, ACME, "job", 40);
+    east.add(20, PURCHASE, ACME, "top-up", 60);
+
+    assertThat(alertsAt(30)).containsExactly(50L);
+  }
+
+  @Test
+  void aLatePurchaseFromBeforeTheFallIsNoRecovery() {
+    east.add(1, PURCHASE, ACME, "order", 500);
+    east.add(2, THRESHOLD, ACME, "", 100);
+    east.add(20, REDEMPTION, ACME, "job", 450);
+    assertThat(alertsAt(30)).containsExactly(50L);
+    west.add(10, PURCHASE, ACME, "in-a-cut", 10);
+
+    assertThat(alertsAt(40)).containsExactly(50L);
+  }
+
+  @Test
+  void anAdjustmentCountsTowardsAnAlert() {
+    east.add(1, PURCHASE, ACME, "order", 500);
+    east.add(2, THRESHOLD, ACME, "", 100);
+    assertThat(alertsAt(3)).isEmpty();
+
+    archive.change(
+        tables -> Reconciler.adjust(tables, ACME, new Reply.Balance(500, 470, Map.of())));
+
+    assertThat(alertsAt(4)).containsExactly(30L);
+  }
+
+  @Test
+  void aBalanceThatAnOlderReleaseLetDriftIsMendedAtTheStart() throws IOException {
+    east.add(1, PURCHASE, ACME, "order", 50);
+    east.add(2, THRESHOLD, ACME, "", 100);
+    copyThrough(3);
+    archive.change(tables -> tables.database().update("UPDATE thresholds SET remaining = 500"));
+    archive.commit();
+    archive.close();
+
+    try (var reopened = new Archive(folder)) {
+      List<String> low = reopened.call(tables -> tables.alerts().newlyLow());
+      assertThat(low).containsExactly(ACME);
+    }
   }
 }
