@@ -6,9 +6,11 @@ Example: examples/invoices.py .demo/archive 2027-01 --price 0.25 --draft
 
 import argparse
 import csv
+import os
 import sqlite3
 import sys
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from datetime import datetime, timedelta, timezone
 from decimal import ROUND_HALF_UP, Decimal
 from pathlib import Path
@@ -19,11 +21,11 @@ COLUMNS = ["account", "purchased", "redeemed", "refunded", "withdrawn", "billed"
 USAGE = """
 SELECT account,
   sum(units * (type = 'purchase')),
-  sum(-change * (undoes_or_is = 'redemption')),
+  sum(charged * (undoes_or_is = 'redemption')),
   sum(units * (type = 'refund') - refunded),
-  sum(-change * (undoes_or_is = 'withdrawal'))
+  sum(charged * (undoes_or_is = 'withdrawal'))
 FROM (
-  SELECT *, CASE
+  SELECT *, CASE type WHEN 'duplicate' THEN -units ELSE units END AS charged, CASE
     WHEN type != 'duplicate' THEN type
     WHEN ref IN (SELECT ref FROM events WHERE type = 'withdrawal') THEN 'withdrawal'
     ELSE 'redemption' END AS undoes_or_is
@@ -53,8 +55,20 @@ def price(text: str) -> Decimal:
 
 
 def as_text(account: str) -> str:
-    """Keeps a spreadsheet from reading an account as a formula or a number."""
-    return account if account[:1].isalpha() else "'" + account
+    """Keeps a spreadsheet from reading an account as a formula, a number, a date or a truth value."""
+    return "'" + account
+
+
+@contextmanager
+def reading(file: Path) -> Iterator[sqlite3.Connection]:
+    """Sees the archive as of one moment. SQLite cannot lock a backup in a read-only folder."""
+    changed = file.stat().st_mtime_ns
+    unlocked = not os.access(file.parent, os.W_OK) and not Path(f"{file}-wal").exists()
+    with closing(sqlite3.connect(f"{file.as_uri()}?mode=ro&immutable={unlocked:d}", uri=True)) as archive:
+        archive.execute("BEGIN")
+        yield archive
+    if unlocked and file.stat().st_mtime_ns != changed:
+        sys.exit(f"{file} changed while it was being read; try again.")
 
 
 def main() -> None:
@@ -68,7 +82,7 @@ def main() -> None:
     file = options.archive.resolve() / "archive.db"
     if not file.is_file():
         parser.error(f"there is no {file}")
-    with closing(sqlite3.connect(file.as_uri() + "?mode=ro", uri=True)) as archive:
+    with reading(file) as archive:
         lacking = [site for (site,) in archive.execute(INCOMPLETE_SITES, options.month)]
         if lacking and not options.draft:
             sys.exit(f"That month is not complete for {', '.join(lacking)}; wait, or use --draft.")

@@ -375,3 +375,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A restore gave back spending that was archived](bug-export-dropped-debts.md) | Fixed |
 | Bug: [The archiver stopped or stalled, and no alert told](bug-archiver-stalls.md) | Fixed in part |
 | Bug: [Low-balance alerts were lost, false or doubled](bug-alerts-drifted.md) | Fixed |
+| Bug: [The example invoice billed refunded jobs, and its accounts became dates](bug-invoices.md) | Fixed |
+| Bug: [The archive could not be copied as advised, nor read from a read-only medium](bug-copies-of-the-archive.md) | Fixed |
+| Bug: [Every user could read the archive, and a webhook's password was dropped](bug-archive-open-to-all.md) | Fixed |

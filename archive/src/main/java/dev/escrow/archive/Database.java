@@ -4,20 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.server.config.SecretFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
 
@@ -46,15 +50,21 @@ final class Database implements AutoCloseable {
   private final Connection connection;
   private final Map<String, PreparedStatement> prepared = new HashMap<>();
 
-  private Database(Path folder, SQLiteConfig settings) {
+  /** Of a file that is read without locks, when it was last changed. Otherwise null. */
+  private final @Nullable Long unlockedAtMillis;
+
+  private Database(Path folder, SQLiteConfig settings, boolean isUnlocked) {
     file = folder.resolve(FILE);
+    unlockedAtMillis = isUnlocked ? file.toFile().lastModified() : null;
     settings.setGetGeneratedKeys(false);
     settings.setOpenMode(SQLiteOpenMode.NOMUTEX);
     settings.setBusyTimeout(60_000);
     connection =
         attempt(
             () -> {
-              Connection opened = settings.createConnection("jdbc:sqlite:" + file.toUri());
+              Connection opened =
+                  settings.createConnection(
+                      "jdbc:sqlite:" + file.toUri() + (isUnlocked ? "?immutable=1" : ""));
               opened.setAutoCommit(false);
               return opened;
             });
@@ -68,13 +78,30 @@ final class Database implements AutoCloseable {
     settings.setCacheSize(-WRITER_CACHE_KIB);
     // A statement of many rows keeps a journal, which would otherwise spill to a file.
     settings.setTempStore(SQLiteConfig.TempStore.MEMORY);
-    var database = new Database(folder, settings);
+    hideFromOthers(folder);
+    var database = new Database(folder, settings, false);
     if (database.number("SELECT count(*) FROM sqlite_schema") == 0) {
       database.runScript("schema.sql");
       database.commit();
     }
     database.ofThisRelease().runScript("additions.sql");
     return database;
+  }
+
+  /** A new file is its owner's alone, and an old one keeps its group. SQLite's others follow it. */
+  private static void hideFromOthers(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(FILE))) {
+      SecretFiles.write(folder.resolve(FILE), "");
+    }
+    for (String name : List.of(FILE, FILE + "-wal", FILE + "-shm")) {
+      Path path = folder.resolve(name);
+      if (Files.exists(path)) {
+        var rights = new HashSet<>(Files.getPosixFilePermissions(path));
+        if (rights.removeAll(PosixFilePermissions.fromString("------rwx"))) {
+          Files.setPosixFilePermissions(path, rights);
+        }
+      }
+    }
   }
 
   private void runScript(String name) throws IOException {
@@ -93,7 +120,9 @@ final class Database implements AutoCloseable {
     }
     var settings = new SQLiteConfig();
     settings.setReadOnly(true);
-    return new Database(folder, settings).ofThisRelease();
+    // SQLite's locks need files beside the archive, which it cannot make beside a read-only backup.
+    boolean isUnlocked = !Files.isWritable(folder) && !Files.exists(folder.resolve(FILE + "-wal"));
+    return new Database(folder, settings, isUnlocked).ofThisRelease();
   }
 
   private Database ofThisRelease() {
@@ -172,6 +201,9 @@ final class Database implements AutoCloseable {
       connection.close();
     } catch (SQLException e) {
       throw failure(e);
+    }
+    if (unlockedAtMillis != null && unlockedAtMillis != file.toFile().lastModified()) {
+      throw failure(new SQLException("it changed while it was being read; try again"));
     }
   }
 

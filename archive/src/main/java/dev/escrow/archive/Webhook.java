@@ -93,6 +93,11 @@ final class Webhook implements Task {
             .header("webhook-timestamp", timestamp)
             .header("webhook-signature", "v1," + sign(id + "." + timestamp + ".", body))
             .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+    String user = uri.getUserInfo();
+    if (user != null) {
+      byte[] credentials = (user.contains(":") ? user : user + ":").getBytes(UTF_8);
+      request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+    }
     var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
     String failure;
     try {

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -224,5 +227,52 @@ class ArchiveTest {
     writer.step();
 
     assertThat(statement("acme", 0, 9).events()).isEqualTo(east.events);
+  }
+
+  @Test
+  void otherUsersCanReadNeitherANewArchiveNorAnOldOne() throws IOException {
+    Path file = folder.resolve("archive.db");
+    for (Path each : List.of(file, folder.resolve("archive.db-wal"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(each)))
+          .isEqualTo("rw-------");
+    }
+    archive.close();
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+    archive = new Archive(folder);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-r-----");
+  }
+
+  @Test
+  void fencingASiteThatNeverJoinedLeavesEarlierStatementsComplete() {
+    for (FakeFeed feed : List.of(east, west)) {
+      feed.throughMillis = 1_000;
+      feed.copyTo(archive);
+    }
+
+    archive.change(tables -> tables.coverage().noteFence("south", 2_000));
+
+    assertThat(statement("acme", 0, 1_000).cursor().complete()).isTrue();
+  }
+
+  @Test
+  void theManualsWayToCopyARunningArchiveTakesOneSnapshot(@TempDir Path backup) throws Exception {
+    east.add(1, PURCHASE, "acme", "order", 10);
+    east.copyTo(archive);
+    archive.change(tables -> tables.append(east.events)); // The writer is within a transaction.
+    assertThat(Path.of("../docs/archive.md")).content().contains("\"VACUUM INTO '");
+
+    try (var reader =
+            DriverManager.getConnection(
+                "jdbc:sqlite:" + folder.resolve("archive.db").toUri() + "?mode=ro");
+        var copying = reader.createStatement()) {
+      copying.execute("VACUUM INTO '" + backup.resolve("archive.db") + "'");
+    }
+
+    List<Balances.Line> lines = new ArrayList<>();
+    Balances.export(backup, lines::add);
+    assertThat(lines).containsExactly(new Balances.Line("acme", 10, null));
   }
 }

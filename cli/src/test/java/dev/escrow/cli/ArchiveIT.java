@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -84,6 +85,7 @@ class ArchiveIT {
     assertThat(Run.escrow("export", backup, "--from-archive", archive).exit()).isZero();
 
     assertThat(backup).hasSameTextualContentAs(folder.resolve("live.jsonl"));
+    checkAReadOnlyCopy();
     Path second = folder.resolve("second");
     try (var demo = new Demo(second, Layout.of(List.of("iad"), 1))) {
       Path broken =
@@ -101,6 +103,31 @@ class ArchiveIT {
       assertThat(mistake.err()).contains("give a new cluster a new folder");
       checkAnArchiverOfItsOwn(demo, second);
     }
+  }
+
+  private void checkAReadOnlyCopy() throws Exception {
+    Path copy = Files.createDirectory(folder.resolve("read-only"));
+    Files.copy(archive.resolve("archive.db"), copy.resolve("archive.db"));
+    Path lines = folder.resolve("from-the-copy.jsonl");
+    String script = Run.HOME.resolve("examples/invoices.py").toString();
+    assertThat(copy.toFile().setWritable(false, false)).isTrue();
+    try {
+      for (ProcessBuilder reader :
+          List.of(
+              Run.escrowCommand("export", lines, "--from-archive", copy),
+              new ProcessBuilder(
+                  "python3", script, copy.toString(), "2027-01", "--price=1", "--draft"))) {
+        List<String> words = new ArrayList<>(reader.command());
+        if (Files.isWritable(copy)) { // Root obeys a folder's mode only without this capability.
+          words.addAll(0, List.of("setpriv", "--bounding-set=-dac_override", "--inh-caps=-all"));
+        }
+        Run run = Run.of(new ProcessBuilder(words));
+        assertThat(run.exit()).as(run.err()).isZero();
+      }
+    } finally {
+      assertThat(copy.toFile().setWritable(true)).isTrue();
+    }
+    assertThat(lines).hasSameTextualContentAs(backup);
   }
 
   private void checkStatementAndInvoices(Demo demo) throws Exception {
@@ -136,7 +163,7 @@ class ArchiveIT {
     assertThat(invoices.out().lines())
         .as(invoices.err())
         .contains(
-            "'007,1000,9,0,0,9,2.25", "'=1+1,1000,12,0,0,12,3.00", "acme,1000,12,0,0,12,3.00");
+            "'007,1000,9,0,0,9,2.25", "'=1+1,1000,12,0,0,12,3.00", "'acme,1000,12,0,0,12,3.00");
     assertThat(
             Run.of(new ProcessBuilder("python3", script, archive.toString(), month, "--price", "1"))
                 .err())

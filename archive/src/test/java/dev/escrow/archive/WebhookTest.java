@@ -1,0 +1,42 @@
+package dev.escrow.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.escrow.server.config.Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WebhookTest {
+  @Test
+  void theUserAndPasswordInItsUrlAreSent(@TempDir Path folder) throws Exception {
+    List<String> seen = new CopyOnWriteArrayList<>();
+    InetAddress host = InetAddress.getLoopbackAddress();
+    HttpServer receiver = HttpServer.create(new InetSocketAddress(host, 0), 0);
+    receiver.createContext(
+        "/",
+        exchange -> {
+          seen.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          exchange.sendResponseHeaders(204, -1);
+        });
+    receiver.start();
+    try (var archive = new Archive(folder)) {
+      archive.change(
+          tables -> tables.database().update("INSERT INTO alerts VALUES (1, 1, 'acme', 9, 0, 1)"));
+      var address = new Address(host.getHostAddress(), receiver.getAddress().getPort());
+
+      new Webhook(URI.create("http://me:p%40ss@" + address), folder.resolve("secret"), archive)
+          .step();
+    } finally {
+      receiver.stop(0);
+    }
+
+    assertThat(seen).containsExactly("Basic bWU6cEBzcw==");
+  }
+}
