@@ -29,7 +29,7 @@ public interface TokenCheck {
       Access access = guard.newChecker().check(authorization);
       return account == null
           ? access.objectionToWatching()
-          : access.objection(Call.localBalance(account));
+          : access.objection(Call.balance(account));
     };
   }
 
@@ -70,6 +70,11 @@ public interface TokenCheck {
     if (account == null) {
       return client.accounts(Long.MAX_VALUE) instanceof FeedReply.Failure no ? no.problem() : null;
     }
-    return client.localBalance(account) instanceof Reply.Problem no ? no : null;
+    // A local balance asks no other site, but not every role that may read a balance allows it.
+    Reply reply = client.localBalance(account);
+    if (reply instanceof Reply.Problem no && no.code() == Code.FORBIDDEN) {
+      reply = client.call(Call.balance(account));
+    }
+    return reply instanceof Reply.Problem no ? no : null;
   }
 }

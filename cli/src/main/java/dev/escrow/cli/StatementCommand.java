@@ -129,7 +129,9 @@ final class StatementCommand implements Callable<Integer> {
     String inEnvironment =
         archive != null && cluster.token == null ? System.getenv("ESCROW_TOKEN") : null;
     var request =
-        HttpRequest.newBuilder(archiver.resolve("/v1/accounts/" + account + "/statement?" + query))
+        HttpRequest.newBuilder(
+                archiver.resolve(
+                    "/v1/accounts/" + URLEncoder.encode(account, UTF_8) + "/statement?" + query))
             .header(
                 "Authorization",
                 BearerToken.header(inEnvironment != null ? inEnvironment : cluster.token()))

@@ -134,7 +134,10 @@ class ArchiveIT {
     assertThat(Run.escrow("statement", "acme", "--dir", first).out())
         .contains("job-at-sin", "closing balance 988")
         .doesNotContain("incomplete");
+    assertThat(Run.escrow("statement", "auth0|123", "--dir", first).out())
+        .contains("closing balance 0");
     URI archiver = requireNonNull(demo.file().archive());
+    checkThatTheRoleWithdrawGetsAStatement(archiver, first);
     assertThat(new Http(archiver, "").get("/v1/accounts/acme/statement").status()).isEqualTo(401);
     for (String query :
         List.of(
@@ -168,6 +171,17 @@ class ArchiveIT {
             Run.of(new ProcessBuilder("python3", script, archive.toString(), month, "--price", "1"))
                 .err())
         .contains("not complete");
+  }
+
+  private static void checkThatTheRoleWithdrawGetsAStatement(URI archiver, Path home)
+      throws Exception {
+    for (String role : List.of("withdraw", "redeem")) {
+      Run token =
+          Run.escrow("token", "issue", home.resolve(LocalCluster.TOKEN_KEYS), "--role", role);
+      assertThat(
+              new Http(archiver, token.out().strip()).get("/v1/accounts/acme/statement").status())
+          .isEqualTo(role.equals("withdraw") ? 200 : 403);
+    }
   }
 
   private void checkThatASiteWhichIsListedLaterIsCopied(Demo demo) throws Exception {
@@ -244,6 +258,7 @@ class ArchiveIT {
           "the import is archived",
           () -> figures(archiver, "/statement", "closing").equals(balances(demo)));
       assertThat(new Http(uri, "wrong").get("/v1/accounts/acme/statement").status()).isEqualTo(401);
+      checkThatTheRoleWithdrawGetsAStatement(uri, home);
       assertThat(new Http(uri, "").get("/metrics").body())
           .contains(
               "escrow_archive_copying 1",
