@@ -379,3 +379,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The archive could not be copied as advised, nor read from a read-only medium](bug-copies-of-the-archive.md) | Fixed |
 | Bug: [Every user could read the archive, and a webhook's password was dropped](bug-archive-open-to-all.md) | Fixed |
 | Bug: [Statements were refused, or turned incomplete](bug-statements.md) | Fixed |
+| Bug: [An expiry took a later purchase's units](bug-expiry-took-a-top-up.md) | Fixed in part |

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,27 +49,30 @@ final class Expirer implements Task {
                         tables.coverage().throughMillis(), lastAccount, ACCOUNTS_PER_STEP));
     lastAccount = accounts.size() < ACCOUNTS_PER_STEP ? "" : accounts.getLast();
     List<EscrowClient> members = sources.members();
-    // A later event may show that another archiver has expired a lot, under an ID that is forgotten
-    // by now.
-    if (accounts.isEmpty() || members.isEmpty() || !sources.catchUp(Duration.ofMinutes(1))) {
+    if (accounts.isEmpty() || members.isEmpty()) {
       return PAUSE;
     }
     EscrowClient site = members.get(turn++ % members.size());
+    Map<String, Reply> before = Balances.read(site, accounts);
+    // A later event may show that another archiver has expired a lot, under a forgotten ID.
+    if (!sources.catchUp(Duration.ofMinutes(1))) {
+      return PAUSE;
+    }
     // In a cut the sites cannot compare their clocks, so the debits' order may not be known yet.
     if (!(site.call(Call.balance(accounts.get(turn % accounts.size()))) instanceof Reply.Balance)) {
       return PAUSE;
     }
     List<CompletableFuture<Void>> withdrawals = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      dueLots(archive, accounts)
-          .forEach(
-              (account, lots) ->
-                  withdrawals.add(
-                      CompletableFuture.runAsync(
-                          () ->
-                              lots.forEach(
-                                  lot -> expire(call -> ask(site, call), archive, account, lot)),
-                          threads)));
+      for (var due : dueLots(archive, accounts).entrySet()) {
+        String account = due.getKey();
+        if (before.get(account) instanceof Reply.Balance archived) {
+          Consumer<Lot> expiry =
+              lot -> expire(call -> ask(site, call), archive, account, lot, archived.purchased());
+          withdrawals.add(
+              CompletableFuture.runAsync(() -> due.getValue().forEach(expiry), threads));
+        }
+      }
     }
     withdrawals.forEach(CompletableFuture::join);
     return PAUSE;
@@ -114,12 +118,21 @@ final class Expirer implements Task {
     return left;
   }
 
-  /** A lot whose withdrawal is not decided stays, and is tried again. */
-  static void expire(Function<Call, Reply> cluster, Archive archive, String account, Lot lot) {
+  /**
+   * A lot whose withdrawal is not decided stays, and is tried again. Open holds are taken to be of
+   * the lot's units, as debits are.
+   *
+   * @param purchased what the account had bought before the archive caught up. Later purchases may
+   *     hide debits that the replay lacks
+   */
+  static void expire(
+      Function<Call, Reply> cluster, Archive archive, String account, Lot lot, long purchased) {
     if (!(cluster.apply(Call.balance(account)) instanceof Reply.Balance balance)) {
       return;
     }
-    long units = Math.min(lot.units(), balance.available());
+    long units =
+        Math.min(lot.units(), balance.remaining() - Math.max(0, balance.purchased() - purchased))
+            - balance.reserved();
     if (units > 0
         && cluster.apply(Call.withdraw(account, lot.expiryId(), units))
             instanceof Reply.Problem problem) {

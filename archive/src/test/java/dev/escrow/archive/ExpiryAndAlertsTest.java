@@ -11,6 +11,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.ClockError;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,9 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -156,11 +159,69 @@ class ExpiryAndAlertsTest {
           },
           archive,
           ACME,
-          lotsDueAt(200).getFirst());
+          lotsDueAt(200).getFirst(),
+          50);
     }
 
     assertThat(asked).containsExactly(42L, 42L, 42L);
     assertThat(dueAt(200)).isEmpty();
+  }
+
+  /** What the expiry of a lot of 100 withdraws, if the cluster tells it that balance. */
+  private long withdrawnGiven(long purchasedBefore, Reply.Balance balance) {
+    buy(1, "lot", 100, 100);
+    var withdrawn = new AtomicLong();
+    Expirer.expire(
+        call ->
+            call.kind() == Call.Kind.BALANCE
+                ? balance
+                : new Reply.Yes(withdrawn.addAndGet(call.units()), "east", false),
+        archive,
+        ACME,
+        lotsDueAt(200).getFirst(),
+        purchasedBefore);
+    return withdrawn.get();
+  }
+
+  @Test
+  void aTopUpDoesNotHideSpendingThatTheArchiveLacks() {
+    assertThat(withdrawnGiven(100, new Reply.Balance(200, 10, Map.of()))).isEqualTo(90);
+  }
+
+  @Test
+  void aTopUpIsNotTakenInPlaceOfExpiringUnitsThatAreHeld() {
+    assertThat(withdrawnGiven(200, new Reply.Balance(200, 0, Map.of(), 70, 0, 0))).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void heldUnitsExpireOnceTheyAreReleased() {
+    assertThat(withdrawnGiven(100, new Reply.Balance(100, 0, Map.of(), 100, 0, 0))).isZero();
+
+    KnownBug.showsIf(dueAt(300).isEmpty(), "the lot is forgotten, though none of it was spent");
+    assertThat(dueAt(300)).containsExactly(100L);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aDebitAndATopUpJustBeforeTheWithdrawalLeaveTheTopUpWhole() {
+    buy(1, "lot", 100, 100);
+    var remaining = new AtomicLong(100);
+    Expirer.expire(
+        call -> {
+          if (call.kind() == Call.Kind.BALANCE) {
+            return new Reply.Balance(100, 0, Map.of());
+          }
+          remaining.addAndGet(-10 + 100 - call.units());
+          return new Reply.Yes(call.units(), "east", false);
+        },
+        archive,
+        ACME,
+        lotsDueAt(200).getFirst(),
+        100);
+
+    KnownBug.showsIf(remaining.get() == 90, "the expiry took 10 units of the top-up");
+    assertThat(remaining.get()).isEqualTo(100);
   }
 
   private List<Long> alertsAt(long millis) {
