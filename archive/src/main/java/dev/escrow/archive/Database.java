@@ -81,10 +81,11 @@ final class Database implements AutoCloseable {
     hideFromOthers(folder);
     var database = new Database(folder, settings, false);
     if (database.number("SELECT count(*) FROM sqlite_schema") == 0) {
-      database.runScript("schema.sql");
+      database.run(script("schema.sql"));
       database.commit();
     }
-    database.ofThisRelease().runScript("additions.sql");
+    database.ofThisRelease().withHours("TABLE").run(script("additions.sql"));
+    database.commit();
     return database;
   }
 
@@ -104,10 +105,24 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private void runScript(String name) throws IOException {
-    try (var text = requireNonNull(Database.class.getResourceAsStream(name));
-        var script = connection.createStatement()) {
-      script.executeUpdate(new String(text.readAllBytes(), UTF_8));
+  private Database withHours(String kindOfTable) {
+    if (number("SELECT count(*) FROM sqlite_schema WHERE name = 'hours'") == 0) {
+      run(script("hours.sql").replace("TABLE", kindOfTable));
+    }
+    return this;
+  }
+
+  private static String script(String name) {
+    try (var text = requireNonNull(Database.class.getResourceAsStream(name))) {
+      return new String(text.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void run(String script) {
+    try (var statement = connection.createStatement()) {
+      statement.executeUpdate(script);
     } catch (SQLException e) {
       throw failure(e);
     }
@@ -122,7 +137,7 @@ final class Database implements AutoCloseable {
     settings.setReadOnly(true);
     // SQLite's locks need files beside the archive, which it cannot make beside a read-only backup.
     boolean isUnlocked = !Files.isWritable(folder) && !Files.exists(folder.resolve(FILE + "-wal"));
-    return new Database(folder, settings, isUnlocked).ofThisRelease();
+    return new Database(folder, settings, isUnlocked).ofThisRelease().withHours("TEMP TABLE");
   }
 
   private Database ofThisRelease() {

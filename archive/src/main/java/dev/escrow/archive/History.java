@@ -14,13 +14,17 @@ import java.util.function.Consumer;
 record History(Database database, String account, long lastPosition) {
   private static final int EVENTS_PER_BATCH = 100_000;
 
-  /** Steps from each minute that has any events to the next, from ?1 up to ?2. */
+  /** In order, the minutes from ?1 up to ?2 of the hours in which account ?3 has events. */
   private static final String MINUTES =
       """
-      WITH RECURSIVE used(minute) AS (
-        SELECT min(minute) FROM minutes WHERE minute >= ?1
+      WITH RECURSIVE busy(hour) AS (
+        SELECT min(hour) FROM hours WHERE hour >= ?1 / 60
         UNION ALL
-        SELECT (SELECT min(minute) FROM minutes WHERE minute > used.minute) FROM used WHERE minute < ?2)
+        SELECT (SELECT min(hour) FROM hours WHERE hour > busy.hour) FROM busy WHERE hour < ?2 / 60),
+      sixty(step) AS (SELECT 0 UNION ALL SELECT step + 1 FROM sixty WHERE step < 59),
+      used(minute) AS (
+        SELECT hour * 60 + step FROM busy CROSS JOIN hours USING (hour) CROSS JOIN sixty
+        WHERE account = ?3 AND hour * 60 + step BETWEEN ?1 AND ?2)
       """;
 
   /** The positions of the events of minute ?1 and account ?2. */

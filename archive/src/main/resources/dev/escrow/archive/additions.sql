@@ -16,6 +16,10 @@ CREATE TABLE IF NOT EXISTS rises (
   time_ms INTEGER NOT NULL -- The event's time, but always after the account's as_of_ms.
 ) STRICT;
 
+CREATE TRIGGER IF NOT EXISTS fill_hours AFTER INSERT ON minutes BEGIN
+  INSERT INTO hours VALUES (new.minute / 60, new.account) ON CONFLICT DO NOTHING;
+END;
+
 -- Release 1.0 left adjustments out of these balances.
 UPDATE thresholds
 SET remaining = balances.remaining, alerted = alerted AND balances.remaining < threshold

@@ -13,6 +13,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +30,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
   private static final String ACME = "acme";
+  private static final int MONTH_MINUTES = 30 * 24 * 60;
 
   private final Path folder;
   @AutoClose private final Archive archive;
@@ -165,6 +167,58 @@ class ExpiryAndAlertsTest {
 
     assertThat(asked).containsExactly(42L, 42L, 42L);
     assertThat(dueAt(200)).isEmpty();
+  }
+
+  @Test
+  void anExportDoesNotWalkThroughOtherAccountsMinutes() {
+    for (int account = 0; account < 100; account++) {
+      east.add(1, PURCHASE, "a" + account, "lot", 1, Instant.ofEpochSecond(9_000_000));
+    }
+    for (long minute = 0; minute < MONTH_MINUTES; minute += 60) {
+      east.add(1 + minute * 60_000, PURCHASE, "hourly", "order", 1);
+    }
+    copyThrough(0);
+    long before = exportNanos();
+    for (long minute = 0; minute < MONTH_MINUTES; minute++) {
+      west.add(1 + minute * 60_000, PURCHASE, "busy", "order", 1);
+    }
+    copyThrough(0);
+
+    assertThat(exportNanos()).as("a walk takes 60 times as long").isLessThan(12 * before);
+  }
+
+  /** The least of three runs, in this thread's own time, which a crowded machine hardly changes. */
+  private long exportNanos() {
+    archive.change(tables -> tables.events().addToTotals());
+    archive.commit();
+    var clock = ManagementFactory.getThreadMXBean();
+    long least = Long.MAX_VALUE;
+    for (int run = 0; run < 3; run++) {
+      long begun = clock.getCurrentThreadCpuTime();
+      Balances.export(folder, _ -> {});
+      least = Math.min(least, clock.getCurrentThreadCpuTime() - begun);
+    }
+    return least;
+  }
+
+  @Test
+  void anArchiveWithoutItsTableOfHoursIsExportedAndThenGetsOne() throws IOException {
+    buy(1, "lot", 50, 9_000_000);
+    west.add(4_000_000, REDEMPTION, ACME, "job", 20);
+    west.add(8_000_000, PURCHASE, ACME, "lasting", 7);
+    copyThrough(0);
+    for (String addition : List.of("TRIGGER fill_hours", "TABLE hours")) {
+      archive.change(tables -> tables.database().update("DROP " + addition));
+    }
+    archive.commit();
+    archive.close();
+
+    for (int run = 0; run < 2; run++) {
+      List<Balances.Line> lines = new ArrayList<>();
+      Balances.export(folder, lines::add);
+      assertThat(lines).extracting(Balances.Line::units).containsExactly(7L, 30L);
+      new Archive(folder).close();
+    }
   }
 
   /** What the expiry of a lot of 100 withdraws, if the cluster tells it that balance. */
