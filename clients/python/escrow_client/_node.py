@@ -3,7 +3,9 @@
 import http.client
 import json
 import os
+import socket
 import ssl
+import struct
 from dataclasses import dataclass, fields
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -12,6 +14,9 @@ from .results import Problem
 
 Members = dict[str, Any]
 T = TypeVar("T")
+
+_RESET_ON_CLOSE = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
+"""After a plain close the kernel goes on sending an attempt that was given up, which could then act."""
 
 
 def build(result: type[T], members: Members) -> T:
@@ -31,6 +36,8 @@ class Request:
     """The only site that can decide it, if there is one."""
     wait_s: int = 1
     """For how long a node may work on one attempt."""
+    slack_s: float = 0.5
+    """For how much longer the node may be silent."""
     is_cancel: bool = False
 
 
@@ -53,8 +60,13 @@ class Node:
         if request.id is not None:
             headers["Idempotency-Key"] = json.dumps(request.id)  # Quoted, so that an ID may have quotes itself.
         body = None if request.body is None else json.dumps(request.body).encode()
-        connection = self._connection(timeout_s)
+        connection = self._connection()
         try:
+            if not connection.sock:
+                connection.timeout = timeout_s
+                connection.connect()
+                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            connection.sock.settimeout(timeout_s)
             connection.request(request.method, request.path, body, headers)
             response = connection.getresponse()
             answer = _parse(response.status, response.read())
@@ -75,18 +87,26 @@ class Node:
         except IndexError:
             return None
 
-    def _connection(self, timeout_s: float) -> http.client.HTTPConnection:
+    def _connection(self) -> http.client.HTTPConnection:
         if self._pid != os.getpid():  # After a fork, two processes would read each other's answers.
             self._idle, self._pid = [], os.getpid()
-        connection = self._take_idle() or (
-            http.client.HTTPSConnection(*self._address, context=self._tls)
-            if self._tls
-            else http.client.HTTPConnection(*self._address)
-        )
-        connection.timeout = timeout_s
-        if connection.sock:
-            connection.sock.settimeout(timeout_s)
-        return connection
+        while connection := self._take_idle():
+            if connection.sock and _is_open(connection.sock):
+                return connection
+            connection.close()
+        if self._tls:
+            return http.client.HTTPSConnection(*self._address, context=self._tls)
+        return http.client.HTTPConnection(*self._address)
+
+
+def _is_open(idle: socket.socket) -> bool:
+    """A node closes a connection that has been idle for a minute or two."""
+    idle.settimeout(0)
+    try:
+        idle.recv(1)
+    except OSError as error:
+        return isinstance(error, (BlockingIOError, ssl.SSLWantReadError))
+    return False
 
 
 def _parse(status: int, body: bytes) -> Members | Problem:

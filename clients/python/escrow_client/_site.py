@@ -3,13 +3,13 @@
 import random
 import threading
 import time
+from collections import Counter
 
 from ._node import Members, Node, Request
 from ._tokens import Tokens
 from .results import Problem
 
-_TRAVEL_S = 0.5
-"""What an attempt is allowed beyond the time that its node may take."""
+_TOKEN_REFUSALS = ("unauthenticated", "forbidden")
 _AVOID_S = 10.0
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
@@ -45,6 +45,7 @@ class RetryBudget:
 class Site:
     def __init__(self, nodes: list[Node], tokens: Tokens) -> None:
         self._avoided_until = dict.fromkeys(nodes, 0.0)
+        self._silent_until = dict.fromkeys(nodes, 0.0)
         self._tokens = tokens
         self._budget = RetryBudget(time.monotonic())
 
@@ -52,13 +53,16 @@ class Site:
         self._budget.note_call()
         last: Problem | None = None
         in_doubt: Problem | None = None  # The answer to an attempt that may have counted.
+        tried: Counter[Node] = Counter()
         pause_s = _FIRST_PAUSE_S
         while (now := time.monotonic()) < deadline:
             if last is None or self._budget.take(now):
-                answer = self._attempt(request, deadline)
+                node = self._pick(tried)
+                tried[node] += 1
+                answer = self._attempt(node, request, deadline)
                 if not isinstance(answer, Problem):
                     return answer
-                if answer.code in ("unauthenticated", "forbidden") and in_doubt is not None:
+                if answer.code in _TOKEN_REFUSALS and in_doubt is not None:
                     return Problem("unavailable", f"{in_doubt.detail}; its retry was refused: {answer.detail}")
                 if not answer.undecided:
                     return answer
@@ -77,20 +81,25 @@ class Site:
         for node in self._avoided_until:
             node.close()
 
-    def _attempt(self, request: Request, deadline: float, may_renew: bool = True) -> Members | Problem:
-        node, token = self._pick(), self._tokens.current
-        timeout_s = max(0.001, min(request.wait_s + _TRAVEL_S, deadline - time.monotonic()))
+    def _attempt(self, node: Node, request: Request, deadline: float, may_renew: bool = True) -> Members | Problem:
+        token = self._tokens.current
+        timeout_s = max(0.001, min(request.wait_s + request.slack_s, deadline - time.monotonic()))
         answer = node.send(request, token, timeout_s)
         if isinstance(answer, OSError):
+            self._silent_until[node] = time.monotonic() + _AVOID_S
             answer = Problem("unavailable", str(answer))
         if isinstance(answer, Problem):
             if answer.undecided:
                 self._avoided_until[node] = time.monotonic() + _AVOID_S
-            elif answer.code == "unauthenticated" and may_renew and self._tokens.renew(token):
-                return self._attempt(request, deadline, may_renew=False)
+            elif answer.code in _TOKEN_REFUSALS and may_renew and self._tokens.renew(token):
+                return self._attempt(node, request, deadline, may_renew=False)
         return answer
 
-    def _pick(self) -> Node:
-        """Any node that has not failed lately, or else the one that failed longest ago."""
+    def _pick(self, tried: Counter[Node]) -> Node:
+        """Of the nodes that this call has tried least, any that has not failed lately, or else the one that
+        failed longest ago. Silent ones come last, since a healthy node too says `unavailable` to some calls.
+        """
         now = time.monotonic()
-        return min(self._avoided_until, key=lambda node: (max(self._avoided_until[node], now), random.random()))
+        return min(self._avoided_until, key=lambda node: (
+            tried[node], self._silent_until[node] > now, max(self._avoided_until[node], now), random.random()
+        ))

@@ -22,7 +22,7 @@ class Tokens:
         """Whether there is now another token. Threads that were refused together fetch only one."""
         with self._lock:
             if self.current == refused:
-                self.current = self._fetch()
+                self.current = self._fetch() or refused  # A file is empty while it is being rewritten.
             return self.current != refused
 
     def _fetch(self) -> str:

@@ -167,7 +167,8 @@ class Client:
         if site not in self._router.sites:
             return Problem("invalid", f"this client was given no nodes of {site!r}")
         query = urlencode({name: value for name, value in parameters.items() if value is not None})
-        return self._router.call(Request("GET", f"{path}?{query}" if query else path, site=site))
+        # A node whose site has no leader waits two seconds for one, and then answers by itself.
+        return self._router.call(Request("GET", f"{path}?{query}" if query else path, site=site, slack_s=2.5))
 
     def _change_hold(self, account: str, site: str, id: str, action: str, body: Members | None) -> Hold | Problem:
         return self._call(Hold, Request("POST", _path(account, "holds", site, id, action), body=body, site=site))

@@ -54,6 +54,25 @@ class Retries(unittest.TestCase):
         node = self.node("unavailable", "unauthenticated")
         self.assertEqual(outcome(Client({"iad": node.urls}).redeem("acme", "job", 1)), "unavailable")
 
+    def test_a_replaced_token_is_taken_up_after_forbidden(self) -> None:
+        escrow = Client({"iad": self.node("forbidden", "yes").urls}, token=iter(["old", "new"]).__next__)
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "yes")
+
+    def test_an_empty_token_does_not_replace_the_last(self) -> None:
+        escrow = Client({"iad": self.node("forbidden", "unauthenticated").urls}, token=iter(["old", ""]).__next__)
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "forbidden")
+
+    def test_undecided_answers_steer_no_call_to_a_node_that_gives_none(self) -> None:
+        healthy, dead = self.node("yes"), self.node("proxy")
+        escrow = Client({"iad": healthy.urls + dead.urls})
+        while not dead.ids:
+            escrow.redeem("acme", "first", 1)
+        healthy.answers = ["unavailable"] * (len(healthy.ids) + 2) + ["yes"]
+        dead.answers = ["proxy"] * (len(dead.ids) + 1) + ["yes", "proxy"]
+        escrow.redeem("acme", "undecided", 1)  # The healthy node is the last to fail it.
+        self.assertEqual(outcome(escrow.redeem("acme", "fresh", 1)), "yes")
+        self.assertNotIn("fresh", dead.ids)
+
     def test_another_sites_refusal_leaves_the_call_undecided(self) -> None:
         home, other = self.node("unavailable"), self.node("cut_off")
         escrow = Client({"iad": home.urls, "fra": other.urls}, failover_after_s=1)

@@ -151,7 +151,8 @@ export class Client {
   async #readAt<T extends object>(site: string, path: string, parameters: Record<string, string | number | undefined>): Promise<Result<T>> {
     if (!this.#router.sites.has(site)) return problem("invalid", `this client was given no nodes of '${site}'`);
     const query = Object.entries(parameters).flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`));
-    return this.#call<T>({ method: "GET", path: query.length > 0 ? `${path}?${query.join("&")}` : path, site });
+    // A node whose site has no leader waits two seconds for one, and then answers by itself.
+    return this.#call<T>({ method: "GET", path: query.length > 0 ? `${path}?${query.join("&")}` : path, site, slackMs: 2_500 });
   }
 
   #changeHold(account: string, site: string, id: string, action: string, body?: object): Promise<Result<Hold>> {

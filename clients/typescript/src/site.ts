@@ -34,23 +34,34 @@ class RetryBudget {
   }
 }
 
+interface Entry {
+  node: Node;
+  avoidedUntil: number;
+  silentUntil: number;
+}
+
+function refusesToken({ code }: Problem): boolean {
+  return code === "unauthenticated" || code === "forbidden";
+}
+
 export class Site {
-  readonly #nodes: { node: Node; avoidedUntil: number }[];
+  readonly #nodes: Entry[];
   readonly #budget = new RetryBudget();
 
   constructor(nodes: Node[], private readonly tokens: Tokens) {
-    this.#nodes = nodes.map((node) => ({ node, avoidedUntil: 0 }));
+    this.#nodes = nodes.map((node) => ({ node, avoidedUntil: 0, silentUntil: 0 }));
   }
 
   async call(request: Request, deadline: number): Promise<Result<object>> {
     this.#budget.noteCall();
     let last: Problem | undefined;
     let inDoubt: Problem | undefined; // The answer to an attempt that may have counted.
+    const tried = new Set<Entry>();
     for (let pauseMs = FIRST_PAUSE_MS; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       if (!last || this.#budget.take()) {
-        const answer = await this.#attempt(request, deadline);
+        const answer = await this.#attempt(this.#pick(tried), request, deadline);
         if (answer.ok) return answer;
-        if (inDoubt && (answer.code === "unauthenticated" || answer.code === "forbidden")) {
+        if (inDoubt && refusesToken(answer)) {
           return problem("unavailable", `${inDoubt.detail}; its retry was refused: ${answer.detail}`);
         }
         if (!answer.undecided) return answer;
@@ -67,21 +78,29 @@ export class Site {
     this.#nodes.forEach(({ node }) => node.close());
   }
 
-  async #attempt(request: Request, deadline: number, mayRenew = true): Promise<Result<object>> {
-    const picked = this.#pick();
+  async #attempt(picked: Entry, request: Request, deadline: number, mayRenew = true): Promise<Result<object>> {
     const token = this.tokens.current();
-    const answer = await picked.node.send(request, await token, deadline - performance.now());
+    const sent = await picked.node.send(request, await token, deadline - performance.now());
+    if (sent instanceof Error) picked.silentUntil = performance.now() + AVOID_MS;
+    const answer = sent instanceof Error ? problem("unavailable", sent.message) : sent;
     if (answer.ok) return answer;
     if (answer.undecided) picked.avoidedUntil = performance.now() + AVOID_MS;
-    const renewed = answer.code === "unauthenticated" && mayRenew && (await this.tokens.renew(token));
-    return renewed ? this.#attempt(request, deadline, false) : answer;
+    const renewed = refusesToken(answer) && mayRenew && (await this.tokens.renew(token));
+    return renewed ? this.#attempt(picked, request, deadline, false) : answer;
   }
 
-  /** Any node that has not failed lately, or else the one that failed longest ago. */
-  #pick() {
+  /**
+   * Of the nodes that this call has yet to try, any that has not failed lately, or else the one that failed
+   * longest ago. Silent ones come last, since a healthy node too says `unavailable` to some calls.
+   */
+  #pick(tried: Set<Entry>): Entry {
+    if (tried.size === this.#nodes.length) tried.clear();
     const now = performance.now();
-    return this.#nodes
-      .map((entry) => ({ entry, rank: Math.max(entry.avoidedUntil, now) + Math.random() }))
-      .reduce((best, next) => (next.rank < best.rank ? next : best)).entry;
+    const { entry } = this.#nodes
+      .filter((entry) => !tried.has(entry))
+      .map((entry) => ({ entry, rank: Math.max(entry.avoidedUntil, now) + (entry.silentUntil > now ? AVOID_MS : 0) + Math.random() }))
+      .reduce((best, next) => (next.rank < best.rank ? next : best));
+    tried.add(entry);
+    return entry;
   }
 }

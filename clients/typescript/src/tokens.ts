@@ -11,6 +11,7 @@ export function tokenFile(path: string): TokenSource {
 
 export class Tokens {
   #current: Promise<string> | undefined;
+  #last = "";
 
   constructor(private readonly source: TokenSource) {}
 
@@ -30,6 +31,7 @@ export class Tokens {
   async #fetch(): Promise<string> {
     const token = (typeof this.source === "string" ? this.source : await this.source()).trim();
     if (!/^[!-~]*$/.test(token)) throw new TypeError("a token is one line of visible ASCII characters");
-    return token;
+    this.#last = token || this.#last; // A file is empty while it is being rewritten.
+    return this.#last;
   }
 }

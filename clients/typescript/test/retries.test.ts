@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { Client, type Settings } from "escrow-client";
 
 /** It gives the answers in turn, and then repeats the last. Each is `yes`, `proxy` or a problem's code. */
-async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids: string[] }> {
+async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids: string[]; answers: string[] }> {
   const ids: string[] = [];
   const server = createServer((request, response) => {
     ids.push(JSON.parse(String(request.headers["idempotency-key"])) as string);
@@ -19,7 +19,7 @@ async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   server.unref();
-  return { urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], ids };
+  return { urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], ids, answers };
 }
 
 async function outcome(settings: Settings, id = "job"): Promise<string> {
@@ -36,6 +36,26 @@ test("retries keep the ID, and a proxy's error is no refusal", async () => {
 test("a bad token after an undecided attempt leaves the call undecided", async () => {
   const node = await scriptedNode("unavailable", "unauthenticated");
   assert.equal(await outcome({ sites: { iad: node.urls } }), "unavailable");
+});
+
+test("a replaced token is taken up after forbidden", async () => {
+  const [node, tokens] = [await scriptedNode("forbidden", "yes"), ["old", "new"]];
+  assert.equal(await outcome({ sites: { iad: node.urls }, token: () => tokens.shift() ?? "" }), "yes");
+});
+
+test("an empty token does not replace the last", async () => {
+  const [node, tokens] = [await scriptedNode("forbidden", "unauthenticated"), ["old"]];
+  assert.equal(await outcome({ sites: { iad: node.urls }, token: () => tokens.shift() ?? "" }), "forbidden");
+});
+
+test("undecided answers steer no call to a node that gives none", async () => {
+  const [healthy, dead] = [await scriptedNode("yes"), await scriptedNode("proxy", "proxy", "yes", "proxy")];
+  const escrow = new Client({ sites: { iad: [...healthy.urls, ...dead.urls] } });
+  while (dead.ids.length === 0) await escrow.redeem("acme", "first", 1);
+  healthy.answers.unshift(...Array<string>(healthy.ids.length + 2).fill("unavailable"));
+  await escrow.redeem("acme", "undecided", 1); // The healthy node is the last to fail it.
+  assert.ok((await escrow.redeem("acme", "fresh", 1)).ok);
+  assert.ok(!dead.ids.includes("fresh"));
 });
 
 test("another site's refusal leaves the call undecided", async () => {

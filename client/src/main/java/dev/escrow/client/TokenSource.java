@@ -18,7 +18,10 @@ final class TokenSource {
   /** The {@code Authorization} header. While the supplier fails, the last token stays in use. */
   String header() {
     try {
-      lastHeader = BearerToken.header(tokens.get());
+      String token = tokens.get();
+      if (!token.isBlank()) { // A file is empty while it is being rewritten.
+        lastHeader = BearerToken.header(token);
+      }
       failing = false;
     } catch (RuntimeException failure) {
       if (!failing) {

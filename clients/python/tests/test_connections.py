@@ -1,0 +1,52 @@
+"""Connections that go idle or are given up, against a stand-in for a node that the test drives."""
+
+import socket
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from escrow_client import AccountPage, Client, Problem
+
+PAGE = b'HTTP/1.1 200 OK\r\nContent-Length: 16\r\n\r\n{"accounts": []}'
+
+
+class Connections(unittest.TestCase):
+    def setUp(self) -> None:
+        self.node = socket.create_server(("127.0.0.1", 0))
+        self.addCleanup(self.node.close)
+        self.node.settimeout(60)
+        self.sites = {"iad": [f"http://127.0.0.1:{self.node.getsockname()[1]}"]}
+        self.caller = ThreadPoolExecutor()
+        self.addCleanup(self.caller.shutdown)
+
+    def take_request(self) -> socket.socket:
+        connection = self.node.accept()[0]
+        self.addCleanup(connection.close)
+        connection.settimeout(60)
+        connection.recv(10_000)
+        return connection
+
+    def test_an_attempt_that_is_given_up_is_reset_so_that_it_is_not_resent(self) -> None:
+        call = self.caller.submit(Client(self.sites, timeout_s=2).unfreeze, "acme")
+        connection = self.take_request()
+        self.assertIsInstance(call.result(), Problem)
+        self.assertRaises(ConnectionResetError, connection.recv, 1)
+
+    def test_a_connection_that_the_node_has_closed_costs_no_retry(self) -> None:
+        with Client(self.sites) as escrow:
+            budget = escrow._router.sites["iad"]._budget
+            for _ in range(2):
+                call = self.caller.submit(escrow.accounts, "iad")
+                connection = self.take_request()
+                connection.sendall(PAGE)
+                connection.close()
+                self.assertEqual(call.result(), AccountPage([]))
+            self.assertEqual(budget._retries, 100)
+
+    def test_a_read_outwaits_a_node_that_waits_for_a_leader(self) -> None:
+        with Client(self.sites) as escrow:
+            call = self.caller.submit(escrow.accounts, "iad")
+            connection = self.take_request()
+            connection.settimeout(2)
+            self.assertRaises(TimeoutError, connection.recv, 1)
+            connection.sendall(PAGE)
+            self.assertEqual(call.result(), AccountPage([]))

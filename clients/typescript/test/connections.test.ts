@@ -1,0 +1,49 @@
+// Connections that are given up, slow or all in use, against stand-ins for nodes.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import http from "node:http";
+import net from "node:net";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import tls from "node:tls";
+import { Client } from "escrow-client";
+
+async function sitesAt(server: net.Server, scheme = "http"): Promise<Record<string, string[]>> {
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  server.unref();
+  return { iad: [`${scheme}://127.0.0.1:${(server.address() as net.AddressInfo).port}`] };
+}
+
+for (const scheme of ["http", "https"]) {
+  test(`an attempt over ${scheme} that is given up is reset, so that it is not resent`, async () => {
+    const words = "req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=node -addext subjectAltName=IP:127.0.0.1";
+    const pem = execFileSync("openssl", words.split(" "), { stdio: "pipe" });
+    const server = scheme === "https" ? tls.createServer({ key: pem, cert: pem }) : net.createServer();
+    const end = new Promise((resolve) => {
+      server.once(scheme === "https" ? "secureConnection" : "connection", (socket: net.Socket) => {
+        socket.resume().on("end", () => resolve("closed")).on("error", ({ code }: NodeJS.ErrnoException) => resolve(code));
+      });
+    });
+    await new Client({ sites: await sitesAt(server, scheme), ca: pem, timeoutMs: 2_000 }).unfreeze("acme");
+    assert.equal(await end, "ECONNRESET");
+  });
+}
+
+test("a far site's page is awaited for as long as it keeps coming", async () => {
+  const server = http.createServer((_, response) => {
+    void sleep(2_000).then(() => response.write("{")).then(() => sleep(2_000)).then(() => response.end('"events": []}'));
+  });
+  const escrow = new Client({ sites: await sitesAt(server) });
+  assert.ok((await escrow.events("iad")).ok);
+  escrow.close();
+});
+
+test("the wait for a connection does not use up an attempt", async () => {
+  const server = http.createServer((_, response) => void sleep(250).then(() => response.end("{}")));
+  const escrow = new Client({ sites: await sitesAt(server), timeoutMs: 30_000 });
+  const results = await Promise.all(Array.from({ length: 12 * 256 }, (_, job) => escrow.redeem("acme", `job-${job}`, 1)));
+  escrow.close();
+  assert.equal(results.filter((result) => !result.ok).length, 0);
+});
