@@ -106,6 +106,11 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Calls that a proxy held, and a 404 that promised too much](bug-calls-held-by-a-proxy.md) | Fixed |
 | Bug: [A call that was lost inside a site was never sent again](bug-calls-lost-in-a-site.md) | Fixed |
 | Bug: [An ID was charged after its caller had hung up and been refused](bug-charged-after-hanging-up.md) | Partly superseded by [only-the-caller-revives](only-the-caller-revives.md) |
+| [The libraries kept a forbidden token, and took an empty one](bug-tokens-not-renewed.md) | Fixed in part |
+| [The HTTP libraries steered calls to the one silent node](bug-calls-steered-to-a-silent-node.md) | Fixed |
+| [The HTTP libraries gave up attempts that were going well](bug-attempts-timed-too-tightly.md) | Fixed |
+| [After two quiet minutes, Python failed calls to a healthy site](bug-python-uses-closed-connections.md) | Fixed |
+| [The kernel resent attempts that a library had given up](bug-abandoned-attempts-are-resent.md) | Fixed in part |
 | Bug: [A caller that had closed its TLS session was taken to be waiting](bug-close-notify-ignored.md) | Partly superseded by [only-the-caller-revives](only-the-caller-revives.md) |
 | Bug: [The library's call for a far site was late after a lookup or a refusal of its ID](bug-far-call-after-a-lookup.md) | Fixed |
 | Bug: [`Prefer: wait=60` ended after half a minute](bug-long-waits-ended-early.md) | Superseded by [only-the-caller-revives](only-the-caller-revives.md) |
