@@ -29,6 +29,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Keeping books from cumulative totals](cumulative-totals.md) | Stands |
 | [`insufficient` waits for a read barrier](read-barriers.md) | Stands |
 | [Holds need no message of their own](holds.md) | Stands |
+| Bug: [A hold outlasted its minted ID's record](bug-minted-id-outlasted-by-its-hold.md) | Fixed |
 | [The feed is one more spool](feed.md) | Stands |
 | [The archive is one SQLite file](archive.md) | Stands |
 | [Expiry errs towards the customer](expiry-and-alerts.md) | Stands |

@@ -14,6 +14,7 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.state.LedgerStorage;
@@ -33,9 +34,23 @@ public final class EntryIds {
   private final List<Key> purchases = new ArrayList<>();
   private final List<Key> holds = new ArrayList<>();
 
-  public EntryIds() {}
+  /**
+   * Keys are looked up for the newest version. A replica must cache only those of its entry's
+   * version, since it takes a key for new if the findings, perhaps an older release's, omit it.
+   */
+  private final int version;
+
+  public EntryIds() {
+    this(List.of(), List.of(), List.of());
+  }
 
   public EntryIds(List<Frame> frames, List<Request> requests, List<IndexReport> reports) {
+    this(frames, requests, reports, ProtocolVersion.NEWEST);
+  }
+
+  private EntryIds(
+      List<Frame> frames, List<Request> requests, List<IndexReport> reports, int version) {
+    this.version = version;
     for (Frame frame : frames) {
       frame.records().forEach(record -> MessageCodec.skim(record, this::add));
     }
@@ -55,14 +70,16 @@ public final class EntryIds {
       } else if (request instanceof Request.Refund) {
         own.add(RefundRecords.firstKey(id.key()));
       }
-
+      if (request instanceof Request.Redeem redeem && redeem.isHold()) {
+        addIdOfHold(id.ofRedemption());
+      }
     } else if (request instanceof Request.HoldCall call) {
       add(call);
     }
   }
 
   public static EntryIds of(Entry entry) {
-    return new EntryIds(entry.frames(), entry.requests(), entry.indexReports());
+    return new EntryIds(entry.frames(), entry.requests(), entry.indexReports(), entry.version());
   }
 
   /**
@@ -78,6 +95,14 @@ public final class EntryIds {
     holds.add(call.hold());
     if (call.action() == Request.HoldCall.Action.CAPTURE) {
       of(IdKind.of(call, call.redemption())).add(call.redemption().key());
+    } else if (call.action() == Request.HoldCall.Action.EXTEND) {
+      addIdOfHold(call.redemption());
+    }
+  }
+
+  private void addIdOfHold(RequestId id) {
+    if (id.minted() && version >= ProtocolVersion.SECOND) {
+      minted.add(id.key());
     }
   }
 

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.ids.HoldIds;
+import dev.escrow.ledger.ids.IdUse;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.proto.HoldStoreState;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.LedgerStorage;
@@ -41,6 +44,10 @@ public final class HoldStore implements HoldIds, Component {
   private final List<TimerQueue> queues;
 
   private long openHolds;
+
+  /** How many live timers carry the use of their holds' IDs. */
+  private long tracked;
+
   private long forgottenBeforeSecond;
 
   /** False until the first hold, so that a site without holds does no work for them. */
@@ -70,7 +77,7 @@ public final class HoldStore implements HoldIds, Component {
   }
 
   @Override
-  public void open(Request.Redeem request) {
+  public void open(Request.Redeem request, IdUse use) {
     hasRecords = true;
     openHolds++;
     set(
@@ -79,7 +86,41 @@ public final class HoldStore implements HoldIds, Component {
             request.id().key(),
             request.units(),
             deadlineAfter(request.holdSeconds()),
-            request.id().label()));
+            request.id().label(),
+            use));
+  }
+
+  @Override
+  public void noteUse(Key account, RequestId id, IdUse use) {
+    Key key = RequestId.holdKeyOf(id.key());
+    Hold hold = find(key);
+    if (hold != null && hold.status().isOpen()) {
+      long deadline = Math.max(hold.deadlineSecond(), site.nowSecond() + 1); // It may be overdue.
+      Label label = queueFor(hold.secondsLeft()).read(hold.timer()).label();
+      cancelTimer(hold);
+      set(new Timer(account, key, hold.units(), deadline, label, use));
+    }
+  }
+
+  IdUse useOf(Hold open) {
+    return open.use() == IdUse.Kind.RECORDED
+        ? queueFor(open.secondsLeft()).read(open.timer()).use()
+        : new IdUse(open.use(), 0);
+  }
+
+  @Override
+  public boolean hasRecords() {
+    return hasRecords;
+  }
+
+  @Override
+  public boolean hasTracked() {
+    return tracked > 0;
+  }
+
+  @Override
+  public boolean hasUntracked() {
+    return openHolds > tracked;
   }
 
   /** It is rounded up, since a hold must never time out early. */
@@ -92,12 +133,19 @@ public final class HoldStore implements HoldIds, Component {
     long now = site.nowSecond();
     long left = timer.deadlineSecond() - now;
     long number = queueFor(left).add(timer, now);
+    IdUse.Kind use = timer.use().kind();
+    count(use, 1);
     records.put(
-        timer.hold(), new Hold(timer.units(), HoldStatus.OPEN, now, left, number).toCharge());
+        timer.hold(), new Hold(timer.units(), HoldStatus.OPEN, now, left, number, use).toCharge());
   }
 
   void cancelTimer(Hold open) {
     queueFor(open.secondsLeft()).cancel(open.timer());
+    count(open.use(), -1);
+  }
+
+  private void count(IdUse.Kind use, int change) {
+    tracked += use == IdUse.Kind.UNTRACKED ? 0 : change;
   }
 
   private TimerQueue queueFor(long secondsLeft) {
@@ -110,8 +158,12 @@ public final class HoldStore implements HoldIds, Component {
     records.put(key, Hold.closed(units, status, site.nowSecond()).toCharge());
   }
 
-  /** Visits at most so many due timers, and hands over those whose holds have no time left. */
-  void advance(int mostTimers, Consumer<Timer> timedOut) {
+  /**
+   * Visits at most so many due timers, and hands over those whose holds have no time left.
+   *
+   * @param neededSinceSecond no record of this second or a later one is forgotten
+   */
+  void advance(int mostTimers, long neededSinceSecond, Consumer<Timer> timedOut) {
     if (!hasRecords) {
       return;
     }
@@ -119,6 +171,7 @@ public final class HoldStore implements HoldIds, Component {
     int left = mostTimers;
     for (TimerQueue queue : queues) {
       for (Timer timer; left > 0 && (timer = queue.pollDue(now)) != null; left--) {
+        count(timer.use().kind(), -1);
         if (timer.deadlineSecond() > now) {
           set(timer);
         } else {
@@ -126,14 +179,15 @@ public final class HoldStore implements HoldIds, Component {
         }
       }
     }
-    forgetClosed();
+    forgetClosed(neededSinceSecond);
   }
 
   /** An open hold's record is as old as its timer, so the oldest timer bounds what may go. */
-  private void forgetClosed() {
+  private void forgetClosed(long neededSinceSecond) {
     long keptSeconds = IdKind.HOLD.keptSeconds(site.wallClock.retentionSeconds());
     records.keepFor(keptSeconds);
-    long horizon = Math.min(site.nowSecond() - keptSeconds, least(TimerQueue::oldestSecond));
+    long needed = Math.min(neededSinceSecond, least(TimerQueue::oldestSecond));
+    long horizon = Math.min(site.nowSecond() - keptSeconds, needed);
     if (horizon - forgottenBeforeSecond >= site.wallClock.stepSeconds()) {
       forgottenBeforeSecond = horizon;
       records.forgetBefore(horizon);
@@ -171,6 +225,7 @@ public final class HoldStore implements HoldIds, Component {
   public HoldStoreState save() {
     return HoldStoreState.newBuilder()
         .setOpenHolds(openHolds)
+        .setTrackedHolds(tracked)
         .setForgottenBeforeSecond(forgottenBeforeSecond)
         .setHasRecords(hasRecords)
         .addAllQueues(queues.stream().map(TimerQueue::save).toList())
@@ -182,6 +237,7 @@ public final class HoldStore implements HoldIds, Component {
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     var state = HoldStoreState.parseFrom(saved);
     openHolds = state.getOpenHolds();
+    tracked = state.getTrackedHolds();
     forgottenBeforeSecond = state.getForgottenBeforeSecond();
     hasRecords = state.getHasRecords();
     for (int queue = 0; queue < state.getQueuesCount(); queue++) {

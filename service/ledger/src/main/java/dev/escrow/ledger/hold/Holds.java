@@ -5,9 +5,11 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.Redemptions;
+import dev.escrow.ledger.ids.IdUse;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.HoldStatus.State;
 import dev.escrow.ledger.model.Key;
@@ -60,7 +62,8 @@ public final class Holds {
   /** Times out the holds that are due. It comes before an entry's requests. */
   public void beginEntry() {
     unheard.endForMissingStewards(this::addEvent);
-    store.advance(unheard.isFull() ? 0 : TIMERS_PER_ENTRY, this::timeOut);
+    store.advance(
+        unheard.isFull() ? 0 : TIMERS_PER_ENTRY, ids.held.neededSinceSecond(), this::timeOut);
     timers = store.timers();
   }
 
@@ -233,14 +236,30 @@ public final class Holds {
       return No.UNDECIDED; // A steward could count both this charge and that redemption's grant.
     }
     var charge = new Redeem(call.account(), call.redemption(), call.amount());
-    Answer earlier = ids.settled(charge);
-    if (earlier == No.ID_REUSED || earlier == No.CANCELLED) {
+    Answer earlier = earlierAnswer(charge, hold);
+    if (earlier instanceof No) {
       return earlier;
     }
-    // A minted ID that has expired since its hold was made is charged all the same.
-    boolean isPaid = earlier instanceof Answer.Yes;
     return closeBy(
-        call, hold, new HoldStatus(State.CAPTURED, call.amount()), isPaid ? null : charge);
+        call, hold, new HoldStatus(State.CAPTURED, call.amount()), earlier == null ? charge : null);
+  }
+
+  /**
+   * What earlier calls under a capture's ID make of it, or null if the ID is unused. A minted ID
+   * that has expired since its hold was made is charged all the same, if it is known to be unused.
+   */
+  private @Nullable Answer earlierAnswer(Redeem charge, Hold hold) {
+    Answer settled = ids.settled(charge);
+    if (settled != No.EXPIRED && settled != No.MINTED_IN_THE_FUTURE) {
+      return settled;
+    }
+    IdUse use =
+        hold.use() == IdUse.Kind.UNTRACKED ? ids.held.useOf(charge.id()) : store.useOf(hold);
+    return switch (use.kind()) {
+      case UNTRACKED, NONE -> null;
+      case RECORDED -> Answer.replay(new Charge(use.units(), site.self, 0), charge.units());
+      case FORGOTTEN -> No.EXPIRED;
+    };
   }
 
   private Answer closeBy(HoldCall call, Hold hold, HoldStatus status, @Nullable Redeem charge) {
@@ -260,10 +279,14 @@ public final class Holds {
       if (shortage != null) {
         return shortage;
       }
+      IdUse use =
+          hold.use() == IdUse.Kind.UNTRACKED
+              ? ids.held.track(call.redemption())
+              : store.useOf(hold);
       store.cancelTimer(hold);
       store.set(
           new Timer(
-              call.account(), call.hold(), hold.units(), deadline, call.redemption().label()));
+              call.account(), call.hold(), hold.units(), deadline, call.redemption().label(), use));
     }
     return hold.yes(site.self, false);
   }

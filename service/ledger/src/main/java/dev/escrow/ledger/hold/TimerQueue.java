@@ -81,8 +81,17 @@ final class TimerQueue {
 
   /** Takes what {@link #add} returned. */
   void cancel(long lowBits) {
-    long number = spool.start() + ((lowBits - spool.start()) & NUMBER_MASK);
+    long number = numberOf(lowBits);
     check(number < spool.end() && !flip(number), "only a live timer is cancelled");
+  }
+
+  /** The same. It may wait for the disk. */
+  Timer read(long lowBits) {
+    return Timer.decode(spool.read(numberOf(lowBits)));
+  }
+
+  private long numberOf(long lowBits) {
+    return spool.start() + ((lowBits - spool.start()) & NUMBER_MASK);
   }
 
   /** Removes the oldest live timer if it is due. */

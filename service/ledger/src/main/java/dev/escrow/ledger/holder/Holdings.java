@@ -270,6 +270,9 @@ public final class Holdings implements Component {
   }
 
   private void charge(Row row, Request.Redeem request) {
+    if (!request.isHold()) {
+      ids.held.tellHold(request.account(), request.id(), request.units());
+    }
     pay(row, request);
     if (!request.isHold()) {
       EventType type = request.withdrawal() ? EventType.WITHDRAWAL : EventType.REDEMPTION;

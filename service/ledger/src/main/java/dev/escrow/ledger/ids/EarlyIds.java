@@ -50,6 +50,13 @@ final class EarlyIds {
     return batches.isEmpty() ? null : charges.getSpared(id.key());
   }
 
+  boolean covers(long mintedMillis) {
+    return !batches.isEmpty()
+        && batches.stream()
+            .anyMatch(
+                each -> each.oldestMillis <= mintedMillis && mintedMillis <= each.newestMillis);
+  }
+
   /** Keeps nothing but the times of the IDs that were minted by then. */
   void giveUpUntil(long mintedMillis) {
     if (batches.isEmpty()) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestIds implements Component {
   public final RefundRecords refundRecords;
+  public final HeldIds held;
 
   private final LedgerContext site;
   private final TimedIds minted;
@@ -42,6 +43,7 @@ public final class RequestIds implements Component {
     this.site = site;
     this.holds = holds;
     minted = new TimedIds(site, IdKind.MINTED, storage);
+    held = new HeldIds(site, minted, holds);
     own = new OwnIds(site, storage);
     refundRecords = new RefundRecords(own);
     mintedRefunds = new MintedRefunds(site, storage);
@@ -53,7 +55,8 @@ public final class RequestIds implements Component {
 
   /** Follows the time of an entry. */
   public void advance(boolean disksFull) {
-    minted.advance(disksFull);
+    minted.advance(disksFull, held.needAllRecords());
+    held.advance();
   }
 
   /** Ends an entry, which may have settled a generation. */
@@ -84,6 +87,7 @@ public final class RequestIds implements Component {
   /** Stores a tombstone for an ID that has no record. It is kept for as long as a charge. */
   public void cancel(Request.Cancel request) {
     if (request.id().minted()) {
+      held.tellHold(request.account(), request.id(), 0);
       minted.remember(request.id(), 0, site.self);
     } else {
       own.cancel(request.account(), request.id().key());
@@ -105,7 +109,7 @@ public final class RequestIds implements Component {
       return settled(request.id(), request.units());
     }
     Answer replay = holds.replay(request);
-    return replay != null ? replay : minted.objectionTo(request.id());
+    return replay != null ? replay : held.objectionToHold(request.id().ofRedemption());
   }
 
   @Nullable Answer settled(RequestId id, long units) {
@@ -128,7 +132,7 @@ public final class RequestIds implements Component {
    */
   public long charge(Request.Redeem request) {
     if (request.isHold()) {
-      holds.open(request);
+      holds.open(request, held.track(request.id().ofRedemption()));
       return Position.START;
     }
     if (!request.id().minted()) {
@@ -183,7 +187,9 @@ public final class RequestIds implements Component {
 
   @Override
   public RequestIdsState save() {
-    return RequestIdsState.newBuilder()
+    var state = RequestIdsState.newBuilder();
+    held.save(state);
+    return state
         .setMinted(minted.save())
         .setOwn(own.save())
         .addAllReplayed(replayedBySlot.stream().map(ReplayedCharges::save).toList())
@@ -194,6 +200,7 @@ public final class RequestIds implements Component {
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     RequestIdsState state = RequestIdsState.parseFrom(saved);
     minted.load(state.getMinted());
+    held.load(state);
     own.load(state.getOwn());
     for (int slot = 0; slot < state.getReplayedCount(); slot++) {
       replayedBySlot.get(slot).load(state.getReplayed(slot));

@@ -48,6 +48,9 @@ final class TimedIds {
     }
   }
 
+  /** It tells a marker from a tombstone. See {@link HeldIds}. */
+  private static final long MARKER_POSITION = 1;
+
   private final LedgerContext site;
   private final WallClock wall;
   private final IdKind kind;
@@ -79,9 +82,14 @@ final class TimedIds {
 
   /** Follows the time of an entry. */
   void advance(boolean disksFull) {
+    advance(disksFull, /* keepAll= */ false);
+  }
+
+  /** The same, but it may be told to forget nothing for as long as the disks have room. */
+  void advance(boolean disksFull, boolean keepAll) {
     charges.keepFor(keptSeconds());
     long endedBefore = endedSecond;
-    while (!marks.isEmpty() && mayEnd(marks.getFirst())) {
+    while ((disksFull || !keepAll) && !marks.isEmpty() && mayEnd(marks.getFirst())) {
       end(marks.removeFirst());
     }
     if (endedSecond > endedBefore) {
@@ -134,8 +142,36 @@ final class TimedIds {
     return second < endedSecond;
   }
 
+  long endedSecond() {
+    return endedSecond;
+  }
+
   /** The record that answers a caller who sends the ID to this site. */
   @Nullable Charge find(RequestId id) {
+    Charge record = unexpired(id);
+    return record != null && kind == IdKind.MINTED && isMarker(record) ? null : record;
+  }
+
+  static boolean isMarker(Charge record) {
+    return record.position() == MARKER_POSITION;
+  }
+
+  /** A minted ID's record or marker, for as long as it is stored. */
+  @Nullable Charge stored(RequestId id) {
+    Charge record = charges.get(id.key());
+    return record != null || mayBeForgotten(id) ? record : early.charge(id);
+  }
+
+  boolean mayBeForgotten(RequestId id) {
+    return forgottenMintedMillis.contains(id.mintedMillis());
+  }
+
+  /** Whether a minted ID may have been used so long ago that only {@link EarlyIds} shows it. */
+  boolean wasUsedEarly(RequestId id) {
+    return early.covers(id.mintedMillis()) && stored(id) != null;
+  }
+
+  private @Nullable Charge unexpired(RequestId id) {
     Charge charge = charges.get(id.key());
     if (charge == null) {
       Charge spared = id.minted() ? early.charge(id) : null;
@@ -168,26 +204,32 @@ final class TimedIds {
   }
 
   boolean expired(RequestId id) {
-    return id.minted()
-        && (id.mintedMillis() <= expiryMillis()
-            || forgottenMintedMillis.contains(id.mintedMillis()));
+    return id.minted() && (id.mintedMillis() <= expiryMillis() || mayBeForgotten(id));
   }
 
-  private long expiryMillis() {
+  long expiryMillis() {
     return Math.max(0, wall.agreedMillis() - 1000 * retentionSeconds());
   }
 
   /** No ID is accepted that was minted after this. */
-  private long latestMillis() {
+  long latestMillis() {
     return wall.millis() + 1000 * IdKind.toleranceSeconds(wall.retentionSeconds());
   }
 
   void remember(RequestId id, long units, int chargedAt) {
+    put(id, new Charge(units, chargedAt, site.nowSecond()));
+  }
+
+  void leaveMarker(RequestId id) {
+    put(id, new Charge(0, site.self, site.nowSecond(), MARKER_POSITION));
+  }
+
+  private void put(RequestId id, Charge record) {
     if (id.minted()) {
       openMark.oldestMillis = Math.min(openMark.oldestMillis, id.mintedMillis());
       openMark.newestMillis = Math.max(openMark.newestMillis, id.mintedMillis());
     }
-    charges.put(id.key(), new Charge(units, chargedAt, site.nowSecond()));
+    charges.put(id.key(), record);
   }
 
   TimedIdsState save() {

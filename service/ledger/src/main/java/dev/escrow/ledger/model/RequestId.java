@@ -28,6 +28,11 @@ public record RequestId(Key key, int mintedFor, long mintedMillis, Label label) 
     return new RequestId(holdKeyOf(key), mintedFor, mintedMillis, label);
   }
 
+  /** The inverse of {@link #ofHold}. */
+  public RequestId ofRedemption() {
+    return ofHold();
+  }
+
   public static Key holdKeyOf(Key key) {
     return new Key(key.high(), key.low() ^ 1);
   }

@@ -523,7 +523,7 @@ public final class Leader {
     appliedClockNanos += Millis.toNanos(proposal.entry.elapsedMillis());
     long startNanos = loop.nanos();
     boolean wasStopped = ledger.stopped();
-    proposal.draft.prefetch().prime(store);
+    proposal.draft.prefetch().of(proposal.entry).prime(store);
     pendingReplies.apply(proposal.entry, proposal.attempts, startNanos);
     if (wasStopped && !ledger.stopped()) {
       inbox.forgetFrames();

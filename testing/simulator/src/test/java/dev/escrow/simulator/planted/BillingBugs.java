@@ -29,8 +29,8 @@ final class BillingBugs {
               "capture-ignores-cancel",
               "A capture charges an ID that was cancelled",
               "ledger/hold/Holds",
-              " || earlier == No.CANCELLED",
-              "",
+              "earlier instanceof No",
+              "earlier instanceof No && earlier != No.CANCELLED",
               CANCEL_ORACLE),
           new Bug(
               "refund-adds",

@@ -105,7 +105,7 @@ final class HoldBugs {
               "capture-charges-again",
               "A capture charges an ID that its site has redeemed",
               "ledger/hold/Holds",
-              "isPaid ? null : charge",
+              "earlier == null ? charge : null",
               "charge",
               HOLDS),
           new Bug(
@@ -140,7 +140,7 @@ final class HoldBugs {
               "open-hold-forgotten",
               "An open hold's record expires like a closed one's",
               "ledger/hold/HoldStore",
-              "Math.min(site.nowSecond() - keptSeconds, least(TimerQueue::oldestSecond))",
+              "Math.min(site.nowSecond() - keptSeconds, needed)",
               "site.nowSecond() - keptSeconds",
               HOLDS),
           new Bug(
