@@ -51,6 +51,7 @@ class PackagesTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .withImportOption(
               location -> !location.contains("/proto/") && !location.contains("/api/"))
+          .withImportOption(location -> !location.contains("/dev/escrow/bugs/")) // For tests only.
           .importPackages("dev.escrow");
 
   @Test
