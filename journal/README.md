@@ -315,6 +315,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 |---|---|
 | [Packaging a node without the simulator](packaging.md) | Stands |
 | [Converting the previous release's data](migration.md) | Stands |
+| Bug: [What only the migration knew](bug-what-only-the-migration-knew.md) | Fixed |
 | [An upgrade is two facts in each lane header](rolling-upgrades.md) | Stands |
 | [A new cluster begins at the newest version](founding-version.md) | Stands |
 | [Nodes on restricted machines](restricted-machines.md) | Stands |

@@ -19,6 +19,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
@@ -53,6 +54,9 @@ import java.util.stream.IntStream;
  * with a credit of what remains in each of its accounts.
  */
 public final class LedgerImport {
+  /** All sites are converted together, so no older release has to read what this one writes. */
+  public static final int VERSION = ProtocolVersion.NEWEST;
+
   private final Ledger ledger;
   private final LedgerContext site;
   private final LedgerStorage storage;
@@ -63,7 +67,8 @@ public final class LedgerImport {
   private final Headroom headroom;
 
   /**
-   * By site, a {@linkplain #standInFor stand-in account} of each slot that it may have stewarded.
+   * By site, a {@linkplain PurchaseList#standInFor stand-in account} of each slot that it may have
+   * stewarded.
    */
   private final List<List<Key>> standInsBySteward;
 
@@ -77,6 +82,7 @@ public final class LedgerImport {
     purchaseList = (PurchaseList) ledger.parts.components.named("purchase list");
     headroom = (Headroom) ledger.parts.components.named("headroom");
     standInsBySteward = IntStream.range(0, Topology.MAX_SITES).mapToObj(this::standInsOf).toList();
+    site.upgrade.beginAt(VERSION);
     restoreSite(old);
     restoreMembership(old);
     restoreStewardships(old);
@@ -234,7 +240,13 @@ public final class LedgerImport {
     }
     redemptionIds.noteReplay(
         new ChargeRecord(
-            ChargeRecord.Kind.IMPORTED, id, standInFor(0), units, payer, Position.START, 0));
+            ChargeRecord.Kind.IMPORTED,
+            id,
+            PurchaseList.standInFor(0),
+            units,
+            payer,
+            Position.START,
+            0));
     for (Key account : standInsBySteward.get(payment.getSteward())) {
       if ((payerIsFenced ? site.topology.stewardOf(account) : payer) == site.self) {
         site.chargeStreams.appendImported(id, account, units);
@@ -243,7 +255,8 @@ public final class LedgerImport {
   }
 
   /**
-   * A purchase under an own ID was sold by its steward, and is listed for sites that join later.
+   * A purchase under an own ID was sold by its steward, and is listed for the other sites. So is a
+   * block, which the old store does not tell from a purchase.
    */
   private void addPurchase(ExportRow.TimedId sale) {
     put(IdKind.PURCHASE, sale);
@@ -265,13 +278,8 @@ public final class LedgerImport {
     Roster roster = site.topology.roster();
     return IntStream.range(0, founders.size())
         .filter(slot -> founders.get(slot) == steward || roster.isFenced(founders.get(slot)))
-        .mapToObj(LedgerImport::standInFor)
+        .mapToObj(PurchaseList::standInFor)
         .toList();
-  }
-
-  /** The earlier release kept IDs without their accounts. This key only selects the slot. */
-  private static Key standInFor(int slot) {
-    return new Key(0, (long) slot << 33);
   }
 
   /** Returns the ledger, which takes no more rows. */

@@ -13,9 +13,6 @@ import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.placement.Layered;
 import dev.escrow.ledger.proto.ExportRow;
-import dev.escrow.ledger.proto.SiteExport;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -142,7 +139,8 @@ class LedgerImportTest {
       account.getAccountBuilder().addHoldingsBuilder().setSite(site).setHeld(held);
     }
     for (int site = 0; site < sites.count(); site++) {
-      var imported = new LedgerImport(exportOf(site), new Layered(), sites.storage(site));
+      var imported =
+          new LedgerImport(Exports.of(sites, site).build(), new Layered(), sites.storage(site));
       imported.add(account.build());
       if (site == 1 || site == 2) {
         var payment = ExportRow.newBuilder();
@@ -151,24 +149,5 @@ class LedgerImportTest {
       }
       sites.load(site, imported.finish().image());
     }
-  }
-
-  private SiteExport exportOf(int site) {
-    Topology topology = sites.topology;
-    var export =
-        SiteExport.newBuilder()
-            .setSelf(site)
-            .addAllSites(topology.sites())
-            .setFounders(topology.founders())
-            .addAllStewards(topology.stewards())
-            .setRetentionSeconds(topology.retentionSeconds())
-            .setRoster(topology.roster().toProto())
-            .setNowMillis(1_000_000)
-            .setWallMillis(sites.wallMillis)
-            .addAllDepartedNodes(Collections.nCopies(Topology.MAX_SITES, 0L));
-    for (int[] row : topology.rttMillis()) {
-      export.addRoundTripsBuilder().addAllMillis(Arrays.stream(row).boxed().toList());
-    }
-    return export.build();
   }
 }

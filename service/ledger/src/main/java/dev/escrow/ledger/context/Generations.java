@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.LedgerImport;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Message.Ready;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.GenerationsState;
 import dev.escrow.ledger.state.Component;
@@ -39,6 +40,7 @@ public final class Generations implements Component {
   private long tick;
   private long enteredMillis;
   private boolean firstIsImported;
+  private boolean hasToldOfImport;
 
   /** When this site entered each of the last period's generations before the current one. */
   private final List<Long> earlierEnteredMillis = new ArrayList<>();
@@ -82,6 +84,7 @@ public final class Generations implements Component {
   /** Follows the time of an entry. */
   public void advance(long elapsedMillis) {
     tick += TICKS_PER_MILLI * elapsedMillis;
+    tellOfImportIfDue();
     if (millisUntilReady() == 0) {
       readyBySite[site.self] = current;
       announce();
@@ -106,14 +109,31 @@ public final class Generations implements Component {
     announce();
   }
 
-  /** Tells every member how far this site is ready. */
+  private void tellOfImportIfDue() {
+    if (!hasToldOfImport && sharesImport()) {
+      hasToldOfImport = true;
+      announce();
+    }
+  }
+
+  /** Whether this site passes on what it knows of a migration, which version 11 did not. */
+  public boolean sharesImport() {
+    return firstIsImported && site.upgrade.active() >= ProtocolVersion.SECOND;
+  }
+
+  /**
+   * Tells every member how far this site is ready. A new member has this ahead of any verdict or
+   * restatement, so it knows of a migration before it can meet an imported charge.
+   */
   private void announce() {
-    site.sendToAll(site.others(), new Ready(readyBySite[site.self]));
+    site.sendToAll(site.others(), new Ready(readyBySite[site.self], sharesImport()));
     leaveIfAllAreReady();
   }
 
   public void onReady(int from, Ready ready) {
     readyBySite[from] = Math.max(readyBySite[from], ready.generation());
+    firstIsImported |= ready.firstIsImported();
+    tellOfImportIfDue();
     leaveIfAllAreReady();
   }
 
@@ -199,7 +219,8 @@ public final class Generations implements Component {
             .setTick(tick)
             .setEnteredMillis(enteredMillis)
             .addAllEarlierEnteredMillis(earlierEnteredMillis)
-            .setFirstIsImported(firstIsImported);
+            .setFirstIsImported(firstIsImported)
+            .setHasToldOfImport(hasToldOfImport);
     Arrays.stream(readyBySite).forEach(state::addReadyBySite);
     Arrays.stream(settledBySlot).forEach(state::addSettledBySlot);
     return state.build();
@@ -213,6 +234,7 @@ public final class Generations implements Component {
     enteredMillis = state.getEnteredMillis();
     earlierEnteredMillis.addAll(state.getEarlierEnteredMillisList());
     firstIsImported = state.getFirstIsImported();
+    hasToldOfImport = state.getHasToldOfImport();
     Arrays.setAll(readyBySite, state::getReadyBySite);
     Arrays.setAll(settledBySlot, state::getSettledBySlot);
   }

@@ -45,6 +45,9 @@ import java.util.function.LongConsumer;
  * them each member sends an empty {@link PassedOn}, behind its last purchases and credits as a
  * steward.
  *
+ * <p>A migration leaves each site only the purchases' IDs and the blocks that it had before. So the
+ * last stage then sends every member those that this site has made, and those of fenced sites.
+ *
  * <p>Everything here may be sent twice, so a further change simply starts the stages again.
  */
 public final class Handover implements Component {
@@ -83,6 +86,12 @@ public final class Handover implements Component {
   private int owedBooks;
   private int owedIds;
 
+  private boolean knowsOfImport;
+  private boolean owesImportedIds;
+
+  /** Later imported IDs in the list are other sites' copies, which passing on would multiply. */
+  private long importedEnd;
+
   /** The slots whose stewards have all sent this site their own spending as they reported it. */
   private int wholeSlots;
 
@@ -118,6 +127,7 @@ public final class Handover implements Component {
       int informed = fenced() == before.roster().fenced() ? heirsIn(before) : 0;
       owedBooks |= lacking | (heirsIn(now) & ~informed);
     }
+    owesImportedIds |= purchases.start() < importedEnd && fenced() != before.roster().fenced();
     owedBooks &= site.others();
     owedIds &= site.others();
     enter(Stage.LOST_SALES);
@@ -140,9 +150,17 @@ public final class Handover implements Component {
   public void onToken(int slot) {
     suspensions.takeToken(slot);
     owedIds |= site.others() & -(1 << site.topology.founders());
+    sendIdsAfresh();
+  }
+
+  private void sendIdsAfresh() {
     if (hasSentTotals()) {
       enter(Stage.PURCHASE_IDS);
     }
+  }
+
+  private boolean owesIds() {
+    return owedIds != 0 || owesImportedIds;
   }
 
   /** Whether every other member has told the slot's steward all that it knows of lost sites. */
@@ -210,6 +228,12 @@ public final class Handover implements Component {
 
   /** Does an entry's share of the work. */
   public void advance() {
+    if (!knowsOfImport && site.generations.sharesImport()) {
+      knowsOfImport = true;
+      importedEnd = purchases.end();
+      owesImportedIds = true;
+      sendIdsAfresh();
+    }
     if (moves() != 0) {
       followMoves();
     }
@@ -234,11 +258,12 @@ public final class Handover implements Component {
       owedBooks = 0;
       enter(Stage.PURCHASE_IDS);
     }
-    if (stage == Stage.PURCHASE_IDS && (owedIds == 0 || copyIds())) {
+    if (stage == Stage.PURCHASE_IDS && (!owesIds() || copyIds())) {
       owedIds = 0;
+      owesImportedIds = false;
       enter(Stage.DONE);
     }
-    if (moves() != 0 && stage != Stage.LOST_SALES && owedIds == 0) {
+    if (moves() != 0 && stage != Stage.LOST_SALES && !owesIds()) {
       suspensions.passOnTokens();
     }
   }
@@ -327,12 +352,18 @@ public final class Handover implements Component {
 
   private boolean copyIds() {
     position = Math.max(position, purchases.start());
-    return visit(purchases.end(), each -> copyId(purchases.get(each)));
+    return visit(purchases.end(), this::copyId);
   }
 
-  private void copyId(Sale sale) {
+  private void copyId(long listed) {
+    Sale sale = purchases.get(listed);
     int slot = site.topology.slotOf(sale.account());
-    if (site.topology.stewardOfSlot(slot) == site.self || suspensions.holdsToken(slot)) {
+    if (owesImportedIds
+        && listed < importedEnd
+        && purchases.isImported(sale)
+        && (sale.seller() == site.self || site.topology.roster().isFenced(sale.seller()))) {
+      site.sendInBulk(site.others(), sale);
+    } else if (site.topology.stewardOfSlot(slot) == site.self || suspensions.holdsToken(slot)) {
       site.sendInBulk(owedIds, sale);
     }
   }
@@ -370,6 +401,9 @@ public final class Handover implements Component {
         .addAllPassedOn(Arrays.stream(passedOn, 0, site.topology.size()).boxed().toList())
         .setOwedBooks(owedBooks)
         .setOwedIds(owedIds)
+        .setKnowsOfImport(knowsOfImport)
+        .setOwesImportedIds(owesImportedIds)
+        .setImportedEnd(importedEnd)
         .addAllAdoptedMoves(Arrays.stream(adoptedMoves).boxed().toList())
         .addAllPassedMoves(Arrays.stream(passedMoves).boxed().toList())
         .setMovedSlots(movedSlots)
@@ -385,6 +419,9 @@ public final class Handover implements Component {
     Arrays.setAll(passedOn, from -> from < state.getPassedOnCount() ? state.getPassedOn(from) : 0);
     owedBooks = state.getOwedBooks();
     owedIds = state.getOwedIds();
+    knowsOfImport = state.getKnowsOfImport();
+    owesImportedIds = state.getOwesImportedIds();
+    importedEnd = state.getImportedEnd();
     for (int from = 0; from < state.getAdoptedMovesCount(); from++) {
       adoptedMoves[from] = state.getAdoptedMoves(from);
       passedMoves[from] = state.getPassedMoves(from);

@@ -745,14 +745,21 @@ public sealed interface Message {
   }
 
   /** The sender is ready to leave this generation, or none if it is -1: see {@link Generations}. */
-  record Ready(long generation) implements Rare {
+  record Ready(long generation, boolean firstIsImported) implements Rare {
+    public Ready(long generation) {
+      this(generation, /* firstIsImported= */ false);
+    }
+
     @Override
     public ReadyProto toProto() {
-      return ReadyProto.newBuilder().setGeneration(generation).build();
+      return ReadyProto.newBuilder()
+          .setGeneration(generation)
+          .setFirstIsImported(firstIsImported)
+          .build();
     }
 
     public static Ready of(ReadyProto proto) {
-      return new Ready(proto.getGeneration());
+      return new Ready(proto.getGeneration(), proto.getFirstIsImported());
     }
   }
 

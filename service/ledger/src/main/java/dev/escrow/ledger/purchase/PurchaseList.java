@@ -35,6 +35,16 @@ public final class PurchaseList implements Component {
     this.spool = spool;
   }
 
+  /** The release before 1.0 kept IDs without their accounts. This key only selects the slot. */
+  public static Key standInFor(int slot) {
+    return new Key(0, (long) slot << 33);
+  }
+
+  /** Whether it was made before a migration. It may then be a note on an ID, such as a block. */
+  public boolean isImported(Sale sale) {
+    return sale.account().equals(standInFor(site.topology.slotOf(sale.account())));
+  }
+
   public void add(Sale sale) {
     Encoder out = new Encoder();
     sale.account().encode(out);

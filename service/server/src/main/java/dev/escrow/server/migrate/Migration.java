@@ -2,6 +2,7 @@ package dev.escrow.server.migrate;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.ledger.LedgerImport;
 import dev.escrow.ledger.proto.MigrationManifest;
 import dev.escrow.ledger.proto.MigrationManifest.Machine;
 import dev.escrow.ledger.proto.NodeReport;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of a migration, in their order. Each can be interrupted and repeated, and returns a
@@ -32,8 +35,13 @@ import java.util.Map;
 public final class Migration {
   private static final String MANIFESTS_ORIGIN = "the machine that ran the step manifest";
 
-  /** Says that a node's folder is converted and sealed. It names the manifest by its digest. */
-  record Receipt(String node, String manifest, int attempt, String ledger) {}
+  /**
+   * Says that a node's folder is converted and sealed. It names the manifest by its digest.
+   *
+   * @param version the protocol version of the new files, which release 1.0 left out
+   */
+  record Receipt(
+      String node, String manifest, int attempt, String ledger, @Nullable Integer version) {}
 
   record Approval(String manifest) {}
 
@@ -201,7 +209,12 @@ public final class Migration {
                   Sources.headOf(machine.getLogHead()));
       folder.seal();
       var receipt =
-          new Receipt(node, WorkFolder.digestOf(work.manifest()), manifest.getAttempt(), ledger);
+          new Receipt(
+              node,
+              WorkFolder.digestOf(work.manifest()),
+              manifest.getAttempt(),
+              ledger,
+              LedgerImport.VERSION);
       JsonFiles.write(receiptIn(folder), receipt);
       JsonFiles.write(work.digest(node), receipt);
       return "Converted and sealed %s, whose digest is %s."
@@ -230,6 +243,10 @@ public final class Migration {
       Receipt receipt = JsonFiles.read(path, Receipt.class);
       if (!node.equals(receipt.node()) || !manifestDigest.equals(receipt.manifest())) {
         throw new SetupException(path + " is not of this manifest; convert " + node + " again");
+      }
+      if (!Objects.equals(receipt.version(), LedgerImport.VERSION)) {
+        throw new SetupException(
+            node + " was converted by another release; convert it again with this one");
       }
       Receipt first = firstBySite.computeIfAbsent(file.find(node).site(), _ -> receipt);
       if (!first.ledger().equals(receipt.ledger())) {
