@@ -62,6 +62,24 @@ class IndexReplicasTest {
   }
 
   @Test
+  void aRebuildThatOutrunsItsDiskLosesNoBatch() {
+    story.buy("iad", story.mintedId("iad"), BOUGHT).gets("yes", 500);
+    for (int i = 0; i < 200_000; i++) {
+      story.redeem("iad", "job-" + i, 1);
+      if (i % 100 == 0) {
+        story.pass(2);
+      }
+    }
+    charge(400_000);
+    story.pass(1000);
+    story.cluster.site(0).forEach(node -> node.machine().disk().delayReads(20_000_000));
+    home("iad").forEach(story::cutPower);
+    charge(1);
+    story.pass(30_000);
+    assertThat(watermark()).isEqualTo(jobs);
+  }
+
+  @Test
   void aNodeThatBecomesAReplicaAgainFetchesFromThePayersNewLeader() {
     charge(100);
     home("iad").forEach(story::cutPower);
