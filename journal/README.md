@@ -184,6 +184,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A site started with most of its data folders empty](bug-emptied-majority.md) | Fixed |
 | Bug: [A forked log displaced the true disks](bug-forked-log.md) | Fixed in part |
 | Bug: [A departed node in one of a site's last two positions killed every leader](bug-last-node-positions.md) | Fixed |
+| Bug: [Nodes that left took a lost site's request IDs with them](bug-last-copies-of-ids.md) | Fixed |
 | Bug: [A node that had made room for a copy counted as a damaged disk](bug-making-room-counted-as-damage.md) | Fixed |
 | Bug: [A site whose newest disks were put back stayed cut off](bug-newest-disks-put-back.md) | Fixed |
 | Bug: [A site waited for the one node with the newest log, whose disk was full](bug-newest-log-on-a-full-disk.md) | Fixed |

@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import dev.escrow.ledger.context.Comparisons;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.IndexReport.Match;
@@ -16,6 +17,7 @@ import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Recount;
 import dev.escrow.ledger.membership.Settlement;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.steward.Claims;
@@ -102,6 +104,21 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   @Override
   public Watermarks logged(int slot, int range) {
     return site.comparisons.ofRange(slot, range);
+  }
+
+  @Override
+  public Coverage stored(int slot) {
+    return site.comparisons.stored(slot);
+  }
+
+  @Override
+  public int absentPayers() {
+    return (site.view.cut() & site.others()) | site.topology.roster().fenced();
+  }
+
+  @Override
+  public boolean guardsCopies() {
+    return site.upgrade.active() >= ProtocolVersion.SECOND;
   }
 
   @Override

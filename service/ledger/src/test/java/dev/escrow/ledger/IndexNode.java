@@ -1,6 +1,7 @@
 package dev.escrow.ledger;
 
 import dev.escrow.ledger.dedup.ChargeSource;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.DuplicateIndex;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.MemoryIndexStorage;
@@ -43,7 +44,9 @@ final class IndexNode {
           .configuration()
           .ranking(slot)
           .forEach(
-              member -> index.expectSources(member, (1L << replicasAt.applyAsInt(member)) - 1));
+              member ->
+                  index.expectSources(
+                      member, (1L << replicasAt.applyAsInt(member)) - 1, Coverage.NONE));
     }
   }
 

@@ -186,6 +186,11 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
+  public boolean mayLeave(int member) {
+    return node.indexes().mayLeave(member);
+  }
+
+  @Override
   public long imageBytes() {
     return ledger.imageBytes();
   }

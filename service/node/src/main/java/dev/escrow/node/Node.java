@@ -408,11 +408,11 @@ public final class Node {
     long now = loop.nanos();
     long pauseNanos = TICK_NANOS;
     router.noteServing();
-    reporter.noteBeacons();
+    reporter.noteProgress();
     lookups.tick();
     forwarding.tick();
     packetRouter.tick(now);
-    indexes.advance();
+    indexes.tick();
     keepalive.standBy(cluster.topology().size(), serving());
     if (log.leads() && !log.backed()) {
       keepalive.joinBusyNodes(log.followersInTouch());

@@ -41,6 +41,12 @@ final class StatusReporter {
   /** A cut cannot be declared in time without beacons, so a new site is not ready without them. */
   private boolean hasBeacons;
 
+  /**
+   * An operator empties the next disk once this node is ready, so its duplicate index must have
+   * caught up first. A later change of its duties does not send its callers away.
+   */
+  private boolean hasIndex;
+
   StatusReporter(
       Node node,
       Host host,
@@ -61,7 +67,8 @@ final class StatusReporter {
     site = host.self().site();
   }
 
-  void noteBeacons() {
+  void noteProgress() {
+    hasIndex = hasIndex || (node.serving() && !node.indexes().awaitsFilling());
     hasBeacons |= node.serving() && beaconsHavePassed();
   }
 
@@ -85,6 +92,7 @@ final class StatusReporter {
     addAlarmsOfSites(ledger, alarms);
     addAlarmsOfSettings(ledger, alarms);
     addAlarmsOfDisks(progress, ledger.objections(), alarms);
+    node.indexes().alarm().ifPresent(alarms::add);
     Leader leader = node.leader();
     if (leader != null) {
       alarms.addAll(leader.links().alarms());
@@ -138,7 +146,10 @@ final class StatusReporter {
       return Readiness.DISK_FULL;
     }
     if (node.serving() && node.hadLeaderWithin(UNREADY_AFTER_NANOS)) {
-      return hasBeacons ? Readiness.READY : Readiness.AWAITING_UDP;
+      if (!hasBeacons) {
+        return Readiness.AWAITING_UDP;
+      }
+      return hasIndex ? Readiness.READY : Readiness.COPYING_IDS;
     }
     if (log.obstacle().isPresent()) {
       return Readiness.OBSTRUCTED;

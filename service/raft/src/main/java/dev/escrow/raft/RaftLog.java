@@ -423,6 +423,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public List<Integer> stayingMembers() {
+    return replica.membership().staying().nodes();
+  }
+
+  @Override
   public List<Integer> followersInTouch() {
     Leadership leadership = role.leadership();
     return leadership == null ? List.of() : leadership.followersInTouch();

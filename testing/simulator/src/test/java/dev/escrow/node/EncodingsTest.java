@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
+import dev.escrow.ledger.context.Entry;
+import dev.escrow.ledger.dedup.Coverage;
+import dev.escrow.ledger.dedup.RecoveryPage;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.raft.RaftLog;
@@ -75,7 +79,9 @@ class EncodingsTest {
     int inputs = owner.equals("ledger.channel.MessageCodec") ? 5 * INPUTS : INPUTS;
     for (int input = 0; input < inputs; input++) {
       description.setLength(0);
-      describe(decode(decoder, input(owner, random)));
+      byte[] bytes = input(owner, random);
+      List<Object> messages = decode(decoder, bytes);
+      describe(isOfVersion12(owner, bytes, messages) ? List.of() : messages);
       checksum.update(description.toString().getBytes(UTF_8));
     }
 
@@ -90,6 +96,20 @@ class EncodingsTest {
     assertThat(Long.toHexString(checksum.getValue()))
         .as("See docs/releasing.md before you pin the new value")
         .isEqualTo(pinned);
+  }
+
+  /** Version 11 refuses these, so its pin has nothing for them. */
+  private static boolean isOfVersion12(String owner, byte[] bytes, List<Object> messages) {
+    if (!owner.equals("node.dedup.IndexMessage")) {
+      return messages.stream()
+          .anyMatch(
+              message ->
+                  message instanceof Entry entry
+                      && entry.indexReports().stream().anyMatch(report -> report.stored() != null));
+    }
+    var in = new Decoder(bytes);
+    int tag = in.tag();
+    return tag >= 12 || (tag == 3 && in.count() >= Topology.MAX_SITES);
   }
 
   /** Most bytes are small, or few inputs would be valid. */
@@ -173,8 +193,7 @@ class EncodingsTest {
         Arrays.sort(fields, comparing(RecordComponent::getName));
         for (RecordComponent field : fields) {
           field.getAccessor().setAccessible(true);
-          description.append(field.getName());
-          describe(field.getAccessor().invoke(record));
+          describeField(record, field.getName(), field.getAccessor().invoke(record));
         }
       }
       default -> {
@@ -183,6 +202,24 @@ class EncodingsTest {
       }
     }
     description.append(')');
+  }
+
+  /** A field that version 12 has added is left out, but only while it says nothing. */
+  private void describeField(Record record, String name, @Nullable Object value)
+      throws ReflectiveOperationException {
+    switch (record.getClass().getSimpleName() + "." + name) {
+      case "Poll.present", "RecoveryRequest.namedPayers" -> assertThat(value).hasToString("0");
+      case "Status.custody", "IndexReport.stored" -> assertThat(value).isNull();
+      case "Sources.stored" -> assertThat(value).isEqualTo(Coverage.NONE);
+      case "RecoveryPage.coverage" -> {
+        description.append("cursors");
+        describe(((RecoveryPage) record).coverage().least(ChargeRecord.ALL_RANGES));
+      }
+      default -> {
+        description.append(name);
+        describe(value);
+      }
+    }
   }
 
   private static List<Class<?>> kindsOf(Class<?> type) {

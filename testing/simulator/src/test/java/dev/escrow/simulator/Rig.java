@@ -91,9 +91,18 @@ final class Rig {
     List<List<Integer>> lists = new ArrayList<>(file.members());
     counts.set(site, listed);
     lists.set(site, members);
-    Cluster edited = new Cluster(file.topology(), file.secret(), counts, lists);
+    handOut(new Cluster(file.topology(), file.secret(), counts, lists));
+  }
+
+  void setRetention(long seconds) {
+    Topology old = file.topology();
+    var topology = new Topology(old.sites(), old.stewards(), old.rttMillis(), seconds);
+    handOut(new Cluster(topology, file.secret(), file.listedCounts(), file.members()));
+  }
+
+  private void handOut(Cluster edited) {
     file = edited;
-    IntStream.range(0, counts.size())
+    IntStream.range(0, edited.listedCounts().size())
         .mapToObj(this::site)
         .flatMap(List::stream)
         .forEach(

@@ -3,6 +3,7 @@ package dev.escrow.ledger.context;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.IndexReport.Match;
@@ -44,6 +45,9 @@ public final class Comparisons implements Component {
   /** By slot, what holds in every range. */
   private final Watermarks[] least;
 
+  /** By slot, the most that a replica has ever had on its disk. It shows when records are lost. */
+  private final Coverage[] stored;
+
   /** Only indexes read this, and they can do without it, so no snapshot keeps it. */
   private List<Match> lastLoggedMatches = List.of();
 
@@ -51,6 +55,8 @@ public final class Comparisons implements Component {
     this.site = site;
     bySlotAndRange = new Watermarks[slots][ChargeRecord.RANGES];
     least = new Watermarks[slots];
+    stored = new Coverage[slots];
+    Arrays.fill(stored, Coverage.NONE);
     for (int slot = 0; slot < slots; slot++) {
       replace(slot, ChargeRecord.ALL_RANGES, Watermarks.NONE);
     }
@@ -76,6 +82,9 @@ public final class Comparisons implements Component {
   private void take(IndexReport report, Listener listener) {
     int slot = report.slot();
     Watermarks[] logged = bySlotAndRange[slot];
+    if (report.stored() != null) {
+      stored[slot] = stored[slot].max(report.stored());
+    }
     site.generations.observeInIndex(report.generation(), report.tick());
     for (Match match : report.matches()) {
       if (match.isNeeded(logged[match.range()], site.generations.settled(slot))) {
@@ -159,6 +168,16 @@ public final class Comparisons implements Component {
         || site.topology.configuration().equals(least[slot].recoveredUnder());
   }
 
+  /** See {@link dev.escrow.ledger.dedup.IndexInput#stored}. */
+  public Coverage stored(int slot) {
+    long oldest = site.generations.current() - ChargeRecord.WINDOW;
+    return stored[slot].map(
+        all ->
+            Positions.byPayer(
+                payer ->
+                    Position.generation(all.of(payer)) < oldest ? Position.START : all.of(payer)));
+  }
+
   public List<Match> lastLoggedMatches() {
     return lastLoggedMatches;
   }
@@ -179,12 +198,19 @@ public final class Comparisons implements Component {
                 .setWatermarks(logged.getKey().toProto()));
       }
     }
+    if (!Arrays.stream(stored).allMatch(Coverage.NONE::equals)) {
+      Arrays.stream(stored).map(Coverage::toProto).forEach(proto::addStored);
+    }
     return proto.build();
   }
 
   @Override
   public void load(ByteString saved) throws InvalidProtocolBufferException {
-    for (ComparisonsProto.Logged logged : ComparisonsProto.parseFrom(saved).getLoggedList()) {
+    var proto = ComparisonsProto.parseFrom(saved);
+    for (int slot = 0; slot < proto.getStoredCount(); slot++) {
+      stored[slot] = Coverage.of(proto.getStored(slot));
+    }
+    for (ComparisonsProto.Logged logged : proto.getLoggedList()) {
       replace(logged.getSlot(), logged.getRanges(), Watermarks.of(logged.getWatermarks()));
     }
   }

@@ -40,6 +40,7 @@ public final class DuplicateIndex {
   private final long[] backlogs = new long[Topology.MAX_SITES];
   private IndexInput input;
   private Recovery recovery;
+  private Filling filling;
   private @Nullable Matcher matcher;
   private @Nullable Recounter recounter;
   private @Nullable Overflow overflow;
@@ -58,6 +59,7 @@ public final class DuplicateIndex {
     this.input = input;
     this.wake = wake;
     recovery = new Recovery(input.topology().configuration(), storage);
+    filling = new Filling(slot, storage);
     storage.whenLost(this::startAgain);
   }
 
@@ -76,12 +78,21 @@ public final class DuplicateIndex {
     List<StreamMark> cursors = IntStream.range(0, roster().size()).mapToObj(this::held).toList();
     Progress left =
         missing() == null ? new Progress(ranges(), cursors, storage.recoveredUnder()) : null;
+    Coverage had = wholeCoverage();
     storage.setRanges(ranges);
     if (earlier != null && Ranges.include(earlier.ranges, ranges)) {
       resume(earlier);
     }
+    if (input.guardsCopies()) {
+      storage.cover(had);
+    }
     startAgain();
     earlier = left;
+  }
+
+  /** The storage's coverage, unless it has evicted some of those records. */
+  private Coverage wholeCoverage() {
+    return missing() == null ? storage.coverage() : Coverage.NONE;
   }
 
   private void resume(Progress progress) {
@@ -96,6 +107,7 @@ public final class DuplicateIndex {
   private void startAgain() {
     earlier = null;
     recovery = new Recovery(recovery.configuration(), storage);
+    filling = new Filling(slot, storage);
     setMatcher(null);
     recounter = null;
     rewinds++;
@@ -215,6 +227,7 @@ public final class DuplicateIndex {
     Configuration configuration = input.topology().configuration();
     if (!configuration.equals(recovery.configuration())) {
       recovery = new Recovery(configuration, storage);
+      filling = new Filling(slot, storage);
       recounter = null;
       endOverflow();
     }
@@ -379,19 +392,72 @@ public final class DuplicateIndex {
    * Names the nodes of a member, a bit each, from which to recover under the present configuration.
    * Recovery ends once every member has a list, this site too, and each listed node is finished. A
    * list may be empty, and replaces the member's last.
+   *
+   * @param stored that member's {@link IndexInput#stored}, all of which recovery must find
    */
-  public void expectSources(int member, long nodes) {
-    recovery.expect(member, nodes);
+  public void expectSources(int member, long nodes, Coverage stored) {
+    recovery.expect(member, nodes, stored);
+  }
+
+  /** See {@link Recovery#lacksRecords}. */
+  public boolean lacksRecords() {
+    return recovery.lacksRecords();
+  }
+
+  /** See {@link Recovery#searchAgain}. */
+  public void searchAgain() {
+    recovery.searchAgain();
+  }
+
+  /** Names this site's other nodes that are up, a bit each, and reviews its {@link Filling}. */
+  public void expectNeighbours(long nodes) {
+    filling.review(input, nodes);
+  }
+
+  /** Whether it is reading its neighbours. Recovery waits meanwhile, to spare the wide area. */
+  public boolean readsNeighbours() {
+    return filling.unfinishedReads(input) != null;
+  }
+
+  /** See {@link Filling#isLevel}. */
+  public boolean isLevel() {
+    return filling.isLevel(input);
+  }
+
+  /** Whether it has yet to catch up with its site, and has the room for that. */
+  public boolean awaitsFilling(IndexInput latest) {
+    return latest.guardsCopies() && filling.hasWork(latest) && !storage.isFull();
+  }
+
+  /** Notes that it is missing records which only the site's replicas get. */
+  public void markUnfilled() {
+    storage.setFilled(false);
+    filling = new Filling(slot, storage);
+  }
+
+  /** How far it has its ranges on its disk. */
+  public Positions saved() {
+    return storage.savedCoverage().least(ranges());
   }
 
   /** What to ask that node next, or null if it is finished or nothing is to be recovered. */
   public @Nullable RecoveryRequest recoveryRequest(int member, int node) {
-    return isRecovering() ? recovery.requestFor(member, node) : null;
+    SourceReads nearby = filling.unfinishedReads(input);
+    if (nearby != null) {
+      return member == input.self() ? nearby.requestFor(member, node, true) : null;
+    }
+    return isRecovering() ? recovery.requestFor(member, node, input.guardsCopies()) : null;
   }
 
   /** Takes that node's answer. If it is stale or finds no room, the same request is due again. */
   public void accept(int member, int node, RecoveryPage page) {
-    if (isRecovering() && (page.records().isEmpty() || hasRoom())) {
+    if (!page.records().isEmpty() && !hasRoom()) {
+      return;
+    }
+    SourceReads nearby = filling.unfinishedReads(input);
+    if (nearby != null) {
+      nearby.take(member, node, page, this::store);
+    } else if (isRecovering()) {
       recovery.take(member, node, page, this::store);
     }
   }
@@ -405,13 +471,13 @@ public final class DuplicateIndex {
     if (!request.configuration().equals(recovery.configuration())) {
       return false;
     }
-    boolean hasAll = missing() == null && Ranges.include(ranges(), request.ranges());
-    Positions cursors = hasAll ? storage.cursors() : Positions.START;
+    Coverage coverage = wholeCoverage();
     Positions floors =
         Positions.byPayer(
-            payer -> roster().isFenced(payer) ? request.held().of(payer) : Long.MAX_VALUE);
+            payer ->
+                (request.payers() >> payer & 1) != 0 ? request.held().of(payer) : Long.MAX_VALUE);
     Consumer<IndexStorage.Page> answer =
-        page -> done.accept(new RecoveryPage(request, cursors, page.records(), page.next()));
+        page -> done.accept(new RecoveryPage(request, coverage, page.records(), page.next()));
     if (request.from() < 0) {
       answer.accept(withReplayed(List.of(), request.ranges(), floors, ~request.from(), records));
     } else {

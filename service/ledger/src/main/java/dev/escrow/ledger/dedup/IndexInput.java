@@ -3,6 +3,7 @@ package dev.escrow.ledger.dedup;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Topology;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What an index replica reads from the ledger on its own node, which may lag behind the log. */
@@ -22,6 +23,25 @@ public interface IndexInput {
 
   /** The watermarks that the log last took for the range. */
   Watermarks logged(int slot, int range);
+
+  /**
+   * What the log knows that this site's index has had on a disk, less the streams whose IDs have
+   * all expired. It stays empty until the site {@link #guardsCopies}.
+   */
+  Coverage stored(int slot);
+
+  /** The payers whose streams cannot be fetched, since they are cut off or fenced, a bit each. */
+  int absentPayers();
+
+  /** The other sites, fenced ones too, whose streams this site is to keep, a bit each. */
+  default int payersRead(int slot) {
+    return IntStream.range(0, topology().roster().size())
+        .map(payer -> (topology().readersOf(slot, payer) >> self() & 1) << payer)
+        .sum();
+  }
+
+  /** Whether the active version has new replicas copy from their neighbours. */
+  boolean guardsCopies();
 
   /** The matches in the last entry that had any. A replica need not report these again. */
   List<IndexReport.Match> lastLoggedMatches();

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation at least the highest among the records that it has compared
  * @param tick likewise
  * @param matches every match within these watermarks that has not been logged, and perhaps others
+ * @param stored what the site's replicas have on their disks. Only version 12 has it
  */
 public record IndexReport(
     int slot,
@@ -25,9 +26,13 @@ public record IndexReport(
     Watermarks watermarks,
     List<Match> matches,
     List<AskMatch> askMatches,
-    @Nullable RecountPage recount) {
+    @Nullable RecountPage recount,
+    @Nullable Coverage stored) {
   /** The most of each kind in one report, which keeps it under 80 KB. */
   public static final int MAX_MATCHES = 256;
+
+  /** A report {@link #ofStored} is written with its slot raised by this, beyond any other's. */
+  private static final int STORED_SLOTS = Topology.MAX_SITES;
 
   public IndexReport(
       int slot,
@@ -37,7 +42,7 @@ public record IndexReport(
       Watermarks watermarks,
       List<Match> matches,
       List<AskMatch> askMatches) {
-    this(slot, ranges, generation, tick, watermarks, matches, askMatches, null);
+    this(slot, ranges, generation, tick, watermarks, matches, askMatches, null, null);
   }
 
   static IndexReport empty(int slot) {
@@ -45,7 +50,13 @@ public record IndexReport(
   }
 
   IndexReport with(RecountPage page) {
-    return new IndexReport(slot, ranges, generation, tick, watermarks, matches, askMatches, page);
+    return new IndexReport(
+        slot, ranges, generation, tick, watermarks, matches, askMatches, page, stored);
+  }
+
+  /** A report that tells of nothing else. */
+  public static IndexReport ofStored(int slot, Coverage stored) {
+    return new IndexReport(slot, 0, 0, 0, Watermarks.NONE, List.of(), List.of(), null, stored);
   }
 
   /** Two duplicates, in {@link ChargeRecord#ORDER}. */
@@ -91,6 +102,9 @@ public record IndexReport(
   public record AskMatch(long ask, boolean awaitedHere, ChargeRecord charge) {}
 
   public Encoder encode(Encoder out) {
+    if (stored != null) {
+      return stored.encode(out.count(STORED_SLOTS + slot));
+    }
     watermarks.encode(out.count(slot).count(ranges).count(generation).count(tick));
     out.all(matches, match -> match.encode(out));
     out.all(askMatches, match -> match.charge.encode(out.count(match.ask).flag(match.awaitedHere)));
@@ -99,14 +113,19 @@ public record IndexReport(
   }
 
   public static IndexReport decode(Decoder in) {
+    int slot = in.below(STORED_SLOTS + Topology.MAX_SITES);
+    if (slot >= STORED_SLOTS) {
+      return ofStored(slot - STORED_SLOTS, Coverage.decode(in));
+    }
     return new IndexReport(
-        in.below(Topology.MAX_SITES),
+        slot,
         in.below(ChargeRecord.ALL_RANGES + 1),
         in.count(),
         in.count(),
         Watermarks.decode(in),
         in.all(() -> Match.decode(in)),
         in.all(() -> new AskMatch(in.count(), in.flag(), ChargeRecord.decode(in))),
-        in.flag() ? RecountPage.decode(in) : null);
+        in.flag() ? RecountPage.decode(in) : null,
+        null);
   }
 }

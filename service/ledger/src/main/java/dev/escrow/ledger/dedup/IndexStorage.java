@@ -3,6 +3,7 @@ package dev.escrow.ledger.dedup;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Topology;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,24 @@ public interface IndexStorage {
   /** One of those, with the checksum that it was raised with. */
   StreamMark cursor(int payer);
 
+  /** What the cursors say, and whatever has been {@linkplain #cover covered} beyond them. */
+  Coverage coverage();
+
+  /** The part of its {@link #coverage} that would outlast a crash. */
+  Coverage savedCoverage();
+
+  /** Notes that it has those records, and raises the cursors as far as that allows. */
+  void cover(Coverage more);
+
+  /** Whether it was last {@linkplain #setFilled marked} so. */
+  boolean isFilled();
+
+  /** Whether that mark, and so the records before it, would outlast a crash. */
+  boolean isFilledOnDisk();
+
+  /** Notes whether it has caught up with the rest of its site. See {@link Filling}. */
+  void setFilled(boolean filled);
+
   /** The highest among the records that were ever added. */
   long highestGeneration();
 
@@ -64,6 +83,13 @@ public interface IndexStorage {
 
   /** Raises a cursor. A lower position changes nothing. */
   void advance(int payer, StreamMark cursor);
+
+  /** Raises the cursors to positions whose checksums are not known. */
+  default void advance(Positions positions) {
+    for (int payer = 0; payer < Topology.MAX_SITES; payer++) {
+      advance(payer, new StreamMark(positions.of(payer), StreamMark.UNKNOWN));
+    }
+  }
 
   /** The last configuration that was {@linkplain #markRecovered marked}, if any. */
   @Nullable Configuration recoveredUnder();
@@ -89,13 +115,16 @@ public interface IndexStorage {
   @Nullable Eviction evicted();
 
   /**
-   * Frees the newest generation, and sets these payers' cursors back to its start.
+   * Frees the newest generation, and sets these payers' cursors and coverage back to its start.
    *
    * @return false if nothing has changed, as when another payer has records in that generation
    */
   boolean shedNewestGeneration(int payers);
 
-  /** Sets the cursors back to the start and drops both marks, but keeps the records. */
+  /**
+   * Sets the cursors and the coverage back to the start and drops every mark, but keeps the
+   * records.
+   */
   void rewind();
 
   /** Finds every record of these IDs. */

@@ -30,6 +30,8 @@ public final class MemoryIndexStorage implements IndexStorage {
   private final int[] checksums = new int[Topology.MAX_SITES];
   private int ranges = ChargeRecord.ALL_RANGES;
   private Positions cursors = Positions.START;
+  private Coverage covered = Coverage.NONE;
+  private boolean filled;
   private @Nullable Configuration recoveredUnder;
   private long highestGeneration;
   private long highestTick;
@@ -85,6 +87,37 @@ public final class MemoryIndexStorage implements IndexStorage {
   }
 
   @Override
+  public Coverage coverage() {
+    return covered.max(Coverage.of(ranges, cursors));
+  }
+
+  @Override
+  public Coverage savedCoverage() {
+    return coverage();
+  }
+
+  @Override
+  public void cover(Coverage more) {
+    covered = covered.max(more);
+    advance(covered.least(ranges));
+  }
+
+  @Override
+  public boolean isFilled() {
+    return filled;
+  }
+
+  @Override
+  public boolean isFilledOnDisk() {
+    return filled;
+  }
+
+  @Override
+  public void setFilled(boolean next) {
+    filled = next;
+  }
+
+  @Override
   public long highestGeneration() {
     return highestGeneration;
   }
@@ -133,6 +166,7 @@ public final class MemoryIndexStorage implements IndexStorage {
     }
     remove(record -> record.generation() == newest);
     cursors = cursors.lowered(payers, Position.of(newest, 0));
+    covered = covered.map(positions -> positions.lowered(payers, Position.of(newest, 0)));
     Arrays.fill(checksums, StreamMark.UNKNOWN);
     return true;
   }
@@ -141,6 +175,8 @@ public final class MemoryIndexStorage implements IndexStorage {
   public void rewind() {
     cursors = Positions.START;
     Arrays.fill(checksums, StreamMark.UNKNOWN);
+    covered = Coverage.NONE;
+    filled = false;
     recoveredUnder = null;
     evicted = null;
   }

@@ -79,6 +79,10 @@ public final class Positions {
     return byPayer(payer -> Math.min(of(payer), others.of(payer)));
   }
 
+  public Positions max(Positions others) {
+    return byPayer(payer -> Math.max(of(payer), others.of(payer)));
+  }
+
   public Encoder encode(Encoder out) {
     out.count(byPayer.length);
     for (long position : byPayer) {

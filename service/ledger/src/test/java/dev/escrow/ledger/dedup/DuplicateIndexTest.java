@@ -233,12 +233,12 @@ class DuplicateIndexTest {
     DuplicateIndex ahead = source(new MemoryIndexStorage());
     log.fence(3);
     settle();
-    index.expectSources(0, 0);
-    index.expectSources(1, 1);
+    index.expectSources(0, 0, Coverage.NONE);
+    index.expectSources(1, 1, Coverage.NONE);
     assertThat(fetchAll(1, behind)).isEqualTo(100);
     settle();
     assertThat(log.logged(0, 0).recoveredUnder()).isNull();
-    index.expectSources(2, 1);
+    index.expectSources(2, 1, Coverage.NONE);
     assertThat(fetchAll(2, ahead)).isEqualTo(1);
     assertThat(index.report()).as("before the last page is compared").isNull();
     settle();
@@ -275,7 +275,7 @@ class DuplicateIndexTest {
   void aRestartedReplicaDoesNotUndoALoggedRecovery() {
     log.fence(3);
     work();
-    List.of(0, 1, 2).forEach(member -> index.expectSources(member, 0));
+    List.of(0, 1, 2).forEach(member -> index.expectSources(member, 0, Coverage.NONE));
     settle();
     index = restart();
     var match = new Match(log.charge(0, 7), log.charge(0, 7));

@@ -3,7 +3,6 @@ package dev.escrow.ledger.dedup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.ledger.model.ChargeRecord;
-import dev.escrow.ledger.model.Position;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,10 +63,10 @@ class EvictionTest {
     List<RecoveryPage> pages = new ArrayList<>();
     var request =
         new RecoveryRequest(
-            log.topology.configuration(), ChargeRecord.ALL_RANGES, Positions.START, 0);
+            log.topology.configuration(), ChargeRecord.ALL_RANGES, Positions.START, 0, 0);
 
     index.serve(request, 10, pages::add);
 
-    assertThat(pages.getFirst().cursors().of(PAYER)).isEqualTo(Position.START);
+    assertThat(pages.getFirst().coverage()).isEqualTo(Coverage.NONE);
   }
 }

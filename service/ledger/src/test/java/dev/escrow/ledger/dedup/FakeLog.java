@@ -33,6 +33,8 @@ final class FakeLog implements IndexInput, ChargeSource {
   long generation;
   long settled = -1;
   long asksRead;
+  Coverage stored = Coverage.NONE;
+  int cut;
 
   private final int self;
   private final Watermarks[] marks = new Watermarks[ChargeRecord.RANGES];
@@ -146,6 +148,21 @@ final class FakeLog implements IndexInput, ChargeSource {
   @Override
   public Watermarks logged(int slot, int range) {
     return marks[range];
+  }
+
+  @Override
+  public Coverage stored(int slot) {
+    return stored;
+  }
+
+  @Override
+  public int absentPayers() {
+    return cut | topology.roster().fenced();
+  }
+
+  @Override
+  public boolean guardsCopies() {
+    return true;
   }
 
   @Override

@@ -187,7 +187,7 @@ class IndexGameTest {
 
     private void recover(Replica replica) {
       for (int member : log.members()) {
-        replica.index.expectSources(member, member == 2 ? 1 : 0);
+        replica.index.expectSources(member, member == 2 ? 1 : 0, Coverage.NONE);
       }
       RecoveryRequest request = replica.index.recoveryRequest(2, 0);
       if (request != null) {
@@ -197,7 +197,7 @@ class IndexGameTest {
             page -> {
               byte[] bytes = page.encode(new Encoder()).take();
               messages.add(
-                  () -> replica.index.accept(2, 0, RecoveryPage.decode(new Decoder(bytes))));
+                  () -> replica.index.accept(2, 0, RecoveryPage.decode(new Decoder(bytes), true)));
             });
       }
     }

@@ -12,6 +12,7 @@ import dev.escrow.node.wire.Outboxes;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,6 +39,10 @@ public final class IndexHost {
   private boolean isHomeNode;
   private @Nullable Configuration homeConfiguration;
   private List<Integer> homeMembers = List.of();
+
+  // The slots of which this is a home node, a bit each, and the members that they follow from.
+  private int homeSlots;
+  private List<Integer> owning = List.of();
 
   // The leader that has last written to this node, and how many hops each has had from the other.
   private int leader = ReplicatedLog.NOBODY;
@@ -107,11 +112,54 @@ public final class IndexHost {
     return isHomeNode;
   }
 
+  /** Whether this node is a home node of some slot, and has yet to catch up with its site there. */
+  public boolean awaitsFilling() {
+    return IntStream.range(0, replicas.size())
+        .anyMatch(slot -> isHomeOf(slot) && replicas.get(slot).awaitsFilling());
+  }
+
+  private boolean isHomeOf(int slot) {
+    List<Integer> latest = IndexLayout.owning(log, ledger.get().indexInput());
+    if (!latest.equals(owning)) {
+      owning = latest;
+      homeSlots =
+          ledger
+              .get()
+              .topology()
+              .slotsWhere(
+                  each -> Bits.has(IndexLayout.of(each, latest).home(), host.self().number()));
+    }
+    return Bits.has(homeSlots, slot);
+  }
+
+  /** See {@link dev.escrow.raft.model.StateMachine#mayLeave}. */
+  public boolean mayLeave(int node) {
+    return router != null && router.mayLeave(node);
+  }
+
+  /** What needs an operator, saying what to do. */
+  public Optional<String> alarm() {
+    return replicas.stream().anyMatch(IndexReplica::lacksRecords)
+        ? Optional.of(
+            "some of a fenced site's request IDs are on no running node, so refusals wait and their retries may be charged again; put back a disk that had them, or wait until they expire")
+        : Optional.empty();
+  }
+
+  /** Follows each of the node's ticks. */
+  public void tick() {
+    advance();
+    for (int slot = 0; slot < replicas.size(); slot++) {
+      if (log.ready() && !isHomeOf(slot)) {
+        replicas.get(slot).markUnfilledUnlessPolled();
+      }
+    }
+  }
+
   public void stopLeading() {
     router = null;
   }
 
-  /** Follows each entry and each of the node's ticks. */
+  /** Follows each entry. */
   public void advance() {
     // A ledger that is still catching up would make the index redo work that the log has.
     if (log.ready()) {

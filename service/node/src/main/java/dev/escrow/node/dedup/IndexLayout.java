@@ -2,8 +2,10 @@ package dev.escrow.node.dedup;
 
 import static java.util.Comparator.comparingLong;
 
+import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.node.config.Ownership;
+import dev.escrow.raft.model.ReplicatedLog;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -34,11 +36,18 @@ record IndexLayout(List<Integer> ranking, List<Share> shares) {
   }
 
   static IndexLayout of(int slot, List<Integer> members) {
+    return of(slot, members, members);
+  }
+
+  /**
+   * @param owning the members among which the slices are divided. The others are about to leave
+   */
+  static IndexLayout of(int slot, List<Integer> members, List<Integer> owning) {
     List<Integer> ranking =
         members.stream()
             .sorted(comparingLong(node -> new SplittableRandom(slot * 64L + node).nextLong()))
             .toList();
-    List<List<Integer>> owners = Ownership.of(members).ownersBySlice();
+    List<List<Integer>> owners = Ownership.of(owning).ownersBySlice();
     return new IndexLayout(
         ranking,
         IntStream.range(0, owners.size())
@@ -48,6 +57,11 @@ record IndexLayout(List<Integer> ranking, List<Share> shares) {
                         Ranges.ofSlice(slice, owners.size()),
                         ranking.stream().filter(owners.get(slice)::contains).toList()))
             .toList());
+  }
+
+  /** The members among which the site divides its index now. */
+  static List<Integer> owning(ReplicatedLog log, IndexInput input) {
+    return input.guardsCopies() ? log.stayingMembers() : log.members();
   }
 
   /** The home nodes of all slices, a bit each. */

@@ -13,6 +13,7 @@ import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.dedup.IndexMessage.Custody;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.FetchAgain;
 import dev.escrow.node.dedup.IndexMessage.Page;
@@ -85,6 +86,10 @@ final class IndexReplica {
   private int rewinds;
   private long polledNanos;
   private long spacingNanos;
+
+  /** The nodes that the last poll named. */
+  private long present;
+
   private boolean awake;
   private @Nullable IndexReport lastReport;
 
@@ -125,6 +130,23 @@ final class IndexReplica {
   /** How long its letters may wait for a packet to share. */
   long spacingNanos() {
     return spacingNanos;
+  }
+
+  /** See {@link DuplicateIndex#awaitsFilling}. */
+  boolean awaitsFilling() {
+    return index.awaitsFilling(ledger.get().indexInput());
+  }
+
+  /** See {@link DuplicateIndex#lacksRecords}. */
+  boolean lacksRecords() {
+    return isPolled() && index.lacksRecords();
+  }
+
+  /** A node that is no replica misses what a stand-in is sent, and no cursor would show that. */
+  void markUnfilledUnlessPolled() {
+    if (!isPolled()) {
+      index.markUnfilled();
+    }
   }
 
   private boolean isPolled() {
@@ -169,6 +191,7 @@ final class IndexReplica {
   private void onPoll(Poll poll) {
     polledNanos = loop.nanos();
     spacingNanos = poll.spacingNanos();
+    present = poll.present();
     if (poll.ranges() != 0) {
       index.assign(poll.ranges());
     }
@@ -183,9 +206,9 @@ final class IndexReplica {
     if (!index.takesRecords()) {
       takeEmptyBatches();
     }
+    recovery.onPoll(ledger.get(), present);
     sendStatus();
     inflows.forEach(this::fetch);
-    recovery.onPoll(ledger.get());
     IndexReport report = index.report();
     if (report != null) {
       send(report);
@@ -198,7 +221,10 @@ final class IndexReplica {
         new Status(
             index.ranges(),
             IntStream.range(0, sites).mapToObj(index::held).toList(),
-            index.hasRoom());
+            index.hasRoom(),
+            ledger.get().indexInput().guardsCopies()
+                ? new Custody(index.saved(), isPolled() && index.isLevel() ? present : 0)
+                : null);
     toSite.accept(Letter.toLeader(slot, node, status), self);
   }
 

@@ -8,9 +8,11 @@ import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.dedup.ChargeSource.Agreement;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.StreamMark;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.ListSources;
 import dev.escrow.node.dedup.IndexMessage.Poll;
@@ -58,6 +60,7 @@ public final class IndexRouter {
   private final BatchSplitter splitter;
   private final StreamSenders senders;
   private final PendingReports reports;
+  private final Safekeeping safekeeping;
 
   // How many hops have gone to each node, and come from it.
   private final long[] sent = new long[Long.SIZE];
@@ -73,6 +76,9 @@ public final class IndexRouter {
 
   /** The home nodes for which a recovery has had to wait, a bit each. */
   private long missing;
+
+  /** The nodes that could not leave when the log last asked, a bit each. */
+  private long detained;
 
   IndexRouter(
       Host host,
@@ -100,6 +106,7 @@ public final class IndexRouter {
         new StreamSenders(
             host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, host.loop());
     reports = new PendingReports(ledger.indexInput());
+    safekeeping = new Safekeeping(ledger.indexInput(), choice, now);
     polledNanos = now - POLL_NANOS;
     chooseReplicas(now);
   }
@@ -116,13 +123,17 @@ public final class IndexRouter {
         poll(slot, nowNanos);
       }
       recovering = false;
+      for (IndexReport stored : safekeeping.takeReports(nowNanos)) {
+        offer(ReplicatedLog.NOBODY, stored, nowNanos);
+      }
     }
     sendStreams();
   }
 
   private void poll(int slot, long nowNanos) {
+    long present = ledger.indexInput().guardsCopies() ? choice.present() : 0;
     for (int node : Bits.of(choice.replicas(slot))) {
-      var poll = new Poll(choice.rangesToPoll(slot, node), spacingNanos(slot, node));
+      var poll = new Poll(choice.rangesToPoll(slot, node), spacingNanos(slot, node), present);
       if (polls.take(slot, node, poll, choice.isBackup(slot, node))
           || recovering
           || !choice.isSliced()) {
@@ -139,7 +150,8 @@ public final class IndexRouter {
       inTouch |= 1L << follower;
     }
     long[] before = IntStream.range(0, slots).mapToLong(choice::replicas).toArray();
-    choice.update(log.members(), inTouch, nowNanos);
+    choice.update(log.members(), IndexLayout.owning(log, ledger.indexInput()), inTouch, nowNanos);
+    safekeeping.onInTouch(inTouch);
     for (int slot = 0; slot < slots; slot++) {
       for (int node : Bits.of(choice.replicas(slot) & ~before[slot])) {
         sent[node]++; // It has missed the letters to the replicas, so it must see a gap.
@@ -238,6 +250,10 @@ public final class IndexRouter {
 
   private void onReport(int node, IndexReport report, long nowNanos) {
     polls.noteBusy(report.slot());
+    offer(node, report, nowNanos);
+  }
+
+  private void offer(int node, IndexReport report, long nowNanos) {
     boolean isFirst = reports.isEmpty();
     reportedNanos = isFirst ? nowNanos : reportedNanos;
     reports.offer(node, report);
@@ -256,6 +272,16 @@ public final class IndexRouter {
   private void onStatus(int slot, int node, Status status, long nowNanos) {
     boolean current = cursors.onStatus(slot, status);
     choice.onStatus(slot, node, status.ranges(), current, status.hasRoom(), nowNanos);
+    safekeeping.onStatus(slot, node, status);
+  }
+
+  /** See {@link dev.escrow.raft.model.StateMachine#mayLeave}. */
+  boolean mayLeave(int node) {
+    boolean may =
+        !ledger.indexInput().guardsCopies()
+            || (choice.isDividedAmong(log.stayingMembers()) && safekeeping.mayLeave(node));
+    detained = may ? detained & ~(1L << node) : detained | 1L << node;
+    return may;
   }
 
   /** See {@link StreamCursors#held}. */
@@ -277,7 +303,9 @@ public final class IndexRouter {
       missing |= choice.missingForRecovery(slot);
       return;
     }
-    var sources = new Sources(question, choice.present());
+    int fenced = ledger.topology().roster().fenced();
+    Coverage stored = ledger.indexInput().stored(slot).only(ChargeRecord.ALL_RANGES, fenced);
+    var sources = new Sources(question, choice.present(), stored);
     Letter answer = Letter.toNodes(slot, host.self().number(), 1L << asker.number(), sources);
     if (asker.site() == self) {
       deliver(self, answer);
@@ -304,6 +332,12 @@ public final class IndexRouter {
       alarms.add(
           "this site's nodes %s are down and may hold a fenced site's request IDs, so some refusals wait; start one of them, or retire them"
               .formatted(Arrays.toString(Bits.of(awaited))));
+    }
+    long down = detained & choice.away() & ~awaited;
+    if (down != 0) {
+      alarms.add(
+          "this site's retired nodes %s are down and may hold the last copies of another site's request IDs, so they stay members; start them, or bring that site back"
+              .formatted(Arrays.toString(Bits.of(down))));
     }
     return alarms;
   }

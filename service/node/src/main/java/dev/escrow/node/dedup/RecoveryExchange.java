@@ -21,17 +21,21 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages by which one replica recovers fenced payers' records, and serves them to others.
+ * The messages by which one replica reads absent payers' records, and serves them to others.
  *
  * <p>At each poll a recovering replica asks every member's leader which nodes to read, and it reads
  * each of those a page at a time. A request is repeated only when a much later question to the same
- * site has been answered first, so a link that is only slow carries no page twice.
+ * site has been answered first, so a link that is only slow carries no page twice. A replica that
+ * is being filled first reads the nodes that its own leader's polls name, in the same way.
  */
 final class RecoveryExchange {
   private static final int PAGE_RECORDS = 4096;
 
   /** A source gets so many polls to read a page before the request is taken for lost. */
   private static final int ROUNDS_TO_ANSWER = 4;
+
+  /** A recovery that lacks records reads every node again after so many polls. */
+  private static final int ROUNDS_TO_SEARCH_AGAIN = 20;
 
   /** A read never ends if the storage is lost meanwhile, so it is given up after this long. */
   private static final long LONGEST_READ_NANOS = SECONDS.toNanos(10);
@@ -67,12 +71,28 @@ final class RecoveryExchange {
     this.toSite = toSite;
   }
 
-  void onPoll(Ledger ledger) {
+  /**
+   * @param present see {@link IndexMessage.Poll}
+   */
+  void onPoll(Ledger ledger, long present) {
     round++;
+    long neighbours = present & ~(1L << node);
+    if (present != 0) {
+      index.expectNeighbours(neighbours);
+    }
+    if (round % ROUNDS_TO_SEARCH_AGAIN == 0) {
+      index.searchAgain();
+    }
     if (longSource != null && !Bits.has(inReach(ledger), longSource.site())) {
       endLongTransfer();
     }
-    if (index.isRecovering()) {
+    if (index.readsNeighbours()) {
+      int self = ledger.indexInput().self();
+      if (longSource != null && longSource.site() != self) {
+        endLongTransfer();
+      }
+      read(self, neighbours, round, ledger);
+    } else if (index.isRecovering()) {
       Configuration configuration = ledger.topology().configuration();
       Letter question = Letter.toLeader(slot, node, new ListSources(configuration, round));
       for (int member : Bits.of(inReach(ledger))) {
@@ -91,22 +111,27 @@ final class RecoveryExchange {
   }
 
   void onSources(int member, Sources sources, Ledger ledger) {
-    Configuration configuration = ledger.topology().configuration();
-    if (!configuration.equals(sources.question().configuration())) {
-      return;
+    if (ledger.topology().configuration().equals(sources.question().configuration())
+        && !index.readsNeighbours()) {
+      index.expectSources(member, sources.nodes(), sources.stored());
+      read(member, sources.nodes(), sources.question().round(), ledger);
     }
-    index.expectSources(member, sources.nodes());
+  }
+
+  /** Asks each of the nodes, unless it had been asked shortly before the round that listed it. */
+  private void read(int member, long nodes, long listedRound, Ledger ledger) {
+    Configuration configuration = ledger.topology().configuration();
     if (longSource != null
         && longSource.site() == member
-        && !Bits.has(sources.nodes(), longSource.number())) {
+        && !Bits.has(nodes, longSource.number())) {
       endLongTransfer();
     }
-    for (int number : Bits.of(sources.nodes())) {
+    for (int number : Bits.of(nodes)) {
       var source = new NodeId(member, number);
       Asked last = asked.get(source);
       if (last == null
           || !last.request.configuration().equals(configuration)
-          || sources.question().round() - last.round >= ROUNDS_TO_ANSWER) {
+          || listedRound - last.round >= ROUNDS_TO_ANSWER) {
         ask(source);
       }
     }

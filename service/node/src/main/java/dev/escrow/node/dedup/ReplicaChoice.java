@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * <i>away</i>, which a node is once it has been silent, or has left a poll or survey unanswered,
  * for 10 s. If none of those can report a range now, the best node that can is a replica too. So an
  * old replica serves until a new one has caught up. If no node can, and the slice's replicas are
- * all silent, another node starts to rebuild it at once.
+ * all silent, another node starts to rebuild it at once. Members that are about to leave own no
+ * slice, so the others take their records over while they are still there.
  */
 final class ReplicaChoice {
   /** A node that restarts within this time is not replaced. */
@@ -50,6 +51,8 @@ final class ReplicaChoice {
   private final long[] replicas;
   private final IndexLayout[] layouts;
   private List<Integer> members = List.of();
+  private List<Integer> owning = List.of();
+  private long leaving;
   private long heard;
   private long present;
 
@@ -67,12 +70,20 @@ final class ReplicaChoice {
   }
 
   /**
+   * @param latestOwning see {@link IndexLayout#owning}
    * @param inTouch the nodes that have answered the leader lately, a bit each
    */
-  void update(List<Integer> latestMembers, long inTouch, long nowNanos) {
-    if (!members.equals(latestMembers)) {
+  void update(
+      List<Integer> latestMembers, List<Integer> latestOwning, long inTouch, long nowNanos) {
+    if (!members.equals(latestMembers) || !owning.equals(latestOwning)) {
       members = latestMembers;
-      Arrays.setAll(layouts, slot -> IndexLayout.of(slot, members));
+      owning = latestOwning;
+      leaving =
+          members.stream()
+              .filter(node -> !owning.contains(node))
+              .mapToLong(node -> 1L << node)
+              .sum();
+      Arrays.setAll(layouts, slot -> IndexLayout.of(slot, members, owning));
     }
     heard = 0;
     for (int node : members) {
@@ -100,7 +111,7 @@ final class ReplicaChoice {
     keepReporters(slot, proven & ~replicas[slot], proven);
     keepReporters(slot, proven, proven);
     for (Share share : layouts[slot].shares()) {
-      if (holders(slot, share.ranges(), able) == 0) {
+      if (holders(slot, share.ranges(), able & ~leaving) == 0) {
         startRebuild(slot, share, able);
       }
     }
@@ -173,7 +184,7 @@ final class ReplicaChoice {
                 node ->
                     Ranges.include(reportedBy(slot, proven & ~(1L << node)), assigned[slot][node]));
     Stream.concat(spare, borrowed)
-        .filter(node -> Bits.has(able, node))
+        .filter(node -> Bits.has(able & ~leaving, node))
         .min(comparing(node -> held[slot][node] != share.ranges())) // One that has begun goes on.
         .ifPresent(node -> assign(slot, node, share.ranges()));
   }
@@ -228,6 +239,22 @@ final class ReplicaChoice {
     return Bits.has(replicas[slot], node) ? assigned[slot][node] : held[slot][node];
   }
 
+  List<Share> shares(int slot) {
+    return layouts[slot].shares();
+  }
+
+  /**
+   * The replicas that will stay and are to hold the slice, now or once they have stopped reporting.
+   */
+  long keepers(int slot, Share share) {
+    return share.firstOwners(present) | holders(slot, share.ranges(), ~leaving);
+  }
+
+  /** Whether the site has been divided among exactly these members. */
+  boolean isDividedAmong(List<Integer> nodes) {
+    return owning.equals(nodes);
+  }
+
   boolean isBackup(int slot, int node) {
     return Bits.has(backups[slot], node);
   }
@@ -253,6 +280,11 @@ final class ReplicaChoice {
   /** The members that have not been silent for long. */
   long heard() {
     return heard;
+  }
+
+  /** The members that are away, a bit each. */
+  long away() {
+    return members.stream().mapToLong(node -> 1L << node).sum() & ~present;
   }
 
   /** The members that are not away. Any of them may have been a replica, so recovery reads all. */

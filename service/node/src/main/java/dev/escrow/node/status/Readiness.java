@@ -9,7 +9,8 @@ public enum Readiness {
   OBSTRUCTED("needs an operator before it can take part in its site"),
   NO_LEADER("knows of no leader in its site"),
   CATCHING_UP("is catching up"),
-  AWAITING_UDP("is waiting for UDP to pass between its site and another");
+  AWAITING_UDP("is waiting for UDP to pass between its site and another"),
+  COPYING_IDS("is copying other sites' request IDs into its duplicate index");
 
   private final String predicate;
 

@@ -106,6 +106,11 @@ public record Membership(
     return Stream.concat(kept, Stream.of(roll)).toList();
   }
 
+  /** The goal once all of its nodes are members, and until then the members. */
+  public Members staying() {
+    return members.nodes().containsAll(goal.nodes()) ? goal : members;
+  }
+
   public boolean isAnnounced() {
     return rolls.isEmpty();
   }

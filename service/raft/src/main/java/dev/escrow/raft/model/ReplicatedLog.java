@@ -144,6 +144,9 @@ public interface ReplicatedLog {
   /** The members by this node's log, in order. */
   List<Integer> members();
 
+  /** The members less those that are to leave, or all of them while a newcomer has yet to join. */
+  List<Integer> stayingMembers();
+
   /** The other members that have answered lately, or none unless this node leads. */
   List<Integer> followersInTouch();
 

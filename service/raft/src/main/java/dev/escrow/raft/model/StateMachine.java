@@ -44,6 +44,14 @@ public interface StateMachine {
     return false;
   }
 
+  /**
+   * Whether the {@linkplain ReplicatedLog#stayingMembers others} have all that this member keeps
+   * outside the log. Only a leader asks, again and again, before it removes that member.
+   */
+  default boolean mayLeave(int member) {
+    return true;
+  }
+
   /** Whether the machine has all that the last leader's will tell it for this term as leader. */
   default boolean isBriefedFor(long term) {
     return true;

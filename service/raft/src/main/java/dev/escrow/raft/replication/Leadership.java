@@ -68,6 +68,7 @@ public final class Leadership {
   private final Consensus consensus;
   private final Vouching vouching;
   private final Loop loop;
+  private final StateMachine machine;
   private final Followers followers;
   private final Roles roles;
   private final FanOut fanOut;
@@ -117,6 +118,7 @@ public final class Leadership {
     this.vouching = vouching;
     this.afterOutage = afterOutage;
     this.loop = loop;
+    this.machine = machine;
     turn = loop.random().nextInt();
     tickedNanos = loop.nanos();
     wokeNanos = tickedNanos - ABSENT_NANOS;
@@ -492,7 +494,8 @@ public final class Leadership {
   /**
    * Takes one step towards the goal, and never one that leaves no healthy majority. A newcomer is
    * added once it is proven and near. Working members go only when all have come, and silent ones
-   * only while more are left than the goal has. The leader leaves its own removal to a successor.
+   * only while more are left than the goal has. None goes before the state machine can do without
+   * it. The leader leaves its own removal to a successor.
    */
   private void changeMembers() {
     Membership membership = replica.membership();
@@ -531,6 +534,7 @@ public final class Leadership {
       Members rest = members.without(node);
       if (rest.size() >= goal.size()
           && rest.where(followers::healthy).size() >= rest.majority()
+          && machine.mayLeave(node)
           && tryChangeTo(rest)) {
         return;
       }

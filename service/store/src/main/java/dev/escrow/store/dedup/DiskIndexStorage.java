@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexStorage;
 import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.Ranges;
@@ -89,6 +90,10 @@ public final class DiskIndexStorage implements IndexStorage {
 
   private int ranges = ChargeRecord.ALL_RANGES;
   private Positions cursors;
+  private Coverage covered;
+  private Coverage savedCoverage;
+  private boolean filled;
+  private boolean filledOnDisk;
   private @Nullable Configuration recoveredUnder;
   private @Nullable Eviction evicted;
   private long highestGeneration;
@@ -128,6 +133,10 @@ public final class DiskIndexStorage implements IndexStorage {
     diskIsFull = false;
     ranges = saved.manifest().getRanges() == 0 ? ranges : saved.manifest().getRanges();
     cursors = Positions.fromList(saved.manifest().getCursorsList());
+    covered = Coverage.of(saved.manifest().getCoverage());
+    savedCoverage = coverage();
+    filled = saved.manifest().getFilled();
+    filledOnDisk = filled;
     Arrays.setAll(
         checksums,
         payer ->
@@ -181,6 +190,45 @@ public final class DiskIndexStorage implements IndexStorage {
   @Override
   public Positions cursors() {
     return cursors;
+  }
+
+  @Override
+  public Coverage coverage() {
+    return covered.max(Coverage.of(ranges, cursors));
+  }
+
+  @Override
+  public Coverage savedCoverage() {
+    return savedCoverage;
+  }
+
+  @Override
+  public void cover(Coverage more) {
+    covered = covered.max(more);
+    advance(covered.least(ranges));
+    noteChange();
+  }
+
+  @Override
+  public boolean isFilled() {
+    return filled;
+  }
+
+  @Override
+  public boolean isFilledOnDisk() {
+    return filledOnDisk;
+  }
+
+  @Override
+  public void setFilled(boolean next) {
+    if (filled != next) {
+      filled = next;
+      filledOnDisk = false;
+      noteChange();
+      if (filled && !committing) {
+        commit(); // A change of the site's members may be waiting for this.
+      }
+    }
   }
 
   @Override
@@ -304,7 +352,9 @@ public final class DiskIndexStorage implements IndexStorage {
                 Positions.byPayer(
                     payer -> (payers >> payer & 1) != 0 ? Long.MAX_VALUE : Position.START));
     if (shed.isPresent()) {
-      cursors = cursors.lowered(payers, Position.of(shed.getAsLong(), 0));
+      long start = Position.of(shed.getAsLong(), 0);
+      cursors = cursors.lowered(payers, start);
+      covered = covered.map(positions -> positions.lowered(payers, start));
       Arrays.fill(checksums, StreamMark.UNKNOWN);
       commit();
     }
@@ -315,6 +365,8 @@ public final class DiskIndexStorage implements IndexStorage {
   public void rewind() {
     cursors = Positions.START;
     Arrays.fill(checksums, StreamMark.UNKNOWN);
+    covered = Coverage.NONE;
+    setFilled(false);
     recoveredUnder = null;
     evicted = null;
     noteChange();
@@ -357,7 +409,12 @@ public final class DiskIndexStorage implements IndexStorage {
             .setRanges(ranges)
             .addAllCursors(cursors.toList())
             .setHighestGeneration(highestGeneration)
-            .setHighestTick(highestTick);
+            .setHighestTick(highestTick)
+            .setFilled(filled);
+    Coverage coverage = coverage();
+    if (!coverage.equals(Coverage.of(ranges, cursors))) {
+      manifest.setCoverage(coverage.toProto());
+    }
     Arrays.stream(checksums, 0, manifest.getCursorsCount()).forEach(manifest::addChecksums);
     if (recoveredUnder != null) {
       manifest.setRecoveredUnder(recoveredUnder.toProto());
@@ -369,7 +426,7 @@ public final class DiskIndexStorage implements IndexStorage {
     }
     Map<Long, List<RecordTable>> byGeneration =
         tables.stream().collect(groupingBy(RecordTable::generation, TreeMap::new, toList()));
-    writeEach(byGeneration.values().iterator(), () -> publish(manifest));
+    writeEach(byGeneration.values().iterator(), () -> publish(manifest, coverage));
   }
 
   private void writeEach(Iterator<List<RecordTable>> groups, Runnable then) {
@@ -388,7 +445,7 @@ public final class DiskIndexStorage implements IndexStorage {
         });
   }
 
-  private void publish(IndexManifestProto.Builder manifest) {
+  private void publish(IndexManifestProto.Builder manifest, Coverage coverage) {
     List<RecordRun> listed = runs.all();
     for (RecordRun run : listed) {
       run.file().retain();
@@ -399,6 +456,8 @@ public final class DiskIndexStorage implements IndexStorage {
         () -> {
           published.forEach(run -> run.file().release());
           published = listed;
+          savedCoverage = coverage;
+          filledOnDisk = filled && manifest.getFilled();
           committing = false;
           checkRoom();
           if (unwrittenRows >= COMMIT_ROWS) {

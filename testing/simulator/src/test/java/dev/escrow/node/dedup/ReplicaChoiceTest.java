@@ -28,24 +28,24 @@ class ReplicaChoiceTest {
 
   @Test
   void aSilentReplicaIsReplacedOnlyOnceItIsAway() {
-    choice.update(MEMBERS, ~one, AWAY_NANOS - 1);
+    choice.update(MEMBERS, MEMBERS, ~one, AWAY_NANOS - 1);
     assertThat(choice.replicas(0)).isEqualTo(home);
 
-    choice.update(MEMBERS, ~one, AWAY_NANOS);
+    choice.update(MEMBERS, MEMBERS, ~one, AWAY_NANOS);
     assertThat(choice.replicas(0) & home).isEqualTo(home & ~one);
     assertThat(Long.bitCount(choice.replicas(0))).isEqualTo(18);
   }
 
   @Test
   void whenAllThreeOfASliceAreSilentAFourthStartsAtOnce() {
-    choice.update(MEMBERS, ~three, 1);
+    choice.update(MEMBERS, MEMBERS, ~three, 1);
     assertThat(Long.bitCount(choice.replicas(0) & ~home)).isOne();
   }
 
   @Test
   void aNodeKeepsItsRangesUntilANewLeaderKnowsThem() {
     int node = Long.numberOfTrailingZeros(one);
-    choice.update(MEMBERS, -1L, 1);
+    choice.update(MEMBERS, MEMBERS, -1L, 1);
     assertThat(choice.rangesToPoll(0, node)).isZero();
     assertThat(choice.rangesToSend(0, node)).isEqualTo(ALL_RANGES);
   }
@@ -59,7 +59,7 @@ class ReplicaChoiceTest {
     for (int step = 0; step <= 36; step++) {
       int size = 21 - Math.abs(18 - step);
       for (int poll = 0; poll < 20; poll++) {
-        choice.update(nodes(size), -1L, 1);
+        choice.update(nodes(size), nodes(size), -1L, 1);
         long asked = choice.beginPoll(0, /* recovering= */ false, 1) | choice.replicas(0);
         int reported = 0;
         for (int node : nodes(size)) {
@@ -87,31 +87,31 @@ class ReplicaChoiceTest {
 
   @Test
   void aRebuildOfAllThreeStartsNoFurtherReplica() {
-    choice.update(MEMBERS, -1L, 1);
+    choice.update(MEMBERS, MEMBERS, -1L, 1);
     answer(home, false);
-    choice.update(MEMBERS, -1L, 2);
+    choice.update(MEMBERS, MEMBERS, -1L, 2);
     assertThat(choice.replicas(0)).isEqualTo(home);
   }
 
   @Test
   void recoveryDoesWithoutOneHomeNodeOfASliceButNotWithoutTwo() {
-    choice.update(MEMBERS, ~one, AWAY_NANOS);
+    choice.update(MEMBERS, MEMBERS, ~one, AWAY_NANOS);
     assertThat(choice.missingForRecovery(0)).isZero();
 
-    choice.update(MEMBERS, ~three | one, 2 * AWAY_NANOS);
+    choice.update(MEMBERS, MEMBERS, ~three | one, 2 * AWAY_NANOS);
     assertThat(choice.missingForRecovery(0)).isEqualTo(three & ~one);
   }
 
   @Test
   void aNodeThatIsHeardButAnswersNoPollIsAwayAndNotFull() {
-    choice.update(MEMBERS, -1L, 0);
+    choice.update(MEMBERS, MEMBERS, -1L, 0);
     answer((choice.beginPoll(0, /* recovering= */ true, 0) | home) & ~one, true);
-    choice.update(MEMBERS, -1L, AWAY_NANOS);
+    choice.update(MEMBERS, MEMBERS, -1L, AWAY_NANOS);
     assertThat(choice.heard() & ~choice.present()).isEqualTo(one);
     assertThat(choice.full(0, AWAY_NANOS)).isZero();
 
     answer(choice.beginPoll(0, /* recovering= */ false, AWAY_NANOS), true);
-    choice.update(MEMBERS, -1L, AWAY_NANOS + 1);
+    choice.update(MEMBERS, MEMBERS, -1L, AWAY_NANOS + 1);
     assertThat(choice.replicas(0)).isEqualTo(home);
   }
 

@@ -70,7 +70,7 @@ final class FenceBugs {
           new Bug(
               "recover-from-one-node",
               "An index asks only one node of each site for a fenced payer's charges",
-              "ledger/dedup/Recovery",
+              "ledger/dedup/SourceReads",
               "finishedByMember[member] |= 1L << node;",
               "finishedByMember[member] = ~0L;",
               ORACLE),

@@ -1,0 +1,248 @@
+package dev.escrow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.MintedId;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.node.dedup.HomeNodes;
+import dev.escrow.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lost site's own IDs are only in the steward's index, whose nodes are retired or emptied. */
+@Tag("long")
+class LastCopiesTest {
+  private static final int IAD = 0;
+  private static final int ORD = 1;
+  private static final int JOBS = 30_000;
+  private static final String LACKS = "request IDs are on no running node";
+
+  private @SuppressWarnings("NullAway.Init") Rig rig;
+
+  @ParameterizedTest(name = "fenced first: {0}")
+  @ValueSource(booleans = {true, false})
+  void replacingEveryNodeLosesNoId(boolean fencedFirst) {
+    loseOrd(3, fencedFirst);
+
+    if (fencedFirst) {
+      changeTo(6, List.of(3, 4, 5));
+    } else {
+      // Only one node of three can be retired while a member is out of reach.
+      changeTo(4, List.of(1, 2, 3));
+      List.of(1, 2).forEach(this::empty);
+    }
+
+    knowsEveryJob();
+  }
+
+  @ParameterizedTest(name = "fenced first: {0}")
+  @ValueSource(booleans = {true, false})
+  void emptyingEachDiskOnceTheLastIsReadyLosesNoId(boolean fencedFirst) {
+    loseOrd(3, fencedFirst);
+
+    List.of(0, 1, 2).forEach(this::empty);
+
+    knowsEveryJob();
+  }
+
+  @ParameterizedTest(name = "fenced first: {0}")
+  @ValueSource(booleans = {true, false})
+  void retiringAllOwnersOfASliceLosesNoIdAndLeavesTheOthersReady(boolean fencedFirst) {
+    loseOrd(9, fencedFirst);
+
+    changeTo(9, List.of(1, 2, 4, 5, 7, 8));
+
+    knowsEveryJob();
+  }
+
+  @Test
+  void aDeadNodeHoldsUpNeitherItsRemovalNorARestart() {
+    loseOrd(6, true);
+    rig.machine(IAD, HomeNodes.among(6).getFirst()).kill();
+    List<Integer> rest = numbers(6).stream().filter(this::isUp).toList();
+
+    changeTo(6, rest);
+    rig.machine(IAD, rest.get(0)).kill();
+    rig.pass(3000);
+    for (int node : rest.subList(1, rest.size())) {
+      rig.machine(IAD, node).kill();
+      rig.machine(IAD, node).start();
+      rig.pass(10);
+      rig.world.runUntil(() -> isReady(node), Duration.ofSeconds(3));
+    }
+
+    knowsEveryJob();
+  }
+
+  @Test
+  void nodesThatAreDownWithTheOnlyCopiesStayMembersUntilTheyHaveHandedThemOver() {
+    loseOrd(9, true);
+    List<Integer> owners = List.of(0, 3, 6);
+    List<Integer> rest = List.of(1, 2, 4, 5, 7, 8);
+    owners.forEach(node -> rig.machine(IAD, node).kill());
+    rig.pass(5000);
+
+    rig.edit(IAD, 9, rest);
+    rig.pass(30_000);
+    assertThat(members(1)).containsAll(owners);
+    assertThat(alarms()).contains("may hold the last copies");
+
+    rig.machine(IAD, 0).start();
+    awaitMembers(rest);
+    knowsEveryJob();
+  }
+
+  @ParameterizedTest(name = "fenced first: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRecoveryThatLacksRecordsWaitsWithAnAlarmUntilADiskIsBack(boolean fencedFirst) {
+    loseOrd(9, fencedFirst);
+    List<Machine> owners = IntStream.of(0, 3, 6).mapToObj(n -> rig.machine(IAD, n)).toList();
+    owners.forEach(Machine::kill);
+    var disk = owners.getFirst().disk().snapshot();
+    for (Machine owner : owners) {
+      owner.disk().wipe();
+      owner.start();
+    }
+    rig.pass(15_000);
+    fenceOrd();
+
+    assertThat(tooMuchOfEveryRange()).contains("unavailable");
+    assertThat(alarms()).contains(LACKS);
+
+    owners.getFirst().kill();
+    owners.getFirst().disk().restore(disk);
+    owners.getFirst().start();
+    rig.pass(20_000);
+    knowsEveryJob();
+  }
+
+  @Test
+  void thatWaitEndsOnceTheIdsHaveExpired() {
+    loseOrd(9, true);
+    for (int node : List.of(0, 3, 6)) {
+      rig.machine(IAD, node).kill();
+      rig.machine(IAD, node).disk().wipe();
+      rig.machine(IAD, node).start();
+    }
+    rig.pass(15_000);
+    assertThat(alarms()).contains(LACKS);
+
+    rig.setRetention(16);
+    rig.pass(25_000);
+
+    assertThat(tooMuchOfEveryRange()).containsOnly("insufficient");
+    assertThat(alarms()).doesNotContain(LACKS);
+  }
+
+  private void loseOrd(int nodes, boolean fence) {
+    rig = new Rig(1, List.of(nodes, 1), "iad", "ord");
+    String order = MintedId.mint("ord", rig.world.wallMillis(), rig.world.splitRandom());
+    assertThat(rig.ask(ORD, 0, Call.purchase(Story.ACCOUNT, order, 10 * JOBS))).isEqualTo("yes");
+    rig.pass(3000);
+    for (int job = 0; job < JOBS; job++) {
+      rig.send(ORD, 0, Call.redeem(Story.ACCOUNT, "job-" + job, 1));
+      rig.pass(job % 100 == 0 ? 2 : 0);
+    }
+    rig.pass(4000);
+    rig.stopAll(ORD);
+    rig.pass(5000);
+    rig.founding = false;
+    if (fence) {
+      fenceOrd();
+    }
+  }
+
+  private void fenceOrd() {
+    int leader = rig.leader(IAD);
+    var orders = rig.node(IAD, leader).orders();
+    rig.machine(IAD, leader).execute(() -> orders.fence("ord", false, _ -> {}));
+    rig.pass(8000);
+    assertThat(rig.node(IAD, leader).status().fenced()).contains("ord");
+  }
+
+  /**
+   * Stops the retired nodes as soon as they have left. No page of records arrives for 8 s, so that
+   * copying takes as long as with many more IDs. No node that stays may turn unready.
+   */
+  private void changeTo(int listed, List<Integer> goal) {
+    List<Integer> before = List.copyOf(members(rig.leader(IAD)));
+    List<Integer> retired = before.stream().filter(node -> !goal.contains(node)).toList();
+    long slowUntil = rig.world.nanos() + Duration.ofSeconds(8).toNanos();
+    rig.world
+        .wires()
+        .filter(
+            (_, _, channel, message) ->
+                channel == Channel.INDEX && message.length > 2000 && rig.world.nanos() < slowUntil);
+    rig.edit(IAD, listed, goal);
+    goal.stream().filter(node -> !before.contains(node)).forEach(n -> rig.machine(IAD, n).start());
+    for (int step = 0; step < 6000 && !members(goal.getFirst()).equals(Set.copyOf(goal)); step++) {
+      rig.pass(10);
+      assertThat(goal.stream().filter(before::contains)).allMatch(this::isReady);
+    }
+    assertThat(members(goal.getFirst())).containsExactlyInAnyOrderElementsOf(goal);
+    retired.forEach(node -> rig.machine(IAD, node).kill());
+  }
+
+  private void awaitMembers(List<Integer> goal) {
+    rig.world.runUntil(
+        () -> members(goal.getFirst()).equals(Set.copyOf(goal)), Duration.ofSeconds(60));
+  }
+
+  private void empty(int node) {
+    Machine machine = rig.machine(IAD, node);
+    machine.kill();
+    machine.disk().wipe();
+    machine.start();
+    rig.pass(10);
+    rig.world.runUntil(() -> isReady(node), Duration.ofSeconds(60));
+  }
+
+  private void knowsEveryJob() {
+    rig.pass(3000);
+    fenceOrd();
+    for (int job = 0; job < JOBS; job += 499) {
+      assertThat(rig.insist(IAD, Call.redeem(Story.ACCOUNT, "job-" + job, 20 * JOBS)))
+          .as("job %d with another amount", job)
+          .isEqualTo("id_reused");
+    }
+    assertThat(alarms()).doesNotContain("request IDs");
+  }
+
+  private List<String> tooMuchOfEveryRange() {
+    int leader = rig.leader(IAD);
+    return IntStream.range(0, 20)
+        .mapToObj(n -> rig.ask(IAD, leader, Call.redeem(Story.ACCOUNT, "new-" + n, 20 * JOBS)))
+        .toList();
+  }
+
+  private String alarms() {
+    return numbers(rig.site(IAD).size()).stream()
+        .filter(this::isUp)
+        .map(node -> rig.node(IAD, node).status().alarms())
+        .toList()
+        .toString();
+  }
+
+  private Set<Integer> members(int atNode) {
+    return rig.node(IAD, atNode).status().progress().members();
+  }
+
+  private boolean isUp(int node) {
+    return rig.machine(IAD, node).isUp();
+  }
+
+  private boolean isReady(int node) {
+    return rig.node(IAD, node).status().ready();
+  }
+
+  private static List<Integer> numbers(int count) {
+    return IntStream.range(0, count).boxed().toList();
+  }
+}
