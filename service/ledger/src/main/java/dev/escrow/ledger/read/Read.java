@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Message.Polled.Cost;
 import dev.escrow.ledger.model.Message.Polled.Exchange;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.proto.ReadsState;
 import dev.escrow.ledger.steward.Book;
@@ -46,8 +47,8 @@ final class Read {
   /** The position of the ask by which a lookup searches the duplicate index, if it does. */
   long ask = Position.START;
 
-  /** The largest charge that this search has found. */
-  Cost indexed = Cost.NONE;
+  /** The largest charge that this search has found. It never says whether that was voided. */
+  private Cost indexed = Cost.NONE;
 
   Read(long number, long ticket, Request request, int awaitedSites, boolean reachesAll) {
     this.number = number;
@@ -65,15 +66,32 @@ final class Read {
         || charge.position() <= reply.polled.totals().position();
   }
 
-  List<Cost> charges() {
+  void onIndexed(ChargeRecord charge, Roster roster) {
+    var found = new Cost(charge.units(), charge.payer(), charge.generation(), /* voided= */ false);
+    if (indexed(roster).orLarger(found).equals(found)) {
+      indexed = found;
+    }
+  }
+
+  /**
+   * A member's charge may have followed its poll. If not, its reply knows whether it has stood. The
+   * roster cannot have changed since the match, because every read then starts again.
+   */
+  private Cost indexed(Roster roster) {
+    boolean mayBeVoided = indexed.units() > 0 && roster.has(indexed.site());
+    return new Cost(indexed.units(), indexed.site(), indexed.generation(), mayBeVoided);
+  }
+
+  List<Cost> charges(Roster roster) {
     return Stream.concat(
-            Stream.of(indexed), replies.values().stream().map(each -> each.polled.charged()))
+            Stream.of(indexed(roster)),
+            replies.values().stream().map(each -> each.polled.charged()))
         .filter(charge -> charge.units() > 0)
         .toList();
   }
 
-  Cost largestCharge() {
-    return charges().stream().reduce(Cost.NONE, Cost::orLarger);
+  Cost largestCharge(Roster roster) {
+    return charges(roster).stream().reduce(Cost.NONE, Cost::orLarger);
   }
 
   /** What was in holds as each site was polled. */

@@ -23,6 +23,7 @@ import dev.escrow.ledger.model.Message.Voided;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.proto.ReadsState;
@@ -264,13 +265,8 @@ public final class Reads implements Component {
 
   public void onAskMatch(int slot, AskMatch match) {
     Read read = byAsk.get(new AskPlace(slot, match.ask()));
-    ChargeRecord charge = match.charge();
     if (read != null) {
-      // A member's charge may have followed its poll. If not, its reply knows whether it has stood.
-      boolean mayBeVoided = site.topology.roster().has(charge.payer());
-      read.indexed =
-          read.indexed.orLarger(
-              new Cost(charge.units(), charge.payer(), charge.generation(), mayBeVoided));
+      read.onIndexed(match.charge(), site.topology.roster());
     }
   }
 
@@ -292,7 +288,8 @@ public final class Reads implements Component {
 
   private void conclude(Read read, Answer answer, RefundTaker refunds) {
     if (read.request instanceof Request.Refund refund && answer instanceof Answer.Yes) {
-      refunds.onFound(read.ticket, refund, read.largestCharge(), read.charges());
+      Roster roster = site.topology.roster();
+      refunds.onFound(read.ticket, refund, read.largestCharge(roster), read.charges(roster));
     } else {
       site.answer(read.ticket, answer);
     }
@@ -305,7 +302,7 @@ public final class Reads implements Component {
     if (site.generations.current() < lostIdsEndGeneration && !searchIndex(read, id)) {
       return mayWait ? null : No.UNDECIDED;
     }
-    Cost largest = read.largestCharge();
+    Cost largest = read.largestCharge(site.topology.roster());
     if (largest.units() > 0) {
       return new Answer.Yes(largest.units(), largest.site(), true);
     }
