@@ -65,7 +65,7 @@ final class LossesBounded implements Histories.Reader {
     this.histories = histories;
     this.founding = founding;
     this.lost = lost;
-    inFlight = new RightsInFlight(histories, founding, lost);
+    inFlight = new RightsInFlight(histories, lost);
   }
 
   @Override
@@ -97,7 +97,7 @@ final class LossesBounded implements Histories.Reader {
     boolean hasSoldBefore = !soldToByLost.add(account);
     for (int other = 0; other < founding.size(); other++) {
       if (other == lost) continue;
-      boolean isSteward = other == founding.stewardOf(account);
+      boolean isSteward = other == chapter.ledger().topology().stewardOf(account);
       var news = new Untold(sale, other, isSteward ? List.of(Lane.URGENT) : Lane.ALL);
       boolean mayWait = purchase.id().minted() && (hasSoldBefore || !isSteward);
       if (mayWait && !isReleased(news, chapter)) {
@@ -203,7 +203,8 @@ final class LossesBounded implements Histories.Reader {
    * holding. {@link RightsInFlight} counts the grants from another site.
    */
   private long heldAtLostSite(Key account) {
-    long granted = founding.stewardOf(account) == lost ? histories.heldInGrants(account, lost) : 0;
+    int steward = requireNonNull(histories.latest(lost)).topology().stewardOf(account);
+    long granted = steward == lost ? histories.heldInGrants(account, lost) : 0;
     return histories.held(account, 1L << lost) + granted;
   }
 

@@ -11,8 +11,12 @@ import java.util.List;
 
 /** Follows the rights that are on their way to or from one site, and would be lost with it. */
 final class RightsInFlight implements Histories.Reader {
-  /** Rights that are lost unless the records arrive. */
-  private record Transfer(Key account, long units, Sent records) {}
+  /**
+   * Rights that are lost unless the records arrive.
+   *
+   * @param isLoan whether their sender was the account's steward as it sent them
+   */
+  private record Transfer(Key account, long units, Sent records, boolean isLoan) {}
 
   /** A request that a steward may pay for, once the records have arrived. */
   private record Ask(Request.Redeem request, Sent records) {}
@@ -21,32 +25,32 @@ final class RightsInFlight implements Histories.Reader {
   private record Withdrawal(Ask ask, Sent records) {}
 
   private final Histories histories;
-  private final Topology founding;
   private final int site;
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<Ask> asks = new ArrayList<>();
   private final List<Withdrawal> withdrawals = new ArrayList<>();
 
-  RightsInFlight(Histories histories, Topology founding, int site) {
+  RightsInFlight(Histories histories, int site) {
     this.histories = histories;
-    this.founding = founding;
     this.site = site;
   }
 
   @Override
   public void read(Chapter chapter) {
     int here = chapter.site();
+    Topology topology = chapter.ledger().topology();
     noteArrivals(here);
     for (Chapter.Transfer transfer : chapter.transfers()) {
       if (here == site || transfer.to() == site) {
+        boolean isLoan = topology.stewardOf(transfer.account()) == here;
         transfers.add(
-            new Transfer(transfer.account(), transfer.units(), sent(here, transfer.to())));
+            new Transfer(transfer.account(), transfer.units(), sent(here, transfer.to()), isLoan));
       }
     }
     chapter.verdicts().forEach(verdict -> endAsk(here, verdict));
-    if (chapter.ledger().topology().roster().isFenced(site)) return;
+    if (topology.roster().isFenced(site)) return;
     for (Request.Redeem request : chapter.waited()) {
-      int steward = founding.stewardOf(request.account());
+      int steward = topology.stewardOf(request.account());
       if ((here == site) != (steward == site)) asks.add(new Ask(request, sent(here, steward)));
     }
   }
@@ -56,17 +60,13 @@ final class RightsInFlight implements Histories.Reader {
    * that pledge, so a loan stays in flight until the holder's own records have arrived too.
    */
   private void noteArrivals(int here) {
-    transfers.removeIf(
-        t -> t.records.to() == here && !isLoan(t) && histories.hasArrived(t.records));
+    transfers.removeIf(t -> t.records.to() == here && !t.isLoan && histories.hasArrived(t.records));
     transfers.replaceAll(
         t ->
             t.records.to() == here && histories.hasArrived(t.records)
-                ? new Transfer(t.account, t.units, sent(here, t.records.from()))
+                ? new Transfer(
+                    t.account, t.units, sent(here, t.records.from()), /* isLoan= */ false)
                 : t);
-  }
-
-  private boolean isLoan(Transfer transfer) {
-    return transfer.records.from() == founding.stewardOf(transfer.account);
   }
 
   private void endAsk(int here, Chapter.Verdict verdict) {
