@@ -152,8 +152,10 @@ record MessageRouter(
       case Message.Settled m -> site.generations.onSettled(m.slot(), m.generation());
       case Message.Token m -> suspensions.takeToken(m.slot());
       case Message.PassedOn m -> handover.onPassedOn(from, m);
-      case Message.Poll m ->
-          reads.onPoll(from, m, redemptions.onPoll(m) || holds.mayCapture(m.id()));
+      case Message.Poll m -> {
+        refundDebts.onPoll(from, m);
+        reads.onPoll(from, m, redemptions.onPoll(m) || holds.mayCapture(m.id()));
+      }
       case Message.Polled m -> reads.onPolled(from, m);
       case Message.Ping _ -> deferrals.onPing(from);
       case Message.Trace _ -> {}

@@ -1,5 +1,6 @@
 package dev.escrow.ledger.billing;
 
+import dev.escrow.ledger.model.ProtocolVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.escrow.ledger.context.LazyBroadcast;
@@ -50,6 +51,12 @@ public final class RefundDebts implements Component {
   RefundOwed state(Key account, Key id, RefundParts parts) {
     return new RefundOwed(
         account, id, parts, site.self, broadcast.takeNumber(), broadcast.spread());
+  }
+
+  void tellAll(Key account, Key id, RefundParts parts) {
+    if (!parts.equals(RefundParts.NONE)) {
+      site.sendInBulk(site.topology.roster().members(), state(account, id, parts));
+    }
   }
 
   public void onStatement(int from, RefundOwed owed) {
@@ -154,6 +161,20 @@ public final class RefundDebts implements Component {
       long missed = copy.totals().get(payer).ownIdRefunds() - recorded;
       if (missed > 0) {
         add(copy.account(), bit, missed);
+      }
+    }
+  }
+
+  /** A steward that has joined since the ID was refunded needs its record to decide a repeat. */
+  public void onPoll(int steward, Message.Poll poll) {
+    Key id = poll.id();
+    if (id != null
+        && steward != site.self
+        && speaksForFenced(poll.account())
+        && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      RefundParts parts = records.get(id);
+      if (parts.highestAt(fenced()) > 0) {
+        tellAll(poll.account(), id, parts);
       }
     }
   }

@@ -62,7 +62,7 @@ public final class RefundPayer implements Component {
     RefundParts own =
         ids.partsOfRefund(account, order.id(), order.generation(), order.totalUnits());
     RefundParts corrections = order.owed().parts().includes(own) ? RefundParts.NONE : own;
-    tellAll(account, order.id(), corrections);
+    debts.tellAll(account, order.id(), corrections);
     long earlierTotal = Math.max(effect.earlierTotal(), earlierTotalOfAbsent(from, order, known));
     var reply =
         new ChargeRefunded(
@@ -85,13 +85,7 @@ public final class RefundPayer implements Component {
 
   /** Follows a void of this site's charge, which passes its refund on to an earlier payer. */
   public void onVoided(ChargeRecord charge) {
-    tellAll(charge.account(), charge.id(), ids.partsAfterVoid(charge));
-  }
-
-  private void tellAll(Key account, Key id, RefundParts parts) {
-    if (!parts.equals(RefundParts.NONE)) {
-      site.sendInBulk(site.topology.roster().members(), debts.state(account, id, parts));
-    }
+    debts.tellAll(charge.account(), charge.id(), ids.partsAfterVoid(charge));
   }
 
   private void conclude(Key account, RequestId id, RefundEffect effect, Reply reply) {

@@ -1,5 +1,6 @@
 package dev.escrow.ledger.read;
 
+import dev.escrow.ledger.model.RefundPart;
 import com.google.protobuf.ByteString;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
@@ -67,7 +68,16 @@ final class Read {
   }
 
   void onIndexed(ChargeRecord charge, Roster roster) {
-    var found = new Cost(charge.units(), charge.payer(), charge.generation(), /* voided= */ false);
+    onFound(
+        new Cost(charge.units(), charge.payer(), charge.generation(), /* voided= */ false), roster);
+  }
+
+  /** A refund's record shows that its payer had charged at least so many units. */
+  void onRecorded(RefundPart part, Roster roster) {
+    onFound(new Cost(part.upTo(), part.payer(), part.generation(), /* voided= */ false), roster);
+  }
+
+  private void onFound(Cost found, Roster roster) {
     if (indexed(roster).orLarger(found).equals(found)) {
       indexed = found;
     }

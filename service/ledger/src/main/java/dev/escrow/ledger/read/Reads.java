@@ -1,5 +1,7 @@
 package dev.escrow.ledger.read;
 
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.RefundPart;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -302,6 +304,11 @@ public final class Reads implements Component {
     if (site.generations.current() < lostIdsEndGeneration && !searchIndex(read, id)) {
       return mayWait ? null : No.UNDECIDED;
     }
+    if (read.request instanceof Request.Refund refund
+        && site.upgrade.active() >= ProtocolVersion.SECOND
+        && read.largestCharge(site.topology.roster()).units() < refund.totalUnits()) {
+      searchEarlierRefunds(read, refund);
+    }
     Cost largest = read.largestCharge(site.topology.roster());
     if (largest.units() > 0) {
       return new Answer.Yes(largest.units(), largest.site(), true);
@@ -310,6 +317,18 @@ public final class Reads implements Component {
     // A site that has yet to join is not polled, and may hold an attempt that it charges later.
     boolean missesASite = site.listings.expectsANewSite();
     return mayBeLost || missesASite || read.mayYetBeCharged() ? No.UNDECIDED : No.NOT_CHARGED;
+  }
+
+  /** A refund can outlive its charge, if the payer is lost before its stream has been copied. */
+  private void searchEarlierRefunds(Read read, Request.Refund refund) {
+    long oldest = site.generations.current() - ChargeRecord.WINDOW;
+    for (RefundPart part : ids.refundRecords.get(refund.id().key()).all()) {
+      if (site.topology.roster().isFenced(part.payer())
+          && part.generation() >= oldest
+          && part.upTo() >= refund.totalUnits()) {
+        read.onRecorded(part, site.topology.roster());
+      }
+    }
   }
 
   /** Asks the index once it has every fenced site's charges, and tells whether it has answered. */

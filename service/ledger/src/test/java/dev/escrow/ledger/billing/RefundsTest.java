@@ -412,4 +412,39 @@ class RefundsTest {
         .isInstanceOfSatisfying(
             Answer.Balance.class, balance -> assertThat(balance.refunded()).isEqualTo(7));
   }
+
+  private void refundAChargeThatIsNeverCopied() {
+    sites.stoppedIndexes = ~0;
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    assertThat(refund(STEWARD, JOB, 4)).isEqualTo(new Refunded(4, true, false));
+  }
+
+  @Test
+  void aRefundIsRepeatedThoughTheOnlyCopyOfItsChargeWasLost() {
+    refundAChargeThatIsNeverCopied();
+    fenceEast();
+    sites.stoppedIndexes = 0;
+    sites.runUntilSettled();
+
+    assertThat(refund(STEWARD, JOB, 4)).isEqualTo(new Refunded(4, true, true));
+    assertThat(refund(STEWARD, JOB, 3)).isEqualTo(new Refunded(4, true, true));
+    assertThat(refund(STEWARD, JOB, 5)).isEqualTo(No.UNDECIDED);
+    assertThat(balance().refunded()).isEqualTo(4);
+  }
+
+  @Test
+  void soItIsAtAStewardThatHasJoinedSince() {
+    refundAChargeThatIsNeverCopied();
+    fenceEast();
+    sites.stoppedIndexes = 0;
+    int newcomer = sites.join();
+    sites.isolate(EAST);
+    sites.runUntilSettled();
+    assertThat(sites.settle(STEWARD, new Request.Move(newcomer))).isInstanceOf(Yes.class);
+    sites.runUntilSettled();
+
+    refund(newcomer, JOB, 4); // Its search may end before the record has come.
+
+    assertThat(refund(newcomer, JOB, 4)).isEqualTo(new Refunded(4, true, true));
+  }
 }
