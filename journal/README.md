@@ -36,6 +36,11 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Freed units are announced before anything shows them](announcing-freed-units.md) | Stands |
 | [A refund is applied by every payer, and merges with voids by maximum](refunds.md) | Stands |
 | [Every member records who owes each refund](refunds-after-a-fence.md) | Stands |
+| Bug: [A replica that restarted during a refund's search sent another order than its site](bug-checkpoint-in-a-refunds-search.md) | Fixed |
+| Bug: [An acknowledged refund could not be repeated after its payer was lost](bug-refund-outlives-its-charge.md) | Fixed |
+| Bug: [A refund that was acknowledged in a cut was never paid](bug-refund-never-paid.md) | Fixed in part |
+| Bug: [A fresh yes could not be refunded](bug-refund-of-a-late-retry.md) | Fixed |
+| Bug: [As a cut began, a repeated refund had too low a total](bug-refund-total-falls.md) | Fixed |
 | [A cancel is a tombstone under the ID, and waits for parked attempts](cancel.md) | Stands |
 | [A withdrawal is a redemption, and a freeze takes two rounds](withdrawals-and-freezes.md) | Stands |
 | [Gathering rights within 500 ms](gathering-rights.md) | Stands |
@@ -389,3 +394,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Statements were refused, or turned incomplete](bug-statements.md) | Fixed |
 | Bug: [An expiry took a later purchase's units](bug-expiry-took-a-top-up.md) | Fixed in part |
 | Bug: [A month of history slowed each expiry and export](bug-slow-expiry-and-export.md) | Fixed in part |
+| Bug: [The checks of a fence went by an account's first steward](bug-fence-checks-after-a-move.md) | Fixed |

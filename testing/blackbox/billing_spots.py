@@ -174,9 +174,11 @@ def refund_of_a_fenced_sites_charge(c: Cluster) -> None:
     time.sleep(2)
     c.surely(c.redeem, "duplicate", "job", 50, "iad")
     answers = dict(before=refund(c, "before", "job", 800), duplicate=refund(c, "duplicate", "job", 50))
+    expect(answers["before"]["code"] == "unavailable", "no site says yes for a payer that is out of reach", answers["before"])
     assert c.operate("fence", "sin", "--for-ever")
-    answers["after"] = refund(c, "after", "job", 30)
     for account, charge in ("before", 800), ("after", 30), ("duplicate", 50):
+        if account not in answers or answers[account]["code"] == "unavailable":
+            answers[account] = refund(c, account, "job", charge)
         due, remaining, written_off = 900 - charge + answers[account].get("units", 0), c.balance(account)["remaining"], losses(c).get(account, 0)
         expect(answers[account]["code"] == "yes" and remaining + written_off == due, f"an acknowledged refund is paid or written off ({account})",
                f"{remaining} remain and {written_off} are written off, of {due}; {answers[account]}")
@@ -184,7 +186,7 @@ def refund_of_a_fenced_sites_charge(c: Cluster) -> None:
 
 @spot()
 def refund_races_its_payers_return(c: Cluster) -> None:
-    """sin acknowledges refunds that iad must pay, while iad is cut off. Callers ask for those units as the cut heals."""
+    """sin refunds its duplicates of iad's charges while iad is cut off, so iad must pay. Callers ask for those units as the cut heals."""
     accounts = [f"a{n}" for n in range(30)]
     c.open(*accounts)
 
@@ -192,15 +194,16 @@ def refund_races_its_payers_return(c: Cluster) -> None:
         time.sleep(0.02 * accounts.index(account))
         if accounts.index(account) % 2:
             return until(lambda: (view := c.balance(account, "sin")).get("complete") and view)["refunded"], "yes"
-        return 5, until(lambda: (code := c.redeem(account, "next", 5, "sin")["code"]) in ("yes", "insufficient") and code)
+        return 5, until(lambda: (code := c.redeem(account, "next", 895, "sin")["code"]) in ("yes", "insufficient") and code)
 
     with ThreadPoolExecutor(len(accounts)) as pool:
-        for site in "iad", "sin":
-            list(pool.map(lambda account: c.surely(c.redeem, account, "job", 900, site), accounts))
         with c.cut("iad"):
-            time.sleep(1.5)
+            for site in "iad", "sin":
+                time.sleep(1.5)
+                list(pool.map(lambda account: c.surely(c.redeem, account, "job", 10, site), accounts))
             told = list(pool.map(lambda account: refund(c, account, "job", 5, "sin")["code"], accounts))
         verdicts = list(pool.map(first_verdicts, [account for account, code in zip(accounts, told) if code == "yes"]))
+    expect(set(told) == {"yes"}, "a site refunds its own charges in a cut", told)
     expect(all(units == 5 for units, _ in verdicts), "a complete balance has every acknowledged refund", verdicts[1::2])
     expect(all(code == "yes" for _, code in verdicts), "its units are not refused as insufficient", verdicts[::2])
 

@@ -114,6 +114,9 @@ public final class EntryIds {
       add(order.owed());
     } else if (message instanceof Message.RefundOwed owed) {
       own.add(RefundRecords.firstKey(owed.id()));
+    } else if (message instanceof Message.Prolong news) {
+      own.add(news.earlier().id());
+      own.add(RefundRecords.firstKey(news.earlier().id()));
     } else if (message instanceof Message.Replay replay) {
       own.add(replay.charge().id());
     } else if (message instanceof Message.Poll poll && poll.id() != null) {

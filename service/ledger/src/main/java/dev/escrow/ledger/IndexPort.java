@@ -1,5 +1,6 @@
 package dev.escrow.ledger;
 
+import dev.escrow.ledger.billing.RefundDebts;
 import dev.escrow.ledger.context.Comparisons;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.dedup.ChargeSource;
@@ -37,6 +38,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   private final Steward steward;
   private final Reads reads;
   private final Voids voids;
+  private final RefundDebts refundDebts;
   private final Recount recount;
   private final Settlement settlement;
 
@@ -47,6 +49,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
       Steward steward,
       Reads reads,
       Voids voids,
+      RefundDebts refundDebts,
       Recount recount,
       Settlement settlement) {
     this.site = site;
@@ -55,6 +58,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
     this.steward = steward;
     this.reads = reads;
     this.voids = voids;
+    this.refundDebts = refundDebts;
     this.recount = recount;
     this.settlement = settlement;
   }
@@ -62,6 +66,7 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
   @Override
   public void onMatch(Match match) {
     voids.onMatch(match);
+    refundDebts.onMatch(match);
     reads.onMatch(match);
   }
 

@@ -270,7 +270,8 @@ final class LedgerParts {
     refunds =
         components.add(
             "refunds",
-            new Refunds(site, redemptionIds, reads, refundPayer, refundDebts, refundPromises));
+            new Refunds(
+                site, redemptionIds, books, reads, refundPayer, refundDebts, refundPromises));
     freezes = components.add("freezes", new Freezes(site));
     feedClocks = components.add("feed clocks", new FeedClocks(site));
     var moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);
@@ -324,10 +325,12 @@ final class LedgerParts {
             refundDebts,
             feedClocks,
             writeOffEvents,
+            retirement,
             refunds,
             freezes);
     indexPort =
-        new IndexPort(site, redemptionIds, claims, steward, reads, voids, recount, settlement);
+        new IndexPort(
+            site, redemptionIds, claims, steward, reads, voids, refundDebts, recount, settlement);
   }
 
   private int activeVersion() {

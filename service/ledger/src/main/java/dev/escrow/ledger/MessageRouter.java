@@ -18,6 +18,7 @@ import dev.escrow.ledger.holder.Redemptions;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Membership;
 import dev.escrow.ledger.membership.Quorum;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.membership.WriteOffEvents;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
@@ -59,6 +60,7 @@ record MessageRouter(
     RefundDebts refundDebts,
     FeedClocks feedClocks,
     WriteOffEvents writeOffEvents,
+    Retirement retirement,
     Refunds refunds,
     Freezes freezes) {
   /** A hint that the message, which is about an account with this prefix, will soon come. */
@@ -134,6 +136,11 @@ record MessageRouter(
       case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
       case Message.ChargeRefunded m -> refunds.onReply(from, m);
       case Message.RefundOwed m -> refundDebts.onStatement(from, m);
+      case Message.Prolong m -> {
+        if (refundPayer.onProlong(m)) {
+          retirement.stayThrough(m.later().generation());
+        }
+      }
       case Message.RefundMarker m -> refunds.promises.onMarker(m);
       case Message.FeedTime m -> feedClocks.onFeedTime(from, m);
       case Message.LostRefunds m -> {

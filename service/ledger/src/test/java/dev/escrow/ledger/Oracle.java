@@ -221,6 +221,11 @@ final class Oracle {
     }
 
     @Override
+    public void refundOrdered(long ticket) {
+      billing.onOrdered((Request.Refund) requireNonNull(open.get(site).get(ticket)).request);
+    }
+
+    @Override
     public void refunded(Key id, long chargePosition, long units) {
       refunds.add(() -> enterRefund(id, chargePosition, units));
     }

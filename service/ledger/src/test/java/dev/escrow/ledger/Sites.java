@@ -222,6 +222,11 @@ public final class Sites {
           }
 
           @Override
+          public void refundOrdered(long ticket) {
+            observerOf(site).refundOrdered(ticket);
+          }
+
+          @Override
           public void refunded(Key id, long position, long units) {
             observerOf(site).refunded(id, position, units);
           }

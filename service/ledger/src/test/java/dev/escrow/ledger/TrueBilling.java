@@ -27,6 +27,7 @@ final class TrueBilling {
     final int site;
     final Request.Refund request;
     @Nullable Answer answer;
+    boolean isOrdered;
 
     Refund(int site, Request.Refund request) {
       this.site = site;
@@ -82,6 +83,11 @@ final class TrueBilling {
 
   void onMintedCharge(Key id, long units) {
     mintedCharges.put(id, units);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void onOrdered(Request.Refund request) {
+    refundsOf(request.id().key()).forEach(each -> each.isOrdered |= each.request == request);
   }
 
   void onFreed(Key id, long units) {
@@ -187,7 +193,10 @@ final class TrueBilling {
               call ->
                   call.answer instanceof Answer.Refunded yes
                       && (yes.complete() || (lost >> call.site & 1) == 0));
-      most += highest(own, call -> !(call.answer instanceof No));
+      most +=
+          highest(
+              own,
+              call -> !(call.answer instanceof No no) || (no == No.UNDECIDED && call.isOrdered));
     }
     check(refunded >= least, "lost: a refund is neither given back nor written off");
     check(refunded <= most, "books: a refund counts twice");
@@ -222,7 +231,7 @@ final class TrueBilling {
         long largest = same.stream().mapToLong(fact -> fact.charge.units()).max().orElseThrow();
         for (Refund refund : refundsOf(id)) {
           check(
-              !(refund.answer instanceof Answer.Refunded yes && yes.complete())
+              !(refund.answer instanceof Answer.Refunded)
                   || paid <= largest - refund.request.totalUnits(),
               "lost: a refund has not come off its ID's cost");
         }

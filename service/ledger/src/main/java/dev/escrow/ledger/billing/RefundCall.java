@@ -1,5 +1,6 @@
 package dev.escrow.ledger.billing;
 
+import com.google.protobuf.ByteString;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.ledger.model.Answer;
@@ -7,7 +8,7 @@ import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.RefundParts;
-import dev.escrow.ledger.model.Roster;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.RefundsState;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class RefundCall {
 
   private final long totalUnits;
   private final long sinceMillis;
+
+  /** What this site had recorded of the ID's refunds as the call began. */
+  private final RefundParts recorded;
 
   /** The sites that were told and have not replied, a bit each. */
   private int unrepliedSites;
@@ -41,6 +45,7 @@ final class RefundCall {
       Key id,
       long totalUnits,
       RefundParts parts,
+      RefundParts recorded,
       long sinceMillis,
       int sites) {
     this.ticket = ticket;
@@ -48,6 +53,7 @@ final class RefundCall {
     this.id = id;
     this.totalUnits = totalUnits;
     this.parts = parts;
+    this.recorded = recorded;
     this.sinceMillis = sinceMillis;
     unrepliedSites = sites;
     awaitedSites = sites;
@@ -67,6 +73,10 @@ final class RefundCall {
     return unrepliedSites;
   }
 
+  RefundParts parts() {
+    return parts;
+  }
+
   void awaitOnly(int sites) {
     awaitedSites &= sites;
   }
@@ -76,23 +86,29 @@ final class RefundCall {
   }
 
   /**
-   * Says yes once each unit is back, or is owed by a site that is cut off or fenced. Such a site
-   * pays after the heal, or through its write-off. The result is null while the call must wait.
+   * Says yes once each unit is back, or is sure to be paid or written off. The result is null while
+   * the call must wait.
+   *
+   * @param isInDoubt whether a member that has not replied may fail to pay its part
    */
-  @Nullable Answer answer(long nowMillis, Roster roster) {
+  @Nullable Answer answer(long nowMillis, Topology topology, boolean isInDoubt) {
     boolean isCopied = Integer.bitCount(repliedSites) > 1;
-    if (awaitedSites != 0 && !(isCopied && isOverdue(nowMillis) && isCovered())) {
+    if (awaitedSites != 0 && !(isCopied && isOverdue(nowMillis) && isCovered() && !isInDoubt)) {
       return null;
     }
     if (isFull) {
       return No.ACCOUNT_FULL;
     }
-    boolean allHaveReplied = (unrepliedSites & roster.members()) == 0;
-    if (!isCovered()) {
+    boolean allHaveReplied = (unrepliedSites & topology.roster().members()) == 0;
+    if (!isCovered() || isInDoubt) {
       return allHaveReplied ? No.NOT_REFUNDABLE : No.UNDECIDED;
     }
+    // The recorder's reply speaks for the fenced payers.
+    boolean lacksRecorder = (unrepliedSites >> topology.refundRecorderOf(account) & 1) != 0;
+    int unheard = unrepliedSites | (lacksRecorder ? topology.roster().fenced() : 0);
+    long earlier = Math.max(earlierTotal, recorded.highestAt(unheard));
     return new Answer.Refunded(
-        Math.max(totalUnits, earlierTotal), allHaveReplied, earlierTotal >= totalUnits);
+        Math.max(totalUnits, earlier), allHaveReplied, earlier >= totalUnits);
   }
 
   private boolean isCovered() {
@@ -106,6 +122,8 @@ final class RefundCall {
         .setId(id.toProto())
         .setTotalUnits(totalUnits)
         .setParts(Encoder.pack(parts::encode))
+        .setRecorded(
+            recorded.equals(RefundParts.NONE) ? ByteString.EMPTY : Encoder.pack(recorded::encode))
         .setSinceMillis(sinceMillis)
         .setUnrepliedSites(unrepliedSites)
         .setAwaitedSites(awaitedSites)
@@ -123,7 +141,8 @@ final class RefundCall {
             Key.of(saved.getAccount()),
             Key.of(saved.getId()),
             saved.getTotalUnits(),
-            RefundParts.decode(new Decoder(saved.getParts().toByteArray())),
+            unpack(saved.getParts()),
+            unpack(saved.getRecorded()),
             saved.getSinceMillis(),
             saved.getUnrepliedSites());
     call.awaitedSites = saved.getAwaitedSites();
@@ -132,5 +151,11 @@ final class RefundCall {
     call.givenBack = saved.getGivenBack();
     call.isFull = saved.getIsFull();
     return call;
+  }
+
+  private static RefundParts unpack(ByteString packed) {
+    return packed.isEmpty()
+        ? RefundParts.NONE
+        : RefundParts.decode(new Decoder(packed.toByteArray()));
   }
 }

@@ -1,22 +1,27 @@
 package dev.escrow.ledger.billing;
 
-import dev.escrow.ledger.model.ProtocolVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.escrow.ledger.context.LazyBroadcast;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.dedup.IndexReport.Match;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.ids.RefundRecords;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Message.BookCopy;
 import dev.escrow.ledger.model.Message.LostRefunds;
+import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.RefundOwed;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.RefundPart;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Restatement;
 import dev.escrow.ledger.state.Table;
+import dev.escrow.ledger.steward.Voids;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -84,6 +89,34 @@ public final class RefundDebts implements Component {
     enter(account, id, parts, /* isFirstHand= */ true);
   }
 
+  /**
+   * It precedes the {@link Message.Settled} by which the members would forget the earlier charge.
+   */
+  public void onMatch(Match match) {
+    ChargeRecord earlier = match.earlier();
+    ChargeRecord later = match.later();
+    if (earlier.generation() < later.generation()
+        && earlier.kind() != ChargeRecord.Kind.IMPORTED
+        && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      var duplicate = new RefundPart(later.payer(), later.generation(), Voids.unitsOf(match), 0);
+      site.sendInBulk(site.topology.roster().members(), new Prolong(earlier, duplicate));
+    }
+  }
+
+  /**
+   * Links the two charges in the ID's record. A void is ordinarily its payer's to state. But a
+   * fenced payer states nothing, and a charge that far from the first would pass for a second use.
+   */
+  void onProlong(Prolong news) {
+    ChargeRecord earlier = news.earlier();
+    RefundPart later = news.later();
+    var link = RefundParts.NONE.with(new RefundPart(earlier.payer(), earlier.generation(), 0, 0));
+    long first = records.get(earlier.id()).with(link).reachBackFrom(earlier.generation());
+    long voided = later.generation() - first > ChargeRecord.WINDOW ? later.voided() : 0;
+    link = link.with(new RefundPart(later.payer(), later.generation(), voided, 0));
+    enter(earlier.account(), earlier.id(), link, /* isFirstHand= */ true);
+  }
+
   private void keep(RefundOwed owed, Message message) {
     if (owed.origin() != site.self) {
       broadcast.keep(owed.origin(), message, owed.number());
@@ -92,14 +125,18 @@ public final class RefundDebts implements Component {
   }
 
   /**
-   * Merges the news into the ID's record, and returns that as it was. A forgotten charge's part is
+   * Merges the news into the ID's record, and returns that as it was. A forgotten use's part is
    * ignored, since it may repeat one whose record has gone.
    *
    * @param isFirstHand false for a lost site's news, whose event is in that site's own feed
    */
   private RefundParts enter(Key account, Key id, RefundParts news, boolean isFirstHand) {
+    RefundParts stored = records.get(id);
     long oldest = site.generations.forgotten(site.topology.slotOf(account)) + 1;
-    RefundParts before = records.get(id).between(oldest, Long.MAX_VALUE);
+    if (site.upgrade.active() >= ProtocolVersion.SECOND) {
+      oldest = stored.with(news).reachBackFrom(oldest);
+    }
+    RefundParts before = stored.between(oldest, Long.MAX_VALUE);
     RefundParts after = before.with(news.between(oldest, Long.MAX_VALUE));
     if (after.equals(before)) {
       return before;

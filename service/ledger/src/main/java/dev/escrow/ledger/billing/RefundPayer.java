@@ -12,7 +12,9 @@ import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
+import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
@@ -78,14 +80,23 @@ public final class RefundPayer implements Component {
     Roster roster = site.topology.roster();
     int cutOff = asker == site.self ? roster.members() & ~site.uncutSites() : 0;
     int fenced = debts.speaksForFenced(order.account()) || cutOff != 0 ? roster.fenced() : 0;
-    return known
-        .between(order.generation() - ChargeRecord.WINDOW, order.generation() + ChargeRecord.WINDOW)
-        .highestAt(cutOff | fenced);
+    long generation = order.generation();
+    RefundParts use =
+        site.upgrade.active() >= ProtocolVersion.SECOND
+            ? known.ofUse(generation)
+            : known.between(generation - ChargeRecord.WINDOW, generation + ChargeRecord.WINDOW);
+    return use.highestAt(cutOff | fenced);
   }
 
   /** Follows a void of this site's charge, which passes its refund on to an earlier payer. */
   public void onVoided(ChargeRecord charge) {
     debts.tellAll(charge.account(), charge.id(), ids.partsAfterVoid(charge));
+  }
+
+  /** Returns whether this site has a charge that now lasts longer. */
+  public boolean onProlong(Prolong news) {
+    debts.onProlong(news);
+    return ids.prolong(news.earlier());
   }
 
   private void conclude(Key account, RequestId id, RefundEffect effect, Reply reply) {

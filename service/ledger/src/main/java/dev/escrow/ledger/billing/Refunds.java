@@ -15,13 +15,16 @@ import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.Polled.Cost;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.RefundOwed;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.RefundPart;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request.Refund;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.RefundsState;
+import dev.escrow.ledger.purchase.Headroom;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.steward.Books;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,7 @@ public final class Refunds implements Component {
 
   private final LedgerContext site;
   private final RequestIds ids;
+  private final Books books;
   private final Reads reads;
   private final RefundPayer payer;
   private final RefundDebts debts;
@@ -51,12 +55,14 @@ public final class Refunds implements Component {
   public Refunds(
       LedgerContext site,
       RequestIds ids,
+      Books books,
       Reads reads,
       RefundPayer payer,
       RefundDebts debts,
       RefundPromises promises) {
     this.site = site;
     this.ids = ids;
+    this.books = books;
     this.reads = reads;
     this.payer = payer;
     this.debts = debts;
@@ -69,7 +75,8 @@ public final class Refunds implements Component {
   public void refundMinted(long ticket, Refund request, Answer found) {
     if (!(found instanceof Answer.Yes charge)) {
       site.answer(ticket, found);
-    } else if (begin(ticket, request, charge.units(), RefundParts.NONE, 1 << site.self)) {
+    } else if (begin(
+        ticket, request, charge.units(), RefundParts.NONE, RefundParts.NONE, 1 << site.self)) {
       payer.refundMinted(ticket, request);
     }
   }
@@ -108,12 +115,35 @@ public final class Refunds implements Component {
     }
     int members = site.topology.roster().members();
     RefundParts parts = expectedParts(request, charge.generation(), found);
-    if (begin(ticket, request, charge.units(), parts, members)) {
+    if (isInDoubt(request.account(), parts, ~site.uncutSites())) {
+      site.answer(ticket, No.UNDECIDED);
+    } else if (begin(ticket, request, charge.units(), parts, recorded(request, charge), members)) {
+      site.observer.refundOrdered(ticket);
       RefundOwed owed = debts.state(request.account(), request.id().key(), parts);
       var order = new RefundCharge(owed, charge.generation(), request.totalUnits(), ticket);
       site.sendInBulk(site.uncutSites(), order);
       site.sendInBulk(members & ~site.uncutSites(), order.withoutReply());
     }
+  }
+
+  /**
+   * Whether a yes needs the reply of a member among these sites. A known payer may have forgotten
+   * its charge by the time that it hears of the refund. Any member may turn out to be the payer,
+   * and may have no room if the account is large.
+   */
+  private boolean isInDoubt(Key account, RefundParts parts, int unheard) {
+    int members = unheard & site.topology.roster().members();
+    int fenced = site.topology.roster().fenced();
+    return members != 0
+        && site.upgrade.active() >= ProtocolVersion.SECOND
+        && (parts.owedBy(members | fenced) > parts.owedBy(fenced)
+            || books.read(account).purchased() > Headroom.FREE_SHARE);
+  }
+
+  private RefundParts recorded(Refund request, Cost charge) {
+    return site.upgrade.active() >= ProtocolVersion.SECOND
+        ? ids.refundRecords.get(request.id().key()).ofUse(charge.generation())
+        : RefundParts.NONE;
   }
 
   /** Another site's charge is taken to have stood, until its payer says otherwise. */
@@ -136,7 +166,12 @@ public final class Refunds implements Component {
 
   /** Awaits those sites' replies, or else refuses the call and returns false. */
   private boolean begin(
-      long ticket, Refund request, long chargedUnits, RefundParts parts, int sites) {
+      long ticket,
+      Refund request,
+      long chargedUnits,
+      RefundParts parts,
+      RefundParts recorded,
+      int sites) {
     No objection =
         request.totalUnits() > chargedUnits ? No.EXCEEDS_CHARGE : lackOfRoom(request.account());
     if (objection != null) {
@@ -150,6 +185,7 @@ public final class Refunds implements Component {
             request.id().key(),
             request.totalUnits(),
             parts,
+            recorded,
             site.nowMillis,
             sites);
     call.awaitOnly(site.uncutSites());
@@ -208,7 +244,8 @@ public final class Refunds implements Component {
   }
 
   private void answerIfDue(RefundCall call) {
-    Answer answer = call.answer(site.nowMillis, site.topology.roster());
+    boolean isInDoubt = isInDoubt(call.account, call.parts(), call.unrepliedSites());
+    Answer answer = call.answer(site.nowMillis, site.topology, isInDoubt);
     if (answer != null) {
       open.remove(call.ticket);
       quota.release(call.account);

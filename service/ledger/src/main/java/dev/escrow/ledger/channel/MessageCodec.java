@@ -171,6 +171,7 @@ public final class MessageCodec {
       case Message.RefundOwed m -> m.encode(begin(RARE, m).tag(52));
       case Message.LostRefunds m -> m.encode(begin(RARE, m).tag(53));
       case Message.RefundMarker m -> m.encode(begin(RARE, m).tag(57));
+      case Message.Prolong m -> m.encode(out.tag(RARE).tag(58));
       case Message.HoldsUncounted m -> begin(RARE, m).tag(55);
       case Message.UncountedSeen m -> begin(RARE, m).tag(56);
       case Message.FeedTime m ->
@@ -342,6 +343,7 @@ public final class MessageCodec {
       case 55 -> new Message.HoldsUncounted(named(account));
       case 56 -> new Message.UncountedSeen(named(account));
       case 57 -> Message.RefundMarker.decode(named(account), in);
+      case 58 -> Message.Prolong.decode(in);
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();

@@ -28,6 +28,11 @@ public interface Observer {
   /** So many more units of this site's charge have come back, since it was a duplicate. */
   default void returned(ChargeRecord charge, long units) {}
 
+  /**
+   * This refund of an own ID has been sent to every member, so it may count whatever its answer.
+   */
+  default void refundOrdered(long ticket) {}
+
   /** A refund has freed so many more units of this site's charge at that position. */
   default void refunded(Key id, long position, long units) {}
 

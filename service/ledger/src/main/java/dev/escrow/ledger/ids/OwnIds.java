@@ -12,15 +12,20 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.VoidCharge;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.RefundPart;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.OwnIdsState;
 import dev.escrow.ledger.proto.OwnIdsState.Start;
 import dev.escrow.ledger.state.LedgerStorage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +35,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nearly every ID has one record, which lies in storage under the ID's key. Any others lie under
  * {@linkplain #keyOf keys derived from it}, with the latest generation first. A withdrawal, and a
- * charge that has been voided or refunded, also has a {@link ChargeNote}.
+ * charge that has been voided or refunded, also has a {@link ChargeNote}. A charge that has a
+ * duplicate in a later generation is <em>prolonged</em>: a copy, which only refunds read, is kept
+ * for as long as that duplicate.
  */
 public final class OwnIds {
   /** Its multiples are spread evenly, so different numbers give different keys. */
   private static final long KEY_STRIDE = 0x9e3779b97f4a7c15L;
+
+  final RefundRecords refundRecords = new RefundRecords(this);
 
   private final LedgerContext site;
   private final LedgerStorage.Charges charges;
@@ -75,6 +84,11 @@ public final class OwnIds {
 
   private static Key noteKey(Key id, int payer, long position) {
     return new Key(derivedHigh(id, position), id.low() + (payer + 1) * KEY_STRIDE);
+  }
+
+  /** It is derived as a note's key is, with a payer that does not exist. */
+  private static Key prolongedKey(Key id, long generation) {
+    return noteKey(id, Topology.MAX_SITES, Position.of(generation, 1));
   }
 
   boolean isVoided(Key id, Charge charge) {
@@ -144,7 +158,11 @@ public final class OwnIds {
   }
 
   private List<Charge> unforgotten(Key account, Key id) {
-    return chargesSince(id, site.generations.forgotten(site.topology.slotOf(account)) + 1);
+    return chargesSince(id, forgotten(account) + 1);
+  }
+
+  private long forgotten(Key account) {
+    return site.generations.forgotten(site.topology.slotOf(account));
   }
 
   void noteReplay(ChargeRecord charge) {
@@ -174,7 +192,7 @@ public final class OwnIds {
   VoidEffect applyVoid(VoidCharge order) {
     ChargeRecord charge = order.charge();
     check(charge.payer() == site.self, "only its payer undoes a charge");
-    if (charge.generation() <= site.generations.forgotten(site.topology.slotOf(charge.account()))) {
+    if (charge.generation() <= forgotten(charge.account())) {
       return VoidEffect.NONE;
     }
     ChargeNote before = ChargeNote.of(charges.get(noteKey(charge)));
@@ -200,20 +218,65 @@ public final class OwnIds {
 
   /** This site's own charges that a refund of the ID's charge in that generation applies to. */
   private List<Charge> refundable(Key account, Key id, long generation) {
-    return chargesSince(id, 0).stream()
-        .filter(
-            each ->
-                each.site() == site.self
-                    && !each.isTombstone()
-                    && isRefundable(account, each.generation(), generation))
+    return ownCharges(account, id, chargesSince(id, 0)).stream()
+        .filter(each -> isRefundable(account, id, each.generation(), generation))
         .toList();
   }
 
-  /** A forgotten charge is left alone, since its note may have gone. */
-  private boolean isRefundable(Key account, long generation, long foundGeneration) {
-    return Math.abs(generation - foundGeneration) <= ChargeRecord.WINDOW
-        && generation > site.generations.forgotten(site.topology.slotOf(account))
+  /**
+   * This site's charges among those records and the ID's prolonged ones. Once a charge's generation
+   * is forgotten, the lack of a note no longer shows that nothing of it has come back.
+   */
+  private List<Charge> ownCharges(Key account, Key id, List<Charge> records) {
+    List<Charge> all = new ArrayList<>(records);
+    List<RefundPart> parts = links(id).all();
+    parts.stream()
+        .filter(part -> part.generation() < parts.getLast().generation())
+        .map(part -> charges.get(prolongedKey(id, part.generation())))
+        .filter(Objects::nonNull)
+        .forEach(all::add);
+    Map<Long, Charge> byPosition = new LinkedHashMap<>();
+    for (Charge each : all) {
+      if (each.site() == site.self
+          && !each.isTombstone()
+          && (each.generation() > forgotten(account) || charges.get(noteKey(id, each)) != null)) {
+        byPosition.putIfAbsent(each.position(), each);
+      }
+    }
+    return List.copyOf(byPosition.values());
+  }
+
+  /** Whether a charge of that generation is of the same use as the found one, and is remembered. */
+  private boolean isRefundable(Key account, Key id, long generation, long foundGeneration) {
+    long oldest = Math.max(foundGeneration - ChargeRecord.WINDOW, forgotten(account) + 1);
+    return generation >= links(id).reachBackFrom(oldest)
+        && generation <= foundGeneration + ChargeRecord.WINDOW
         && !site.generations.isImported(generation);
+  }
+
+  /** The record that ties the ID's older charges to those that still replay. */
+  private RefundParts links(Key id) {
+    return site.upgrade.active() >= ProtocolVersion.SECOND
+        ? refundRecords.get(id)
+        : RefundParts.NONE;
+  }
+
+  /** See {@link RequestIds#prolong}. A new charge may have replaced the duplicated one's record. */
+  boolean prolong(ChargeRecord duplicated) {
+    Key account = duplicated.account();
+    Key id = duplicated.id();
+    List<Charge> records = new ArrayList<>(unforgotten(account, id));
+    records.add(
+        new Charge(duplicated.units(), duplicated.payer(), second(), duplicated.position()));
+    List<Charge> own = ownCharges(account, id, records);
+    for (Charge each : own) {
+      Key note = noteKey(id, each);
+      put(note, ChargeNote.of(charges.get(note)).toStored(second()));
+      put(
+          prolongedKey(id, each.generation()),
+          new Charge(each.units(), site.self, second(), each.position()));
+    }
+    return !own.isEmpty();
   }
 
   private RefundEffect refund(RefundCharge order, Charge charge, long room) {
@@ -240,7 +303,7 @@ public final class OwnIds {
     for (Charge charge : refundable(account, id, generation)) {
       ChargeNote note = ChargeNote.of(charges.get(noteKey(id, charge)));
       long upTo = Math.min(totalUnits, charge.units());
-      parts = parts.with(partsOf(account, note, charge.generation(), upTo, generation));
+      parts = parts.with(partsOf(account, id, note, charge.generation(), upTo, generation));
     }
     return parts;
   }
@@ -251,15 +314,20 @@ public final class OwnIds {
     return note.refunded() == 0
         ? RefundParts.NONE
         : partsOf(
-            charge.account(), note, charge.generation(), note.refunded(), charge.generation());
+            charge.account(),
+            charge.id(),
+            note,
+            charge.generation(),
+            note.refunded(),
+            charge.generation());
   }
 
   /** This site's part, and that of the earlier payer whose charge has voided this one. */
   private RefundParts partsOf(
-      Key account, ChargeNote note, long generation, long upTo, long foundGeneration) {
+      Key account, Key id, ChargeNote note, long generation, long upTo, long foundGeneration) {
     var own = RefundParts.NONE.with(new RefundPart(site.self, generation, note.voided(), upTo));
     long earlier = generation - note.earlierAge();
-    return note.voided() > 0 && isRefundable(account, earlier, foundGeneration)
+    return note.voided() > 0 && isRefundable(account, id, earlier, foundGeneration)
         ? own.with(
             new RefundPart(
                 note.earlierPayer(), earlier, 0, Math.min(note.voided(), upTo), note.voided()))

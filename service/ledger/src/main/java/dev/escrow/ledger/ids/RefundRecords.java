@@ -9,8 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Stores the {@link RefundParts} of every own ID that any site has refunded. They lie among the
- * {@link OwnIds}, and are stored after their charges, so they are kept for at least as long.
+ * Stores the {@link RefundParts} of every own ID that has been refunded or prolonged. They lie
+ * among the {@link OwnIds}, and are stored after their charges, so they are kept for at least as
+ * long.
  *
  * <p>A part takes one record in the fields of a charge, and a second if a void bears on it.
  */

@@ -45,7 +45,7 @@ public final class RequestIds implements Component {
     minted = new TimedIds(site, IdKind.MINTED, storage);
     held = new HeldIds(site, minted, holds);
     own = new OwnIds(site, storage);
-    refundRecords = new RefundRecords(own);
+    refundRecords = own.refundRecords;
     mintedRefunds = new MintedRefunds(site, storage);
     replayedBySlot =
         IntStream.range(0, site.topology.slots())
@@ -158,6 +158,14 @@ public final class RequestIds implements Component {
   /** Undoes one of this site's charges up to so many units in all. Repeating it changes nothing. */
   public VoidEffect applyVoid(Message.VoidCharge order) {
     return own.applyVoid(order);
+  }
+
+  /**
+   * Keeps this site's charges of that charge's ID refundable for another period, and tells whether
+   * it has any.
+   */
+  public boolean prolong(ChargeRecord duplicated) {
+    return own.prolong(duplicated);
   }
 
   /**

@@ -54,7 +54,7 @@ public final class Retirement implements Component {
 
   private int visitedRows;
 
-  /** No later generation has a charge by this site. */
+  /** No later generation has a charge by this site, or a duplicate of one. */
   private long lastBusyGeneration;
 
   private boolean hasLeft;
@@ -113,6 +113,13 @@ public final class Retirement implements Component {
   /** Whether this site is retiring, and has no charge that can still be voided or refunded. */
   public boolean hasOutlivedItsIds() {
     return isRetiring() && site.generations.forgottenInEverySlot() >= lastBusyGeneration;
+  }
+
+  /** One of this site's charges must stay refundable until that generation is forgotten. */
+  public void stayThrough(long generation) {
+    if (isRetiring() && !hasOutlivedItsIds()) {
+      lastBusyGeneration = Math.max(lastBusyGeneration, generation);
+    }
   }
 
   public Stage stage() {

@@ -986,6 +986,21 @@ public sealed interface Message {
     }
   }
 
+  /**
+   * From the steward to every member: a charge of a later generation duplicates this one, which
+   * must therefore stay refundable for as long as that.
+   */
+  record Prolong(ChargeRecord earlier, RefundPart later) implements Leisurely {
+    public void encode(Encoder out) {
+      earlier.encode(out);
+      later.encode(out);
+    }
+
+    public static Prolong decode(Decoder in) {
+      return new Prolong(ChargeRecord.decode(in), RefundPart.decode(in));
+    }
+  }
+
   /** To the steward: these fenced sites together owe so many units of own IDs' refunds. */
   record LostRefunds(Key account, int fenced, long units) implements About, Leisurely {
     public void encode(Encoder out) {

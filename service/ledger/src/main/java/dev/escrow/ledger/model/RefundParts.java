@@ -61,6 +61,28 @@ public record RefundParts(List<RefundPart> all) {
             .toList());
   }
 
+  /**
+   * That generation, or the earlier one in which a use of the ID began that has lasted until then.
+   * A <em>use</em> is a run of charges of which each duplicates the one before.
+   */
+  public long reachBackFrom(long generation) {
+    long first = generation;
+    long earliestLinked = generation;
+    for (RefundPart part : all.reversed()) {
+      if (part.generation() >= Math.min(generation, earliestLinked)) {
+        first = Math.min(first, part.generation());
+        earliestLinked = part.generation() - ChargeRecord.WINDOW;
+      }
+    }
+    return first;
+  }
+
+  /** The parts of the use that has a charge in that generation. */
+  public RefundParts ofUse(long generation) {
+    return between(
+        reachBackFrom(generation - ChargeRecord.WINDOW), generation + ChargeRecord.WINDOW);
+  }
+
   /** The highest total that any of these payers' parts shows. */
   public long highestAt(int payers) {
     return all.stream()

@@ -46,7 +46,9 @@ import java.util.function.BiPredicate;
  * sells nothing before the account's steward has spoken to it, and has named them all.
  */
 public final class Headroom implements Component {
-  private static final long FREE_SHARE = Units.MAX / (2 * Topology.MAX_SITES);
+  /** What each site may sell unasked. */
+  public static final long FREE_SHARE = Units.MAX / (2 * Topology.MAX_SITES);
+
   private static final int SHARED_WAITING = 256;
   private static final int MAX_WAITING = 1_024;
   private static final int NAMES_PER_ENTRY = 1_000;

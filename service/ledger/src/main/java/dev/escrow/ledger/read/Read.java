@@ -1,6 +1,5 @@
 package dev.escrow.ledger.read;
 
-import dev.escrow.ledger.model.RefundPart;
 import com.google.protobuf.ByteString;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
@@ -10,6 +9,7 @@ import dev.escrow.ledger.model.Message.Polled;
 import dev.escrow.ledger.model.Message.Polled.Cost;
 import dev.escrow.ledger.model.Message.Polled.Exchange;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.RefundPart;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Totals;

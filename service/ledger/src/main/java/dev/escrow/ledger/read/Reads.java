@@ -1,7 +1,5 @@
 package dev.escrow.ledger.read;
 
-import dev.escrow.ledger.model.ProtocolVersion;
-import dev.escrow.ledger.model.RefundPart;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +21,8 @@ import dev.escrow.ledger.model.Message.Polled;
 import dev.escrow.ledger.model.Message.Polled.Cost;
 import dev.escrow.ledger.model.Message.Voided;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.RefundPart;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Roster;

@@ -14,6 +14,7 @@ import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.Redeem;
 import dev.escrow.ledger.model.RequestId;
@@ -34,7 +35,7 @@ class RefundsTest {
   private static final Key ACME = Sites.key("acme");
   private static final RequestId JOB = own("job");
 
-  private final Sites sites = new Sites(3, 50, new NoLoans());
+  private Sites sites = new Sites(3, 50, new NoLoans());
 
   @BeforeEach
   void buyFiftyUnitsAtEastAndAtWest() {
@@ -126,8 +127,15 @@ class RefundsTest {
     assertBooks((Answer.Balance) requireNonNull(read.answer), 10, 10);
   }
 
+  private void startAgainAtTheFirstVersion() {
+    sites = new Sites(3, 50, new NoLoans());
+    sites.version = ProtocolVersion.FIRST;
+    buyFiftyUnitsAtEastAndAtWest();
+  }
+
   @Test
   void aRefundAtASiteWhoseChargeWasVoidedIsIncompleteUntilTheOtherHasPaidIt() {
+    startAgainAtTheFirstVersion();
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
     sites.isolate(WEST);
@@ -144,9 +152,14 @@ class RefundsTest {
   @Test
   void afterAHealARefusalAndABalanceWaitForARefundThatIsStillOnItsWayToItsPayer() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.elapse(1_000);
+    sites.isolate(EAST);
+    sites.stoppedIndexes = ~0;
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
-    sites.isolate(WEST);
-    refund(WEST, JOB, 4);
+    assertThat(refund(WEST, JOB, 4)).isEqualTo(new Refunded(4, false, false));
+    sites.stoppedIndexes = 0;
+    sites.runUntilQuiet();
+    assertThat(sites.heldEverywhere(ACME)).as("the void has taken the refund back").isEqualTo(90);
     sites.reload(WEST);
     sites.heal();
 
@@ -303,12 +316,12 @@ class RefundsTest {
   void aRefundThatIsDueAtAFencedSiteGoesIntoItsWriteOff() {
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     sites.settle(WEST, new Redeem(ACME, JOB, 10));
-    sites.isolate(EAST);
-    assertThat(refund(WEST, JOB, 4)).isEqualTo(new Refunded(4, false, false));
+    sites.send(WEST, new Request.Refund(ACME, JOB, 4));
 
     fenceEast();
 
     assertWrittenOff(44);
+    assertThat(refund(STEWARD, JOB, 4)).isEqualTo(new Refunded(4, true, true));
   }
 
   @Test

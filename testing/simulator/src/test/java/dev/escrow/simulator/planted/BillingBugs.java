@@ -78,8 +78,8 @@ final class BillingBugs {
               "refund-of-any-use",
               "A refund also gives back an earlier use of its ID",
               "ledger/ids/OwnIds",
-              "Math.abs(generation - foundGeneration) <= ChargeRecord.WINDOW",
-              "true",
+              "foundGeneration - ChargeRecord.WINDOW",
+              "0",
               REFUNDS),
           new Bug(
               "refund-unheard",
