@@ -147,6 +147,7 @@ record MessageRouter(
         books.onLostRefunds(from, m);
         writeOffEvents.onChanged(m.account());
       }
+      case Message.WriteOffListed m -> writeOffEvents.onListed(m);
       case Message.SetFreeze m -> freezes.onSetFreeze(from, m);
       case Message.FreezeState m -> freezes.onFreezeState(from, m);
       case Message.Attest m -> sales.onAttest(m);

@@ -5,6 +5,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.WriteOffListed;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.WriteOffEventsState;
 import dev.escrow.ledger.state.Component;
@@ -15,11 +17,16 @@ import java.util.List;
 /**
  * Puts write-offs into the feed. A write-off follows from a book's totals, and no one entry makes
  * it. So once the {@link Losses} of a fence are final, this visits every book.
+ *
+ * <p>An event is for the rise since the last one. Any member may be the next steward, so each is
+ * told how much has been listed. See journal/bug-repeated-write-offs.md.
  */
 public final class WriteOffEvents implements Component {
-  private static final int BOOKS_PER_ENTRY = 2_000;
+  // The accounts that are visited in one entry, and in one that finds a queue on the links.
+  private static final int BATCH = 2_000;
+  private static final int QUEUED_BATCH = 20;
 
-  /** The one column: how much of the account's write-off this site's feed has had. */
+  /** The one column: how much of the account's write-off the feeds are known to have had. */
   private static final int LISTED = 0;
 
   private final LedgerContext site;
@@ -29,8 +36,15 @@ public final class WriteOffEvents implements Component {
   private int fenced;
   private int unvisitedBooks;
 
-  /** The slots that have just moved here, and whose write-offs their last steward has listed. */
+  /**
+   * The slots that have just moved here under the first version, which tells no member what is
+   * listed. Their last steward is taken to have listed everything.
+   */
   private int movedSlots;
+
+  // The members that have been or are being sent the whole table, and the rows that are left.
+  private int toldSites;
+  private int untoldRows;
 
   public WriteOffEvents(LedgerContext site, Books books, Losses losses) {
     this.site = site;
@@ -50,21 +64,32 @@ public final class WriteOffEvents implements Component {
     if (lost != before.configuration().lost()) {
       movedSlots = 0;
     } else if (lost != 0 && gained != 0) {
-      movedSlots |= gained;
+      movedSlots |= listeners() == 0 ? gained : 0;
       unvisitedBooks = books.table.size();
     }
   }
 
   /** Does an entry's share of the work. */
   public void advance() {
-    if (!wantsTicks()) {
+    int batch = listeners() != 0 && site.congestion.queued() ? QUEUED_BATCH : BATCH;
+    if (hasNewListeners()) {
+      toldSites |= listeners();
+      untoldRows = table.size();
+    }
+    for (int end = Math.max(0, untoldRows - batch); untoldRows > end; ) {
+      Key account = table.key(--untoldRows);
+      if (site.topology.stewardOf(account) == site.self) {
+        tell(account);
+      }
+    }
+    if (!hasBooksToVisit()) {
       return;
     }
     if (fenced != site.topology.roster().fenced()) {
       fenced = site.topology.roster().fenced();
       unvisitedBooks = books.table.size();
     }
-    for (int end = Math.max(0, unvisitedBooks - BOOKS_PER_ENTRY); unvisitedBooks > end; ) {
+    for (int end = Math.max(0, unvisitedBooks - batch); unvisitedBooks > end; ) {
       visit(books.table.key(--unvisitedBooks));
     }
     if (unvisitedBooks == 0) {
@@ -91,11 +116,34 @@ public final class WriteOffEvents implements Component {
       if ((movedSlots >> site.topology.slotOf(account) & 1) == 0) {
         site.feed.add(EventType.WRITE_OFF, account, null, more, 0);
       }
+      tell(account);
     }
+  }
+
+  private int listeners() {
+    return site.upgrade.active() >= ProtocolVersion.SECOND ? site.others() : 0;
+  }
+
+  private boolean hasNewListeners() {
+    return (listeners() & ~toldSites) != 0;
+  }
+
+  private void tell(Key account) {
+    site.sendInBulk(
+        listeners(), new WriteOffListed(account, table.findOrBlank(account).get(LISTED)));
+  }
+
+  public void onListed(WriteOffListed news) {
+    Table.Row row = table.findOrAdd(news.account());
+    row.set(LISTED, Math.max(row.get(LISTED), news.units()));
   }
 
   @Override
   public boolean wantsTicks() {
+    return untoldRows > 0 || (hasNewListeners() && table.size() > 0) || hasBooksToVisit();
+  }
+
+  private boolean hasBooksToVisit() {
     return (unvisitedBooks > 0 || fenced != site.topology.roster().fenced()) && losses.areFinal();
   }
 
@@ -109,6 +157,8 @@ public final class WriteOffEvents implements Component {
     return WriteOffEventsState.newBuilder()
         .setFenced(fenced)
         .setMovedSlots(movedSlots)
+        .setToldSites(toldSites)
+        .setUntoldRows(untoldRows)
         .setUnvisitedBooks(unvisitedBooks)
         .build();
   }
@@ -118,6 +168,8 @@ public final class WriteOffEvents implements Component {
     var state = WriteOffEventsState.parseFrom(saved);
     fenced = state.getFenced();
     movedSlots = state.getMovedSlots();
+    toldSites = state.getToldSites();
+    untoldRows = state.getUntoldRows();
     unvisitedBooks = state.getUnvisitedBooks();
   }
 }

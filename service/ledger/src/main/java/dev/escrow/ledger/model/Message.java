@@ -1001,6 +1001,9 @@ public sealed interface Message {
     }
   }
 
+  /** To every member: the feeds have had events for so many units of the account's write-off. */
+  record WriteOffListed(Key account, long units) implements About, Leisurely {}
+
   /** To the steward: these fenced sites together owe so many units of own IDs' refunds. */
   record LostRefunds(Key account, int fenced, long units) implements About, Leisurely {
     public void encode(Encoder out) {

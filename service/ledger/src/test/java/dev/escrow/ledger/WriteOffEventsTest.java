@@ -1,0 +1,112 @@
+package dev.escrow.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.ledger.feed.EventType;
+import dev.escrow.ledger.feed.StoredEvent;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Request;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** All sites' write-off events add up to the write-off, whoever has been the steward. */
+class WriteOffEventsTest {
+  private static final int STEWARD = 0;
+  private static final int HEIR = 1;
+  private static final int WEST = 2;
+  private static final int LOST = 4;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(5, 50, new NoLoans());
+  private int fenced;
+
+  private void sellAndLoseASite() {
+    for (int site : List.of(STEWARD, LOST)) {
+      sites.settle(
+          site, new Request.Purchase(ACME, "acme", sites.minted("" + site, site), 50, site));
+    }
+    sites.settle(LOST, new Request.Redeem(ACME, Sites.own("job"), 10));
+    fence(LOST);
+    assertListed(40);
+  }
+
+  private void fence(int site) {
+    fenced |= 1 << site;
+    sites.cutOff(fenced);
+    sites.settle(HEIR, new Request.Fence(site, false));
+    sites.runUntilSettled();
+  }
+
+  private void assertListed(long units) {
+    int steward = sites.ledger(HEIR).topology().stewardOf(ACME);
+    assertThat(sites.ledger(steward).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", units, 0));
+    long listed =
+        IntStream.range(0, sites.count())
+            .boxed()
+            .flatMap(site -> sites.ledger(site).site.feed.eventsAfter(0).stream())
+            .filter(event -> event.type() == EventType.WRITE_OFF)
+            .mapToLong(StoredEvent::units)
+            .sum();
+    assertThat(listed).isEqualTo(units);
+  }
+
+  @Test
+  void anHeirListsOnlyWhatItsStewardHadNot() {
+    sellAndLoseASite();
+    sites.reload(HEIR);
+
+    fence(STEWARD);
+
+    assertListed(90);
+  }
+
+  @Test
+  void soItDoesIfTheFirstFenceCameBeforeAnUpgrade() {
+    int latest = sites.version;
+    sites.version = ProtocolVersion.FIRST;
+    sellAndLoseASite();
+    sites.version = latest;
+    sites.elapse(1);
+    sites.runUntilSettled();
+
+    fence(STEWARD);
+
+    assertListed(90);
+  }
+
+  @Test
+  void aRefundInTheMiddleOfAMoveHasItsEvent() {
+    sellAndLoseASite();
+
+    refundDuringAMoveTo(WEST);
+
+    assertListed(44);
+  }
+
+  @Test
+  void aStewardThatHasJoinedSinceTheFenceListsOnlyTheRise() {
+    sellAndLoseASite();
+    int newcomer = sites.join();
+    sites.cutOff(fenced);
+    sites.runUntilSettled();
+
+    refundDuringAMoveTo(newcomer);
+
+    assertListed(44);
+  }
+
+  private void refundDuringAMoveTo(int site) {
+    sites.settle(HEIR, new Request.Redeem(ACME, Sites.own("job"), 10)); // It learns of the charge.
+    assertThat(sites.send(STEWARD, new Request.Move(site)).isYes()).isTrue();
+    sites.cutOff(fenced | 1 << site);
+    assertThat(sites.settle(HEIR, new Request.Refund(ACME, Sites.own("job"), 4)))
+        .isInstanceOf(Answer.Refunded.class);
+    sites.cutOff(fenced);
+    sites.runUntilSettled();
+  }
+}
