@@ -20,8 +20,8 @@ import dev.escrow.ledger.model.RefundPart;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request.Refund;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.RefundsState;
-import dev.escrow.ledger.purchase.Headroom;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.steward.Books;
@@ -137,7 +137,7 @@ public final class Refunds implements Component {
     return members != 0
         && site.upgrade.active() >= ProtocolVersion.SECOND
         && (parts.owedBy(members | fenced) > parts.owedBy(fenced)
-            || books.read(account).purchased() > Headroom.FREE_SHARE);
+            || books.read(account).purchased() > Units.FREE_SHARE);
   }
 
   private RefundParts recorded(Refund request, Cost charge) {

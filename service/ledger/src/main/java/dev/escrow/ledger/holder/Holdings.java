@@ -34,7 +34,6 @@ import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Stock;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
-import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.HoldingsState;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Restatement;
@@ -504,7 +503,7 @@ public final class Holdings implements Component {
 
   /** Refunds count as purchases, so the sites share what the account may still buy. */
   public long roomForRefunds(Key account) {
-    long share = (Units.MAX - books.read(account).sales()) / site.topology.size();
+    long share = books.read(account).shareForRefunds();
     return Math.max(0, share - table.findOrBlank(account).get(REFUNDED));
   }
 

@@ -8,6 +8,9 @@ public final class Units {
   /** The most in one request, and the most that one site accepts in purchases for an account. */
   public static final long MAX = (1L << 53) - 1;
 
+  /** What each site may sell an account without asking the others. */
+  public static final long FREE_SHARE = MAX / (2 * Topology.MAX_SITES);
+
   /** More than any account can have. */
   public static final long PLENTY = MAX * (Topology.MAX_SITES + 1);
 

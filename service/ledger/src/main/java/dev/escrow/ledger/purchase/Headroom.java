@@ -16,6 +16,7 @@ import dev.escrow.ledger.model.Message.Intent;
 import dev.escrow.ledger.model.Message.Intents;
 import dev.escrow.ledger.model.Message.Large;
 import dev.escrow.ledger.model.Message.Room;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.Credit;
 import dev.escrow.ledger.model.Request.Purchase;
@@ -25,6 +26,7 @@ import dev.escrow.ledger.proto.HeadroomState;
 import dev.escrow.ledger.proto.HeadroomState.WaitingPurchase;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Table;
+import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Books;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,9 +48,6 @@ import java.util.function.BiPredicate;
  * sells nothing before the account's steward has spoken to it, and has named them all.
  */
 public final class Headroom implements Component {
-  /** What each site may sell unasked. */
-  public static final long FREE_SHARE = Units.MAX / (2 * Topology.MAX_SITES);
-
   private static final int SHARED_WAITING = 256;
   private static final int MAX_WAITING = 1_024;
   private static final int NAMES_PER_ENTRY = 1_000;
@@ -115,7 +114,7 @@ public final class Headroom implements Component {
     long units = unitsOf(request);
     boolean minted = request instanceof Purchase purchase && purchase.id().minted();
     long soFar = minted ? holdings.mintedTotal(account) : books.read(account).purchased();
-    boolean mustAsk = large.find(account) != null || soFar + units > FREE_SHARE;
+    boolean mustAsk = large.find(account) != null || soFar + units > Units.FREE_SHARE;
     if ((!mustAsk && !awaitsStewardsWord(account))
         || soFar + units > Units.MAX
         || addsNothing(request)) {
@@ -256,7 +255,9 @@ public final class Headroom implements Component {
   }
 
   public void onIntents(int holder, Intents news) {
-    long purchased = books.read(news.account()).purchased();
+    Book book = books.read(news.account());
+    long purchased =
+        site.upgrade.active() >= ProtocolVersion.SECOND ? book.roomTaken() : book.purchased();
     site.send(news.seller(), new Room(news.ticket(), holder, purchased, news.units()));
   }
 

@@ -7,12 +7,14 @@ import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Message.Report;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.state.UnsettledColumns;
 import dev.escrow.ledger.state.Widths;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -415,6 +417,20 @@ public final class Book {
   /** All that the sites are known to have sold or refunded. A refund counts as a new credit. */
   public long purchased() {
     return sales() + refunded();
+  }
+
+  /** The most that one site may refund. It leaves room for all that can be sold unasked. */
+  public long shareForRefunds() {
+    // Each site sells a share under minted IDs, and the steward one more under own IDs.
+    long unasked =
+        site.upgrade.active() >= ProtocolVersion.SECOND ? (sites() + 1) * Units.FREE_SHARE : 0;
+    return (Units.MAX - Math.max(sales(), unasked)) / sites();
+  }
+
+  /** What a further sale must leave of the limit, so that no site's refunds exceed its share. */
+  public long roomTaken() {
+    long most = IntStream.range(0, sites()).mapToLong(at -> get(REFUNDED, at)).max().orElse(0);
+    return Math.max(purchased(), Math.min(Units.MAX, sales() + sites() * most));
   }
 
   public long refunded() {

@@ -1,0 +1,19 @@
+# Refunds and purchases together passed the most that an account may buy
+
+Status: current.
+
+**Who found it.** A tester, on real processes of release 1.0.
+
+**How it showed.** Each of three sites redeemed and refunded 100 trillion units 29 times, and then sold as many under a minted ID. A complete balance then had `purchased` above 2^53 - 1.
+
+**The cause.** The sites shared all of the unsold room for their refunds, and each could also sell a part of that same room unasked.
+The same mistake had a second form. A large purchase took the room that other sites had not yet used for refunds, and those sites then divided what was unsold as if nobody had refunded.
+
+**The fix** (`Book`). The refunds' shares leave out all that can be sold unasked. A purchase that asks must leave every site a share as large as any has used.
+
+**What it cost.** In a cluster of three, a site can refund about 7% less, which is still 2.8 quadrillion units. An account that has had refunds can no longer buy right up to the limit. It needs protocol version 12.
+
+**Tests.** The first two stories of `RoomForRefundsTest` fail under version 11.
+
+**What is left.** A site that joins gets a share although the others may have used theirs up, which the third story shows. By reading, a refund can also race a purchase that fills the account.
+An exact limit needs room to be moved between sites as rights are, and that is not built.

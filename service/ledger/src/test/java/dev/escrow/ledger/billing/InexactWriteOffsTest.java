@@ -1,0 +1,84 @@
+package dev.escrow.ledger.billing;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.bugs.KnownBug;
+import dev.escrow.ledger.NoLoans;
+import dev.escrow.ledger.Sites;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.Refunded;
+import dev.escrow.ledger.model.Answer.Yes;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Refunds that the books miscount once every site that had recorded them is lost. */
+class InexactWriteOffsTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final Key ACME = Sites.key("acme");
+  private static final RequestId JOB = Sites.own("job");
+  private static final Request REFUND = new Request.Refund(ACME, JOB, 4);
+
+  private final Sites sites = new Sites(3, 50, new NoLoans());
+  private int fenced;
+
+  @BeforeEach
+  void sellTenUnitsAtEastAndSpendThem() {
+    sites.meet();
+    sites.settle(EAST, new Request.Purchase(ACME, "acme", sites.minted("order", EAST), 10, EAST));
+    sites.settle(EAST, new Request.Redeem(ACME, JOB, 10));
+  }
+
+  private void fence(int lost, int survivor) {
+    fenced |= 1 << lost;
+    sites.cutOff(fenced);
+    sites.settle(survivor, new Request.Fence(lost, true));
+    sites.runUntilSettled();
+  }
+
+  private Answer.Balance balanceAt(int steward) {
+    var balance = (Answer.Balance) requireNonNull(sites.settle(steward, new Request.Balance(ACME)));
+    assertThat(balance.complete()).isTrue();
+    return balance;
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aLostSitesRefundIsNotCountedAsASale() {
+    sites.isolate(STEWARD);
+    sites.send(EAST, REFUND);
+    Sites.Pending next = sites.send(WEST, new Request.Redeem(ACME, sites.minted("next", WEST), 4));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(next.answer).isInstanceOf(Yes.class);
+
+    fence(EAST, STEWARD);
+
+    Answer.Balance balance = balanceAt(STEWARD);
+    assertThat(balance.purchased()).isEqualTo(14);
+    KnownBug.showsIf(balance.refunded() == 0, "the refund counts as a sale");
+    assertThat(balance.refunded()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRefundThatIsRepeatedAfterAJoinCountsOnceWhenOnlyTheNewSiteIsLeft() {
+    sites.settle(EAST, REFUND);
+    int newcomer = sites.join();
+    sites.runUntilSettled();
+    assertThat(sites.settle(EAST, REFUND)).isEqualTo(new Refunded(4, true, true));
+
+    List.of(WEST, STEWARD, EAST).forEach(founder -> fence(founder, newcomer));
+
+    long refunded = balanceAt(newcomer).refunded();
+    KnownBug.showsIf(refunded == 8, "the refund counts twice");
+    assertThat(refunded).isEqualTo(4);
+  }
+}

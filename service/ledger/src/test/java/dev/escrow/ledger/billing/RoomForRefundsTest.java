@@ -1,0 +1,115 @@
+package dev.escrow.ledger.billing;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.bugs.KnownBug;
+import dev.escrow.ledger.NoLoans;
+import dev.escrow.ledger.Sites;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Answer.Refunded;
+import dev.escrow.ledger.model.Answer.Yes;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.model.Units;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Refunds and purchases share the most that an account may buy. */
+class RoomForRefundsTest {
+  private static final int STEWARD = 0;
+  private static final int EAST = 1;
+  private static final int WEST = 2;
+  private static final List<Integer> FOUNDERS = List.of(STEWARD, EAST, WEST);
+  private static final long LOT = 100_000_000_000_000L;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(3, 50, new NoLoans());
+  private int ids;
+
+  private RequestId newId(int site) {
+    return sites.minted("id " + ids++, site);
+  }
+
+  private @Nullable Answer buy(int site, long units) {
+    return sites.settle(site, new Request.Purchase(ACME, "acme", newId(site), units, site));
+  }
+
+  private void refundUntilFull(int site, long units) {
+    Answer answer;
+    do {
+      RequestId id = newId(site);
+      assertThat(sites.settle(site, new Request.Redeem(ACME, id, units))).isInstanceOf(Yes.class);
+      answer = sites.settle(site, new Request.Refund(ACME, id, units));
+    } while (answer instanceof Refunded);
+    assertThat(answer).isEqualTo(No.ACCOUNT_FULL);
+  }
+
+  private long purchased() {
+    var balance = (Answer.Balance) requireNonNull(sites.settle(STEWARD, new Request.Balance(ACME)));
+    assertThat(balance.complete()).isTrue();
+    return balance.purchased();
+  }
+
+  @Test
+  void refundsLeaveRoomForWhatEachSiteSellsUnasked() {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", Sites.own("first"), LOT, STEWARD));
+    FOUNDERS.forEach(site -> refundUntilFull(site, LOT / 4));
+
+    FOUNDERS.forEach(site -> assertThat(buy(site, LOT)).isInstanceOf(Yes.class));
+
+    assertThat(purchased()).isLessThanOrEqualTo(Units.MAX);
+  }
+
+  @Test
+  void aLargePurchaseLeavesEachSiteTheShareThatOneHasUsed() {
+    buy(EAST, LOT);
+    refundUntilFull(EAST, LOT / 4);
+
+    buy(WEST, Units.MAX - purchased());
+    refundUntilFull(WEST, LOT / 4);
+
+    assertThat(purchased()).isLessThanOrEqualTo(Units.MAX);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aSiteThatJoinsRefundsOnlyWhatTheOthersHaveLeft() {
+    buy(EAST, LOT);
+    FOUNDERS.forEach(site -> refundUntilFull(site, LOT / 4));
+    int newcomer = sites.join();
+    sites.runUntilSettled();
+
+    refundUntilFull(newcomer, LOT / 4);
+
+    KnownBug.showsIf(purchased() > Units.MAX, "the purchases have passed their limit");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRefundInACutIsPaidThoughItsUnknownPayerHasUsedUpItsShareMeanwhile() {
+    RequestId job = Sites.own("job");
+    buy(EAST, LOT + 10);
+    buy(WEST, 10);
+    sites.isolate(EAST);
+    sites.settle(EAST, new Request.Redeem(ACME, job, 10));
+    for (long units = LOT / 2; units > 0; units /= 2) {
+      refundUntilFull(EAST, units);
+    }
+    long before = sites.heldEverywhere(ACME);
+    sites.elapse(1_000);
+    sites.settle(WEST, new Request.Redeem(ACME, job, 10));
+
+    Answer answer = sites.settle(WEST, new Request.Refund(ACME, job, 4));
+    sites.heal();
+    sites.runUntilSettled();
+
+    assertThat(answer).isEqualTo(new Refunded(4, false, false));
+    KnownBug.showsIf(sites.heldEverywhere(ACME) == before, "the refund was taken back");
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(before + 4);
+  }
+}
