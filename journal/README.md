@@ -158,7 +158,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A purchase that a new site had acknowledged was lost with its steward](bug-purchase-through-a-new-site.md) | Fixed |
 | Bug: [A lost site took acknowledged purchases with it](bug-purchases-of-a-lost-site.md) | Partly superseded by [copying-sales-and-books](copying-sales-and-books.md) |
 | Bug: [Cuts that recurred faster than a census kept it from ever ending](bug-recurring-cuts.md) | Superseded by [reconfiguration](reconfiguration.md) |
-| Bug: [A second fence repeated the first one's write-off events](bug-repeated-write-offs.md) | Fixed |
+| Bug: [A second fence repeated the first one's write-off events](bug-repeated-write-offs.md) | Fixed in part |
 | Bug: [After the period was shortened to minutes, a fence listed duplicates and did not return them](bug-refund-after-a-shortened-period.md) | Superseded by [generations](generations.md) |
 | Bug: [A fence wrote off units that had been spent](bug-write-off-of-spent-units.md) | Partly superseded by [write-offs-from-totals](write-offs-from-totals.md) |
 | Bug: [A fenced site that was dismissed spent its units again](bug-dismissed-site-spends.md) | Fixed |

@@ -2,6 +2,7 @@ package dev.escrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.ledger.model.Answer;
@@ -12,6 +13,7 @@ import dev.escrow.ledger.model.Request;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All sites' write-off events add up to the write-off, whoever has been the steward. */
 class WriteOffEventsTest {
@@ -45,14 +47,16 @@ class WriteOffEventsTest {
     int steward = sites.ledger(HEIR).topology().stewardOf(ACME);
     assertThat(sites.ledger(steward).writtenOff(0).losses())
         .containsExactly(new Loss("acme", units, 0));
-    long listed =
-        IntStream.range(0, sites.count())
-            .boxed()
-            .flatMap(site -> sites.ledger(site).site.feed.eventsAfter(0).stream())
-            .filter(event -> event.type() == EventType.WRITE_OFF)
-            .mapToLong(StoredEvent::units)
-            .sum();
-    assertThat(listed).isEqualTo(units);
+    assertThat(listed()).isEqualTo(units);
+  }
+
+  private long listed() {
+    return IntStream.range(0, sites.count())
+        .boxed()
+        .flatMap(site -> sites.ledger(site).site.feed.eventsAfter(0).stream())
+        .filter(event -> event.type() == EventType.WRITE_OFF)
+        .mapToLong(StoredEvent::units)
+        .sum();
   }
 
   @Test
@@ -77,6 +81,21 @@ class WriteOffEventsTest {
     fence(STEWARD);
 
     assertListed(90);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void soItDoesIfItHasNotHeardOfTheStewardsLastEvent() {
+    sellAndLoseASite();
+    sites.settle(WEST, new Request.Redeem(ACME, Sites.own("job"), 10));
+    sites.cutOff(fenced | 1 << HEIR);
+    sites.settle(WEST, new Request.Refund(ACME, Sites.own("job"), 4));
+    assertListed(44);
+
+    fence(STEWARD);
+
+    KnownBug.showsIf(listed() == 98, "the last event is repeated");
+    assertListed(94);
   }
 
   @Test
