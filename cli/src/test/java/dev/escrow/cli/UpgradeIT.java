@@ -14,9 +14,12 @@ import dev.escrow.bench.cluster.NodeProcess;
 import dev.escrow.bench.wan.Impairment;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.local.Folders;
 import dev.escrow.local.Layout;
 import dev.escrow.raft.snapshot.CheckpointFiles;
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,11 +27,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades from this build to that of testing/tools/next-release.patch, on real processes. */
+/**
+ * Upgrades real processes from release 1.0 to this build, and from this build to that of
+ * testing/tools/next-release.patch.
+ */
 class UpgradeIT {
   private static final Path THIS = Run.HOME.toAbsolutePath();
   private static final Path NEXT = THIS.resolve("target/next-release");
@@ -37,6 +44,7 @@ class UpgradeIT {
   private static final long BOUGHT = 1_000_000_000_000L;
 
   private final Path dir;
+  private final List<Process> archivers = new ArrayList<>();
 
   UpgradeIT(@TempDir Path dir) {
     this.dir = dir;
@@ -48,6 +56,83 @@ class UpgradeIT {
     Path script = THIS.resolve("testing/tools/build-next-release");
     Run build = Run.of(new ProcessBuilder(script.toString(), NEXT.toString()));
     assertThat(build.exit()).as(build.err()).isZero();
+  }
+
+  @Test
+  void aClusterOfReleaseOneRollsToThisBuildUnderLoadAndKeepsEverything() throws Exception {
+    Path released = THIS.resolve("target/release-1.0");
+    Tools.require(
+        Files.exists(released.resolve("built-650ff4a0")),
+        "run testing/tools/build-previous-release");
+    Layout layout = Layout.of(List.of("iad", "fra"), 3);
+    try (var cluster =
+            LocalCluster.start(dir, layout, Topology.DEFAULT_RETENTION_SECONDS, released);
+        var iad = client(cluster, "iad");
+        var fra = client(cluster, "fra")) {
+      assertThat(iad.purchase("acme", iad.newId(), BOUGHT)).isInstanceOf(Reply.Yes.class);
+      assertThat(fra.purchase("acme", fra.newId(), BOUGHT)).isInstanceOf(Reply.Yes.class);
+      var history = new EarlierCalls(iad, fra);
+      assertThatAnArchiverComesTo(EarlierCalls.LEFT_BEFORE, released, cluster);
+      try (var atIad = new SteadyCallers(iad, "iad", "acme");
+          var atFra = new SteadyCallers(fra, "fra", "acme")) {
+        roll(cluster.nodes(), THIS);
+        List<NodeProcess> one = cluster.nodes("iad").subList(0, 1);
+        awaitCheckpointAfter(newestCheckpoint(one.getFirst()), one.getFirst());
+        roll(one, released);
+        roll(one, THIS);
+        Run finalized = upgrade(cluster, "--finalize");
+        assertThat(finalized.exit()).as("%s", finalized).isEqualTo(Exit.YES);
+        assertThat(get(one.getFirst(), "/v1/status").at("/protocol/active").asInt())
+            .isEqualTo(ProtocolVersion.NEWEST);
+        roll(one, THIS);
+
+        long redeemed = atIad.finish() + atFra.finish();
+        await(
+            "the books show exactly " + redeemed,
+            () ->
+                fra.balance("acme") instanceof Reply.Balance books && books.redeemed() == redeemed);
+      }
+      history.assertThatAllStandAndCloseTheHolds();
+      assertThatAnArchiverComesTo(EarlierCalls.LEFT_AFTER, THIS, cluster);
+      cluster.nodes().forEach(UpgradeIT::assertThatItCouldReadEverything);
+    }
+  }
+
+  /** It takes the place of the last one, and runs on. */
+  private void assertThatAnArchiverComesTo(long closing, Path release, LocalCluster cluster)
+      throws Exception {
+    String listen = "127.0.0.1:" + FreePorts.take(1).getFirst();
+    String token = cluster.credentials().token();
+    stopTheArchivers();
+    Process archiver =
+        new ProcessBuilder(
+                release.resolve("escrow").toString(),
+                "archive",
+                "--to=" + dir.resolve("archive"),
+                "--config=" + dir.resolve("cluster.json"),
+                "--token=" + token,
+                "--listen=" + listen)
+            .inheritIO()
+            .start();
+    archivers.add(archiver);
+    var http = new Http(URI.create("http://" + listen), token);
+    await(
+        "the statement is complete, and closes at " + closing,
+        () -> {
+          try {
+            JsonNode statement =
+                http.get("/v1/accounts/" + EarlierCalls.ACCOUNT + "/statement").json();
+            return statement.path("complete").asBoolean()
+                && statement.path("closing").asLong() == closing;
+          } catch (IOException _) {
+            return false; // It does not listen yet.
+          }
+        });
+  }
+
+  @AfterEach
+  void stopTheArchivers() {
+    archivers.forEach(archiver -> archiver.destroyForcibly().onExit().join());
   }
 
   @Test

@@ -77,6 +77,13 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster start(
       Path folder, Layout layout, long retentionSeconds, Extra... extras)
       throws IOException, InterruptedException {
+    return start(folder, layout, retentionSeconds, Launcher.HOME, extras);
+  }
+
+  /** Its nodes run the build in that checkout or unpacked package. */
+  public static LocalCluster start(
+      Path folder, Layout layout, long retentionSeconds, Path release, Extra... extras)
+      throws IOException, InterruptedException {
     FileChannel lock = lock(folder);
     // One left by a demo that was killed would tell scripts that this cluster is ready already.
     Files.deleteIfExists(folder.resolve("demo.json"));
@@ -99,7 +106,7 @@ public final class LocalCluster implements AutoCloseable {
     var cluster =
         new LocalCluster(folder, file, layout, credentials, Set.of(extras), List.of(ports, lock));
     try {
-      cluster.launch(folder, ids, security);
+      cluster.launch(folder, ids, security, release);
       cluster.awaitReady();
       cluster.awaitLinks();
       return cluster;
@@ -124,7 +131,7 @@ public final class LocalCluster implements AutoCloseable {
     var cluster =
         new LocalCluster(
             folder, file, layout, new Credentials("", null), Set.of(extras), List.of(lock(folder)));
-    cluster.launch(folder, ids, List.of("--insecure"));
+    cluster.launch(folder, ids, List.of("--insecure"), Launcher.HOME);
     return cluster;
   }
 
@@ -149,7 +156,8 @@ public final class LocalCluster implements AutoCloseable {
     reaper = new Reaper();
   }
 
-  private void launch(Path folder, List<NodeId> ids, List<String> security) throws IOException {
+  private void launch(Path folder, List<NodeId> ids, List<String> security, Path release)
+      throws IOException {
     var launcher = new Launcher(Math.max(1, ids.size()), extras.contains(Extra.LOAD), security);
     for (NodeId id : ids) {
       Path home = Files.createDirectories(folder.toAbsolutePath().resolve(file.member(id).name()));
@@ -161,6 +169,7 @@ public final class LocalCluster implements AutoCloseable {
       new ClusterFile(
               file.secret(), file.retentionS(), file.stewards(), file.topology().rttMillis(), sites)
           .write(node.config());
+      node.install(release);
       nodes.add(node);
     }
     nodes.forEach(NodeProcess::restart);
