@@ -8,12 +8,14 @@ import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site's feed through restarts, lost disks and short disks. */
 class FeedTest {
@@ -77,6 +79,24 @@ class FeedTest {
         .isEqualTo(failure.oldest() + 1);
     assertThat(site.events(0, EventQuery.fromOldest().withAfter(failure.oldest() - 1)))
         .isEqualTo(failure);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void eventsAreKeptUntilTheArchiverHasThem() {
+    site.feedBytes = 20_000;
+    site.handOutFile();
+    site.pass(1_000);
+    long archived = ((FeedReply.Events) site.events(0, EventQuery.fromOldest())).next();
+    site.redeem(JOBS);
+    site.ask(0, Call.balance(LoneSite.ACCOUNT));
+
+    FeedReply reply = site.events(0, EventQuery.fromOldest().withAfter(archived));
+
+    KnownBug.showsIf(
+        reply instanceof FeedReply.Failure failure && failure.problem().code() == Code.EXPIRED,
+        "the site dropped events while their reader was away");
+    assertThat(((FeedReply.Events) reply).events().getFirst().seq()).isEqualTo(archived + 1);
   }
 
   @Test
