@@ -398,3 +398,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [An expiry took a later purchase's units](bug-expiry-took-a-top-up.md) | Fixed in part |
 | Bug: [A month of history slowed each expiry and export](bug-slow-expiry-and-export.md) | Fixed in part |
 | Bug: [The checks of a fence went by an account's first steward](bug-fence-checks-after-a-move.md) | Fixed |
+| Bug: [Frozen accounts could spend after a restore](bug-restore-lost-freezes.md) | Fixed in part |

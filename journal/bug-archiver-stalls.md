@@ -12,6 +12,8 @@
 The same mistake was in `Expirer`, where a token without the role `withdraw` stopped the copying at the first expiry. That is now logged, and `EscrowExpiryLate` fires.
 The metrics are read from the committed file, so they also stand still if the writer hangs.
 
+The lossy link's 12,000 events now take 47 s.
+
 **Cost.** A backlog takes four more reads to reach full pages.
 
 **What is left.** A site still drops its oldest events at `feed_bytes`, whether they are archived or not. The cure is for the archiver to acknowledge what it has.

@@ -8,7 +8,7 @@
 
 **Fix.** The expirer reads `purchased` before the archive catches up, and counts nothing that was bought since. It also takes reserved units off the lot, as it does debits. Both err towards the customer.
 
-**What is left.** A debit and then a top-up can still fall between the last balance and the withdrawal, which is one or two round trips. And held units that are released never expire. No client can close the first:
+**What is left.** The same run now fails for 1 of 80 accounts. A debit and then a top-up can still fall between the last balance and the withdrawal, which is one or two round trips. And held units that are released never expire. No client can close the first:
 
 | Idea | Why it fails |
 |---|---|

@@ -7,7 +7,7 @@
 **Cause.** An account's replay visited every minute in which any account had an event, since `minutes` is keyed by the minute first. And the expirer takes 1,000 accounts for each round of catching up.
 
 **Fix.** The table `hours` says in which hours an account has events, so a month takes 720 steps in place of 43,200. A trigger fills it, so it stays right even if release 1.0 writes to the file again.
-An old archive gets the table at its first start, and an export of one makes a temporary copy.
+The same run now expires in 5 s and exports in 4 s. An old archive gets the table at its first start, and an export of one makes a temporary copy.
 
 **What was rejected.** An index by account needs no steps at all. But each account's first event of a minute would be a random write into an index that grows for ever, and an archiver that falls behind loses events.
 

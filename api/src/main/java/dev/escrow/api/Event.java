@@ -56,6 +56,8 @@ public record Event(
     HOLD_TIMED_OUT(0),
     /** The units are the account's new threshold for alerts. */
     THRESHOLD(0),
+    /** The site has applied a freeze, if the units are 1, or its end, if they are 0. */
+    FREEZE(0),
     /** Only in an archive: it stands for events that were lost, and its units may be negative. */
     ADJUSTMENT(1);
 

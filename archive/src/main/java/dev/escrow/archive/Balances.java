@@ -15,7 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** Reads many accounts' balances, from a cluster or from an archive. */
 public final class Balances {
   /** One line of an export: units that remain in an account, or if negative, that it owes. */
-  public record Line(String account, long units, @Nullable Instant expiresAt) {}
+  public record Line(String account, long units, @Nullable Instant expiresAt, boolean isFreeze) {
+    public Line(String account, long units, @Nullable Instant expiresAt) {
+      this(account, units, expiresAt, false);
+    }
+
+    /** The line that says that the account is frozen, and has no units. */
+    public static Line freezing(String account) {
+      return new Line(account, 0, null, true);
+    }
+  }
 
   /** The archive has a site's events up to that number, which are all from before that time. */
   public record Progress(String site, long seq, Instant through, boolean isFenced) {}
@@ -51,6 +60,7 @@ public final class Balances {
               "SELECT account, remaining FROM balances WHERE remaining != 0 AND account != '' ORDER BY account",
               row -> new Line(row.getString(1), row.getLong(2), null),
               whole -> split(whole, tables.lots().leftAt(whole.account, Long.MAX_VALUE), out));
+      tables.freezes().accounts().stream().map(Line::freezing).forEach(out);
       List<Progress> sites = new ArrayList<>();
       tables
           .coverage()

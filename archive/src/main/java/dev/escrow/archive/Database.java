@@ -105,8 +105,12 @@ final class Database implements AutoCloseable {
     }
   }
 
+  boolean has(String table) {
+    return number("SELECT count(*) FROM sqlite_schema WHERE name = ?", table) > 0;
+  }
+
   private Database withHours(String kindOfTable) {
-    if (number("SELECT count(*) FROM sqlite_schema WHERE name = 'hours'") == 0) {
+    if (!has("hours")) {
       run(script("hours.sql").replace("TABLE", kindOfTable));
     }
     return this;

@@ -19,6 +19,9 @@ record Tables(Database database) implements AutoCloseable {
       if (event.expiresAt() != null) {
         lots().add(event);
       }
+      if (event.type() == Event.Type.FREEZE) {
+        freezes().note(event);
+      }
       if (event.type() == Event.Type.WRITE_OFF) {
         // It can come after an adjustment that has already taken its units off.
         coverage().markUnreconciled(event.account());
@@ -40,6 +43,10 @@ record Tables(Database database) implements AutoCloseable {
 
   Alerts alerts() {
     return new Alerts(database);
+  }
+
+  Freezes freezes() {
+    return new Freezes(database);
   }
 
   Identity identity() {

@@ -5,6 +5,13 @@ CREATE TABLE IF NOT EXISTS cluster (
   id TEXT NOT NULL -- Its one row is written once a node of the archive's cluster has told its ID.
 ) STRICT;
 
+CREATE TABLE IF NOT EXISTS freezes (
+  account TEXT NOT NULL,
+  site TEXT NOT NULL,
+  frozen INTEGER NOT NULL, -- By that site's last event of the type freeze.
+  PRIMARY KEY (account, site)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS lows (
   account TEXT PRIMARY KEY,
   as_of_ms INTEGER NOT NULL -- Its last alert told of the events up to this time.

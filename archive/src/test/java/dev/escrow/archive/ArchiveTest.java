@@ -275,4 +275,24 @@ class ArchiveTest {
     Balances.export(backup, lines::add);
     assertThat(lines).containsExactly(new Balances.Line("acme", 10, null));
   }
+
+  @Test
+  void anExportHasTheFreezesThatStandAtAnySiteThatIsLeft() {
+    for (String account : List.of("frozen", "thawed", "frozen-in-a-cut")) {
+      west.add(1, Event.Type.FREEZE, account, "", 1);
+    }
+    east.add(1, Event.Type.FREEZE, "frozen", "", 1);
+    east.add(1, Event.Type.FREEZE, "thawed", "", 1);
+    east.add(2, Event.Type.FREEZE, "thawed", "", 0);
+    west.copyTo(archive);
+    archive.change(tables -> tables.coverage().noteFence("west", 2));
+    east.copyTo(archive);
+    List<Balances.Line> lines = new ArrayList<>();
+
+    Balances.export(folder, lines::add);
+
+    assertThat(lines)
+        .containsExactly(
+            Balances.Line.freezing("frozen"), Balances.Line.freezing("frozen-in-a-cut"));
+  }
 }

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 record AccountImport(
     String batch,
+    String account,
     List<Line> lines,
+    boolean isFrozen,
     Function<Call, Reply> cluster,
     Function<String, Optional<Event>> archived) {
   /** Release 1.0 sent an account's lines together, so a run that failed may have left holes. */
@@ -50,11 +52,42 @@ record AccountImport(
     return "import:" + batch + ":";
   }
 
-  private String account() {
-    return lines.getFirst().account();
+  static AccountImport of(
+      String batch,
+      List<Line> lines,
+      Function<Call, Reply> cluster,
+      Function<String, Optional<Event>> archived) {
+    List<Line> units = lines.stream().filter(line -> !line.isFreeze()).toList();
+    return new AccountImport(
+        batch, lines.getFirst().account(), units, units.size() < lines.size(), cluster, archived);
   }
 
+  /**
+   * A frozen account is frozen before it gets its units, and again afterwards, since a site records
+   * a freeze only once it has heard of the account.
+   */
   Outcome run() {
+    if (!isFrozen) {
+      return importUnits();
+    }
+    Reply.Problem problem = order(Call.freeze(account));
+    if (problem != null) {
+      return Outcome.failed(problem);
+    }
+    Outcome units = lines.isEmpty() ? new Outcome(0, 0, 0, null) : importUnits();
+    problem = units.problem != null ? units.problem : order(Call.freeze(account));
+    return new Outcome(
+        units.counted + (problem == null ? 1 : 0), units.replayed, units.owed, problem);
+  }
+
+  private Reply.@Nullable Problem order(Call freezeOrItsEnd) {
+    Reply reply = cluster.apply(freezeOrItsEnd);
+    return reply instanceof Reply.Freeze freeze && freeze.complete()
+        ? null
+        : problemOf(reply, "a site is out of reach");
+  }
+
+  private Outcome importUnits() {
     Map<Integer, Long> bought = new TreeMap<>();
     int last = lines.size() - 1;
     for (int number = 1; number <= last + FREE_NUMBERS_AT_THE_END; number++) {
@@ -155,12 +188,13 @@ record AccountImport(
         && cluster.apply(Call.withdraw(account(), id, debt)) instanceof Reply.Problem problem) {
       return Outcome.failed(problem);
     }
-    Reply order = cluster.apply(canPay ? Call.unfreeze(account()) : Call.freeze(account()));
-    if (order instanceof Reply.Freeze freeze && freeze.complete()) {
+    Reply.Problem problem =
+        order(canPay && !isFrozen ? Call.unfreeze(account) : Call.freeze(account));
+    if (problem == null) {
       return canPay ? new Outcome(1, 0, 0, null) : new Outcome(0, 0, debt, null);
     }
-    Reply.Problem problem = problemOf(order, "a site is out of reach");
-    String state = canPay ? "its debt is paid, but you must unfreeze it: " : "it is not frozen: ";
+    String state =
+        canPay && !isFrozen ? "its debt is paid, but you must unfreeze it: " : "it is not frozen: ";
     return Outcome.failed(new Reply.Problem(problem.code(), state + problem.detail()));
   }
 

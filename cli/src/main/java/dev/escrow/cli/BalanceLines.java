@@ -23,6 +23,9 @@ final class BalanceLines {
   private BalanceLines() {}
 
   static String format(Balances.Line line) {
+    if (line.isFreeze()) {
+      return Output.object().put("account", line.account()).put("frozen", true).toString();
+    }
     var json = Output.object().put("account", line.account()).put("units", line.units());
     return (line.expiresAt() == null
             ? json
@@ -48,6 +51,11 @@ final class BalanceLines {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("this is not JSON", e);
     }
+    if (line.size() == 2
+        && line.path("account").isTextual()
+        && line.path("frozen").booleanValue()) {
+      return Balances.Line.freezing(line.path("account").asText());
+    }
     String expiry = line.has("expires_at") ? line.path("expires_at").asText() : null;
     JsonNode units = line.path("units");
     if (line.size() != (expiry == null ? 2 : 3)
@@ -55,7 +63,7 @@ final class BalanceLines {
         || !units.isIntegralNumber()
         || !units.canConvertToLong()) {
       throw new IllegalArgumentException(
-          "a line has an account as text, units as a whole number, perhaps expires_at, and nothing else");
+          "a line has an account as text, and either units as a whole number, perhaps with expires_at, or frozen as true");
     }
     return new Balances.Line(line.path("account").asText(), units.asLong(), expiryOf(expiry));
   }

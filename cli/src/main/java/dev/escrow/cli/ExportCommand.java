@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -65,6 +67,7 @@ final class ExportCommand implements Callable<Integer> {
       }
       complete = addBalances(listing, lines) && failure == null;
     }
+    lines.sort(Comparator.comparing(Balances.Line::isFreeze));
     Files.write(file, lines.stream().map(BalanceLines::format).toList());
     report(lines, complete, sites);
     return complete ? Exit.YES : Exit.UNDECIDED;
@@ -110,6 +113,7 @@ final class ExportCommand implements Callable<Integer> {
         cluster.connect(requireNonNullElse(cluster.site, listing.answered().getFirst()))) {
       for (List<String> some :
           listing.accounts().stream().gather(Gatherers.windowFixed(READS_AT_ONCE)).toList()) {
+        complete &= addFreezes(client, some, lines);
         for (var each : Balances.read(client, some).entrySet()) {
           complete &= each.getValue() instanceof Reply.Balance;
           long units = remainingIn(each.getValue());
@@ -120,6 +124,18 @@ final class ExportCommand implements Callable<Integer> {
       }
     }
     return complete;
+  }
+
+  /** Adds the freezes that this site has applied. Returns whether it told of every account. */
+  private static boolean addFreezes(
+      EscrowClient site, List<String> accounts, List<Balances.Line> lines) {
+    var replies = accounts.stream().map(Call::localBalance).map(site::callAsync).toList();
+    for (int i = 0; i < accounts.size(); i++) {
+      if (replies.get(i).join() instanceof Reply.LocalBalance local && local.frozen()) {
+        lines.add(Balances.Line.freezing(accounts.get(i)));
+      }
+    }
+    return replies.stream().allMatch(reply -> reply.join() instanceof Reply.LocalBalance);
   }
 
   private static long remainingIn(Reply reply) {

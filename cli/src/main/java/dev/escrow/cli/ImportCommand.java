@@ -73,7 +73,7 @@ final class ImportCommand implements Callable<Integer> {
         Map<String, CompletableFuture<AccountImport.Outcome>> running = new LinkedHashMap<>();
         for (String account : some) {
           var work =
-              new AccountImport(
+              AccountImport.of(
                   batch,
                   requireNonNull(accounts.get(account)),
                   client::call,
@@ -123,16 +123,20 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private static void add(Balances.Line line, List<Balances.Line> ofItsAccount) {
-    ofItsAccount.add(line);
     Call call =
-        line.units() < 0
-            ? Call.withdraw(line.account(), "import", -line.units())
-            : Call.purchase(line.account(), "import", line.units());
+        line.isFreeze()
+            ? Call.freeze(line.account())
+            : line.units() < 0
+                ? Call.withdraw(line.account(), "import", -line.units())
+                : Call.purchase(line.account(), "import", line.units());
     String mistake = call.expiringAt(line.expiresAt()).problem();
     if (mistake != null) {
       throw new IllegalArgumentException(mistake);
     }
-    if (ofItsAccount.size() > 1 && Math.min(line.units(), ofItsAccount.getFirst().units()) < 0) {
+    Balances.Line first =
+        ofItsAccount.stream().filter(each -> !each.isFreeze()).findFirst().orElse(null);
+    ofItsAccount.add(line);
+    if (first != null && !line.isFreeze() && Math.min(line.units(), first.units()) < 0) {
       throw new IllegalArgumentException("an account that has a debt has no other line");
     }
   }

@@ -24,7 +24,7 @@ class AccountImportTest {
   private int purchasesUntilAFailure = Integer.MAX_VALUE;
 
   private AccountImport.Outcome importing(Line... lines) {
-    return new AccountImport("b", List.of(lines), this::answer, this::eventOf).run();
+    return AccountImport.of("b", List.of(lines), this::answer, this::eventOf).run();
   }
 
   private Reply answer(Call call) {

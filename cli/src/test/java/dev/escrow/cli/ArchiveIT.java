@@ -73,6 +73,10 @@ class ArchiveIT {
       awaitStatements(demo);
       checkStatementAndInvoices(demo);
       checkThatASiteWhichIsListedLaterIsCopied(demo);
+      assertThat(Run.escrow("freeze", "007", "--dir", first).exit()).isZero();
+      SharedDemo.await(
+          "the freeze is archived",
+          () -> Run.escrow("statement", "007", "--dir", first).out().contains("freeze"));
       loseASiteWithUnarchivedEvents(demo);
       before = balances(demo);
       assertThat(Run.escrow("export", folder.resolve("live.jsonl"), "--dir", first).exit())
@@ -99,6 +103,7 @@ class ArchiveIT {
             .isZero();
         assertThat(balances(demo)).isEqualTo(before);
       }
+      assertThat(node(demo, "iad").redeem("007", "job", 1).outcome()).endsWith("frozen");
       Run mistake = Run.escrow("archive", "--to", archive, "--listen", listen, "--dir", second);
       assertThat(mistake.err()).contains("give a new cluster a new folder");
       checkAnArchiverOfItsOwn(demo, second);

@@ -5,10 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.FreezeState;
 import dev.escrow.ledger.model.Message.SetFreeze;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.FreezesState;
@@ -101,6 +103,10 @@ public final class Freezes implements Component {
       row.set(FROZEN, order.frozen() ? 1 : 0);
       row.set(VERSION, ++version);
       row.set(APPLIED_MILLIS, site.nowMillis);
+      if (site.upgrade.active() >= ProtocolVersion.SECOND
+          && site.feed.names.knows(order.account())) {
+        site.feed.add(EventType.FREEZE, order.account(), null, order.frozen() ? 1 : 0, 0);
+      }
     } else if (order.version() == SetFreeze.NO_VERSION) {
       var opposite = new Request.Freeze(order.account(), !order.frozen());
       new LinkedHashMap<>(byTicket)

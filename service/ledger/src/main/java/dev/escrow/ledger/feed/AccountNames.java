@@ -46,6 +46,10 @@ public final class AccountNames {
     }
   }
 
+  public boolean knows(Key account) {
+    return positionOf(account) != UNKNOWN;
+  }
+
   long positionOf(Key account) {
     return accounts.findOrBlank(account).get(column) - 1;
   }

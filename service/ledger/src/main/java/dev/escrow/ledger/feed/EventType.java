@@ -10,5 +10,6 @@ public enum EventType {
   CREDIT,
   WRITE_OFF,
   HOLD_TIMED_OUT,
-  THRESHOLD
+  THRESHOLD,
+  FREEZE
 }

@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.Redeem;
 import dev.escrow.ledger.model.RequestId;
@@ -19,6 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a freeze refuses and what it lets through, withdrawals included. */
 class FreezesTest {
@@ -157,5 +160,23 @@ class FreezesTest {
 
     assertThat(balance().withdrawn()).isEqualTo(30);
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(70);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ProtocolVersion.FIRST, ProtocolVersion.SECOND})
+  void aFreezeAndItsEndHaveEventsFromTheSecondVersionOn(int version) {
+    var cluster = new Sites(3, 50, new NoLoans());
+    cluster.version = version;
+    cluster.settle(
+        EAST, new Request.Purchase(ACME, "acme", cluster.minted("order", EAST), 50, EAST));
+    long seq = cluster.ledger(WEST).site.feed.lastSeq();
+
+    cluster.settle(EAST, new Request.Freeze(ACME, true));
+    cluster.settle(EAST, new Request.Freeze(ACME, false));
+    cluster.reload(WEST);
+
+    assertThat(cluster.ledger(WEST).site.feed.eventsAfter(seq))
+        .map(event -> event.type() + " " + event.units())
+        .isEqualTo(version == ProtocolVersion.FIRST ? List.of() : List.of("FREEZE 1", "FREEZE 0"));
   }
 }

@@ -51,7 +51,7 @@ record EventTexts(String site, Translator translator) {
           case PURCHASE -> Call.Kind.PURCHASE;
           case REDEMPTION, DUPLICATE, REFUND, HOLD_TIMED_OUT -> Call.Kind.REDEEM;
           case WITHDRAWAL -> Call.Kind.WITHDRAW;
-          case CREDIT, WRITE_OFF, THRESHOLD -> null;
+          case CREDIT, WRITE_OFF, THRESHOLD, FREEZE -> null;
         };
     return kind == null
         ? null

@@ -1,0 +1,25 @@
+package dev.escrow.archive;
+
+import dev.escrow.api.Event;
+import java.util.List;
+
+/** Which accounts are frozen. Each site's last word is kept, so no clocks are compared. */
+record Freezes(Database database) {
+  void note(Event freeze) {
+    database.update(
+        "REPLACE INTO freezes VALUES (?, ?, ?)", freeze.account(), freeze.site(), freeze.units());
+  }
+
+  /** Those that any site has frozen. A fenced site's word counts only if there is no other. */
+  List<String> accounts() {
+    if (!database.has("freezes")) {
+      return List.of();
+    }
+    return database.list(
+        """
+        SELECT account FROM freezes CROSS JOIN sites USING (site) GROUP BY account
+        HAVING coalesce(max(frozen) FILTER (WHERE state != 'fenced'), max(frozen))
+        """,
+        row -> row.getString(1));
+  }
+}
