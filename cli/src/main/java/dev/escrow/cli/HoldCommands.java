@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.escrow.api.Call;
+import dev.escrow.api.HoldState;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
@@ -25,7 +26,7 @@ final class HoldCommands {
       exitCodeList = {
         Exit.YES + ":done",
         Exit.BAD_INPUT + ":bad input or token",
-        Exit.NO + ":refused, or no such hold",
+        Exit.NO + ":refused, or the hold has closed or is unknown",
         UNDECIDED
       })
   abstract static class HoldCommand implements Callable<Integer> {
@@ -36,6 +37,11 @@ final class HoldCommands {
     @Mixin Output output = new Output();
 
     abstract Call toCall(EscrowClient client);
+
+    /** Whether the command has had its way, now that the hold is so. */
+    boolean isDone(Reply.Hold hold) {
+      return true;
+    }
 
     @Override
     public Integer call() throws IOException {
@@ -51,7 +57,7 @@ final class HoldCommands {
               json,
               Output.toText(problem) + (needsId ? "\nRun it again with --id " + call.id() : ""));
         }
-        return Exit.of(reply);
+        return reply instanceof Reply.Hold hold && !isDone(hold) ? Exit.NO : Exit.of(reply);
       }
     }
 
@@ -106,6 +112,12 @@ final class HoldCommands {
     @Override
     Call toCall(EscrowClient client) {
       return Call.hold(account, id == null ? client.newId() : id, units, seconds);
+    }
+
+    /** An ID whose hold has closed reserves nothing. */
+    @Override
+    boolean isDone(Reply.Hold hold) {
+      return hold.state() == HoldState.OPEN;
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -71,10 +72,10 @@ public final class Main {
           TokenCommand.class);
 
   @Option(
-      names = {"-h", "--help"},
+      names = "--help",
       usageHelp = true,
       scope = ScopeType.INHERIT,
-      description = "Show this help.")
+      description = "Show this help. So does -h.")
   boolean help;
 
   @Option(names = "--version", versionHelp = true, description = "Show this release's version.")
@@ -111,13 +112,38 @@ public final class Main {
   }
 
   static CommandLine lineOf(List<Class<?>> commands) {
-    var line = new CommandLine(new Main());
+    CommandLine line =
+        new CommandLine(new Main()) {
+          @Override
+          public ParseResult parseArgs(String... words) {
+            return super.parseArgs(Arguments.withHelpSpeltOut(words));
+          }
+        };
     line.getCommandSpec().version("escrow " + Release.VERSION);
     commands.forEach(line::addSubcommand);
-    // An ID may begin with '@', which would otherwise name a file of arguments.
-    return line.setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    return Arguments.configure(line)
+        .setExecutionStrategy(Main::run)
         .setExecutionExceptionHandler(Main::explain);
+  }
+
+  /** Exit code 0 means that the command was carried out, and that its output was written. */
+  private static int run(ParseResult parsed) {
+    CommandLine command = parsed.asCommandLineList().getLast();
+    Arguments.check(command.getParseResult());
+    int exit = new CommandLine.RunLast().execute(parsed);
+    if (Arguments.mayMistakeHelp(command.getParseResult())) {
+      complain(command, "nothing was done, since help was asked for");
+      return Exit.BAD_INPUT;
+    }
+    if (System.out.checkError()) {
+      complain(command, "its output could not be written");
+      return exit == Exit.YES ? CommandLine.ExitCode.SOFTWARE : exit;
+    }
+    return exit;
+  }
+
+  private static void complain(CommandLine command, @Nullable String complaint) {
+    command.getErr().println("escrow " + command.getCommandName() + ": " + complaint);
   }
 
   /** What the user can mend gets one line. Anything else is our bug, and keeps its trace. */
@@ -130,7 +156,7 @@ public final class Main {
         && !(error instanceof IOException || error instanceof UncheckedIOException)) {
       throw error;
     }
-    command.getErr().println("escrow " + command.getCommandName() + ": " + error.getMessage());
+    complain(command, error.getMessage());
     if (undecided) {
       return Exit.UNDECIDED;
     }

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +86,45 @@ class CommandsIT {
     String wrongSite = " --token " + demo.token() + " --at iad=" + demo.grpc("fra").getFirst();
     assertRejected("buy " + account + " 1" + wrongSite, "at fra, not iad");
     assertThat(demo.balance(account).remaining()).isEqualTo(10);
+  }
+
+  @Test
+  void anIdThatBeginsLikeTheOptionForHelpIsAnId() throws Exception {
+    String account = demo.accountWith(10);
+    assertThat(run("lookup " + account + " -hQx7").exit()).isEqualTo(Exit.NO);
+    assertThat(succeed("redeem " + account + " 1 --id -hY8m").out()).contains("redeemed 1");
+    assertThat(run("cancel " + account + " -hY8m").exit()).isEqualTo(Exit.NO);
+  }
+
+  @Test
+  void aHoldWhoseIdHasClosedIsRefused() throws Exception {
+    String account = demo.accountWith(10);
+    assertThat(succeed("hold " + account + " 5 --id job").out()).contains("holding 5");
+    assertThat(succeed("release " + account + " job").out()).contains("released 5");
+
+    assertThat(run("hold " + account + " 5 --id job").exit()).isEqualTo(Exit.NO);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aCommandWhoseOutputIsLostFails() throws Exception {
+    String at = "--at=iad=" + String.join(",", demo.grpc("iad"));
+    var command = new ProcessBuilder("bash", "-c", "\"$@\" >/dev/full", "bash");
+    command.command().addAll(Run.escrowCommand("buy", demo.newAccount(), 1, at).command());
+    command.environment().put("ESCROW_TOKEN", demo.token());
+
+    Run run = Run.of(command);
+
+    assertThat(run.exit()).isOne();
+    assertThat(run.err()).contains("could not be written");
+  }
+
+  @Test
+  void theDemosJvmStartsWithASmallHeap() throws Exception {
+    var command = Run.escrowCommand("demo", "--help");
+    command.environment().put("ESCROW_JAVA_OPTS", "-Xmx500m");
+
+    assertThat(Run.of(command).out()).contains("Usage: escrow demo");
   }
 
   private void assertRejected(String line, String mention) throws Exception {
