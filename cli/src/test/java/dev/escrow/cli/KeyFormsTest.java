@@ -1,13 +1,18 @@
 package dev.escrow.cli;
 
+import static java.time.temporal.ChronoUnit.DAYS;
+import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
@@ -120,6 +125,61 @@ class KeyFormsTest {
       assertThat(secretWithPeer(tls)).isNull();
       assertThat(tls.alarm()).get().asString().contains("iad/iad-1", "curve");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "genrsa 2048",
+        "ecparam -genkey -name prime256v1",
+        "ecparam -genkey -name secp384r1"
+      })
+  void initCertifiesTheKeysThatItFindsThoughNoListNamesThem(String generate) throws Exception {
+    replace("iad-1.key", "openssl " + generate);
+    replace(NODE_KEY, "rm iad-?.pem nodes.pem; openssl " + generate);
+    Path key = dir.resolve("tls").resolve(NODE_KEY);
+    byte[] before = Files.readAllBytes(key);
+
+    assertThat(init()).isZero();
+
+    assertThat(key).hasBinaryContent(before);
+    assertThat(load().alarm()).isEmpty();
+  }
+
+  @Test
+  void aCertificateLastsNoLongerThanItsAuthority() throws Exception {
+    replace("ca.pem", "rm iad-?.pem; openssl req -x509 -key ca.key -subj /CN=ours -days 3");
+    assertThat(init()).isZero();
+
+    assertThat(load().expiry()).isCloseTo(Instant.now().plus(3, DAYS), within(1, HOURS));
+  }
+
+  @Test
+  void aCertificateLastsNoLongerThanAnIntermediate() throws Exception {
+    replace("root.pem", "openssl req -x509 -key iad-1.key -subj /CN=root -days 900");
+    replace(
+        "ca.pem",
+        "rm iad-?.pem; echo basicConstraints=CA:true >extensions;"
+            + " openssl req -new -key ca.key -subj /CN=middle |"
+            + " openssl x509 -req -CA root.pem -CAkey iad-1.key -set_serial 1 -extfile extensions -days 3");
+    assertThat(init()).isZero();
+    replace("iad-0.pem", "cat iad-0.pem ca.pem");
+    replace("ca.pem", "cat root.pem");
+
+    assertThat(load().expiry()).isCloseTo(Instant.now().plus(3, DAYS), within(1, HOURS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cat iad-0.pem; head -c 300 iad-1.pem, cut short", "cat iad-0.pem, only 1 of 2"})
+  void aRunningNodeKeepsItsListIfACopyBreaksOff(String script, String cause) throws Exception {
+    Tls tls = load();
+    ClusterFile file = ClusterFile.read(dir.resolve("cluster.json"));
+
+    replace("nodes.pem", script);
+    tls.reload();
+
+    assertThat(tls.secretSharedWith(file, file.find("iad-1"))).isNotNull();
+    assertThat(tls.alarm().orElseThrow()).contains(cause);
   }
 
   private void moveToP384(String node) throws IOException, InterruptedException {

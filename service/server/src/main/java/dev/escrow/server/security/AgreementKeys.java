@@ -14,9 +14,7 @@ import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAPrivateKey;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.ECParameterSpec;
-import java.security.spec.ECPoint;
 import java.security.spec.ECPrivateKeySpec;
-import java.security.spec.ECPublicKeySpec;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -28,7 +26,6 @@ import javax.crypto.spec.HKDFParameterSpec;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.crypto.ec.CustomNamedCurves;
-import org.bouncycastle.math.ec.FixedPointCombMultiplier;
 
 /**
  * The keys with which nodes do ECDH. A node with an ECDSA key uses that key. RSA has no such
@@ -76,17 +73,9 @@ final class AgreementKeys {
     byte[] seed = KDF.getInstance("HKDF-SHA256").deriveData(input.thenExpand(PURPOSE, SEED_BYTES));
     BigInteger scalar =
         new BigInteger(1, seed).mod(curve.getOrder().subtract(BigInteger.ONE)).add(BigInteger.ONE);
-    var product =
-        new FixedPointCombMultiplier()
-            .multiply(CustomNamedCurves.getByName(CURVE).getG(), scalar)
-            .normalize();
-    var point =
-        new ECPoint(
-            product.getAffineXCoord().toBigInteger(), product.getAffineYCoord().toBigInteger());
-    var keys = KeyFactory.getInstance("EC");
-    return new KeyPair(
-        keys.generatePublic(new ECPublicKeySpec(point, curve)),
-        keys.generatePrivate(new ECPrivateKeySpec(scalar, curve)));
+    PrivateKey key =
+        KeyFactory.getInstance("EC").generatePrivate(new ECPrivateKeySpec(scalar, curve));
+    return new KeyPair(PublicHalf.of(key), key);
   }
 
   static String line(String uri, PublicKey key) {

@@ -87,14 +87,9 @@ public final class Authority {
       for (NodeId node : file.nodeIds()) {
         Path certificate = folder.resolve(file.member(node).name() + ".pem");
         if (!Files.exists(certificate)) {
-          boolean hasKey = Files.exists(folder.resolve(file.member(node).name() + ".key"));
-          certify(
-              folder,
-              file,
-              node,
-              hasKey ? listed.get(Tls.uri(file, node)) : null,
-              curve,
-              validFrom);
+          Path kept = folder.resolve(file.member(node).name() + ".key");
+          PublicKey key = Files.exists(kept) ? PublicHalf.of(Pem.privateKey(kept)) : null;
+          certify(folder, file, node, key, curve, validFrom);
         } else if (lacksASharedName(certificate, file.sites().get(node.site()))) {
           certify(
               folder,

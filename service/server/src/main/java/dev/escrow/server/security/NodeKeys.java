@@ -35,6 +35,7 @@ final class NodeKeys {
   private final Path path;
   private final PrivateKey ownKey;
   private byte[] lastContent = new byte[0];
+  private int listedCount;
   private volatile Map<String, Listed> byUri = Map.of();
   private volatile @Nullable String trouble;
 
@@ -103,7 +104,13 @@ final class NodeKeys {
         Map<String, PublicKey> derived = AgreementKeys.in(content);
         PrivateKey own = AgreementKeys.of(ownKey);
         List<String> odd = new ArrayList<>();
-        for (var node : certificatesIn(path).entrySet()) {
+        Map<String, X509Certificate> certificates = certificatesIn(path);
+        // Retired nodes stay listed, so a shorter list is an old one, or a copy that broke off.
+        if (certificates.size() < listedCount) {
+          throw new SetupException(
+              "%s lists only %d of %d nodes".formatted(path, certificates.size(), listedCount));
+        }
+        for (var node : certificates.entrySet()) {
           Listed known = byUri.get(node.getKey());
           PublicKey key = node.getValue().getPublicKey();
           PublicKey peer = key instanceof RSAKey ? derived.get(node.getKey()) : key;
@@ -121,6 +128,7 @@ final class NodeKeys {
           boolean same = known != null && known.key.equals(key) && known.agreementKey.equals(peer);
           latest.put(node.getKey(), same ? known : agree(own, peer, node.getValue()));
         }
+        listedCount = certificates.size();
         byUri = latest;
         onOtherCurves = odd.stream().sorted().toList();
         lastContent = content;

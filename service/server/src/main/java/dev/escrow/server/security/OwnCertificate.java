@@ -1,5 +1,7 @@
 package dev.escrow.server.security;
 
+import static java.util.Comparator.comparing;
+
 import dev.escrow.server.config.SetupException;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.ClientAuth;
@@ -11,6 +13,8 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.X509TrustManager;
@@ -29,7 +33,28 @@ final class OwnCertificate {
       SslContext toPeers,
       SslContext fromPeers,
       SslContext http,
-      SslContext grpc) {}
+      SslContext grpc) {
+    /** When the first certificate runs out on the way from the node's own to its authority's. */
+    Instant expiry() {
+      Instant expiry = Instant.MAX;
+      for (X509Certificate link : chain) {
+        expiry = earlier(expiry, link);
+        Optional<X509Certificate> authority =
+            authorities.stream()
+                .filter(
+                    each -> each.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
+                .max(comparing(X509Certificate::getNotAfter));
+        if (authority.isPresent()) {
+          return earlier(expiry, authority.get());
+        }
+      }
+      return expiry;
+    }
+
+    private static Instant earlier(Instant expiry, X509Certificate certificate) {
+      return Collections.min(List.of(expiry, certificate.getNotAfter().toInstant()));
+    }
+  }
 
   private final Path chainFile;
   private final Path keyFile;
@@ -62,9 +87,7 @@ final class OwnCertificate {
       if (!chain.equals(current.chain) || !authorities.equals(current.authorities)) {
         current = accept(chain, authorities);
         LoggerFactory.getLogger(OwnCertificate.class)
-            .info(
-                "Reloaded the certificates. This node's lasts until {}",
-                chain.getFirst().getNotAfter().toInstant());
+            .info("Reloaded the certificates. This node's lasts until {}", current.expiry());
       }
       trouble = null;
     } catch (SetupException e) {
@@ -75,6 +98,9 @@ final class OwnCertificate {
   }
 
   Optional<String> alarm() {
+    if (current.expiry().isBefore(Instant.now())) {
+      return Optional.of("this node's certificate, or its authority's, has run out; renew it");
+    }
     return nodes.lists(uri, current.chain.getFirst().getPublicKey())
         ? Optional.ofNullable(trouble)
         : Optional.of("this node's certificate is revoked; restart it with its new one");

@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.config.SetupException;
+import dev.escrow.server.config.TextFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -35,26 +36,36 @@ final class Pem {
       Pattern.compile(
           "-----BEGIN ([A-Z ]*(?:KEY|PARAMETERS))-----.*?-----END \\1-----", Pattern.DOTALL);
 
+  private static final Pattern BEGINNING = Pattern.compile("(?m)^-----BEGIN");
+
   private Pem() {}
 
   static X509Certificate[] certificates(Path path) {
     try {
       // The JDK's parser passes over text, but not over a key that shares the file.
-      String text = OTHER_BLOCK.matcher(Files.readString(path, ISO_8859_1)).replaceAll("");
+      String text = OTHER_BLOCK.matcher(read(path)).replaceAll("");
       var in = new ByteArrayInputStream(text.getBytes(ISO_8859_1));
       var found = CertificateFactory.getInstance("X.509").generateCertificates(in);
       if (found.isEmpty()) {
         throw new SetupException(path + " holds no certificate");
       }
+      // It also drops an unfinished or damaged certificate, if a whole one comes before it.
+      if (BEGINNING.matcher(text).results().count() > found.size()) {
+        throw new SetupException(path + " has a certificate that is cut short or damaged");
+      }
       return found.stream().map(X509Certificate.class::cast).toArray(X509Certificate[]::new);
-    } catch (IOException | GeneralSecurityException e) {
+    } catch (GeneralSecurityException e) {
       throw new SetupException("cannot read " + path, e);
     }
   }
 
+  private static String read(Path path) {
+    return new String(TextFiles.bytesOf(path), ISO_8859_1);
+  }
+
   /** Reads the first key in a file, in PKCS #8, PKCS #1 or SEC 1 form, whatever else it holds. */
   static PrivateKey privateKey(Path path) {
-    try (var parser = new PEMParser(Files.newBufferedReader(path, ISO_8859_1))) {
+    try (var parser = new PEMParser(new StringReader(read(path)))) {
       for (Object item = parser.readObject(); item != null; item = parser.readObject()) {
         if (item instanceof PEMKeyPair pair) {
           return new JcaPEMKeyConverter().getPrivateKey(pair.getPrivateKeyInfo());

@@ -145,7 +145,7 @@ public final class Tls {
   }
 
   public Instant expiry() {
-    return own.current().chain().getFirst().getNotAfter().toInstant();
+    return own.current().expiry();
   }
 
   /** Takes up a new list of the nodes, a renewed certificate and new authorities. It may block. */
