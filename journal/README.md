@@ -193,6 +193,10 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A forked log displaced the true disks](bug-forked-log.md) | Fixed in part |
 | Bug: [A departed node in one of a site's last two positions killed every leader](bug-last-node-positions.md) | Fixed |
 | Bug: [Nodes that left took a lost site's request IDs with them](bug-last-copies-of-ids.md) | Fixed |
+| Bug: [A site has 64 positions for its whole life](bug-positions-for-life.md) | Open |
+| Bug: [Commands exited with 0 and had not done their work](bug-exit-codes-that-lied.md) | Fixed |
+| Bug: [Operators' files and options were misread in silence](bug-misread-input.md) | Fixed |
+| Bug: [An authority ran out unwatched, and `init` overwrote keys](bug-authority-and-keys.md) | Fixed |
 | Bug: [A node that had made room for a copy counted as a damaged disk](bug-making-room-counted-as-damage.md) | Fixed |
 | Bug: [A site whose newest disks were put back stayed cut off](bug-newest-disks-put-back.md) | Fixed |
 | Bug: [A site waited for the one node with the newest log, whose disk was full](bug-newest-log-on-a-full-disk.md) | Fixed |

@@ -12,6 +12,7 @@ import dev.escrow.api.v1.RefundReceipt;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.security.cert.CertificateException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -198,7 +199,16 @@ public final class Messages {
         status.getDescription() == null ? status.getCode().name() : status.getDescription();
     Throwable cause = status.getCause();
     HoldState state = trailers == null ? null : HoldState.ofText(trailers.get(HOLD_STATE));
-    return new Reply.Problem(
-        code, cause == null ? detail : detail + ": " + cause.getMessage(), state);
+    return new Reply.Problem(code, cause == null ? detail : detail + ": " + explain(cause), state);
+  }
+
+  /** A failed handshake's own message says nothing, so a cause about a certificate replaces it. */
+  private static String explain(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return "the node's certificate is not trusted: " + cause.getMessage();
+      }
+    }
+    return String.valueOf(failure.getMessage());
   }
 }

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,10 +91,7 @@ final class AuditCommand implements Callable<Integer> {
   private List<String> accounts() throws IOException {
     List<String> accounts = new ArrayList<>(named);
     if (file != null) {
-      if (!Files.isReadable(file)) {
-        throw new IllegalArgumentException("cannot read " + file);
-      }
-      Files.readAllLines(file).stream()
+      TextFiles.lines(file)
           .map(String::strip)
           .filter(line -> !line.isEmpty())
           .forEach(accounts::add);

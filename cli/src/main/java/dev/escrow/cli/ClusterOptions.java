@@ -4,6 +4,7 @@ import dev.escrow.client.EscrowClient;
 import dev.escrow.local.DemoFile;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,6 +114,7 @@ final class ClusterOptions {
     var client = EscrowClient.builder(siteName, nodes(siteName)).token(token()).timeout(timeout());
     String demoAuthority = isDemo() ? DemoFile.read(dir).ca() : null;
     if (authorities != null) {
+      var _ = Tls.trusting(authorities); // It says what is wrong with a file.
       client.tls(authorities);
     } else if (demoAuthority != null) {
       client.tls(Path.of(demoAuthority));

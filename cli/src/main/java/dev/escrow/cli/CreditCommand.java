@@ -3,8 +3,8 @@ package dev.escrow.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
 import dev.escrow.ledger.model.Loss;
+import dev.escrow.server.config.TextFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +113,7 @@ final class CreditCommand implements Callable<Integer> {
 
   private int listUnknown(Path file, Set<String> lostBooks) throws IOException {
     UnaryOperator<String> firstStewards = operator.firstStewards();
-    try (Stream<String> lines = Files.lines(file)) {
+    try (Stream<String> lines = TextFiles.lines(file)) {
       List<String> accounts =
           lines
               .map(String::strip)

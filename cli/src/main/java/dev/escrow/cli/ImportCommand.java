@@ -1,6 +1,5 @@
 package dev.escrow.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
@@ -10,9 +9,9 @@ import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,11 +101,7 @@ final class ImportCommand implements Callable<Integer> {
     if (!batch.matches("[!-~]{1,200}")) {
       throw new IllegalArgumentException("--batch is 1 to 200 visible ASCII characters");
     }
-    if (!Files.isReadable(file) || Files.isDirectory(file)) {
-      throw new IllegalArgumentException("cannot read " + file);
-    }
-    // A valid line is ASCII, and this decoding lets any other be refused by its number.
-    List<String> lines = Files.readAllLines(file, ISO_8859_1);
+    List<String> lines = TextFiles.lines(file).toList();
     Map<String, List<Balances.Line>> accounts = new LinkedHashMap<>();
     for (int i = 0; i < lines.size(); i++) {
       try {

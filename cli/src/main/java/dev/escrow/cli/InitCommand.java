@@ -320,7 +320,7 @@ final class InitCommand implements Callable<Void> {
             site.nodes().forEach(node -> nodesByHost.merge(node.peer().host(), 1, Integer::sum)));
     for (var site : hostsBySite.entrySet()) {
       var nodes = new ArrayList<ClusterFile.Member>();
-      for (String host : site.getValue().split(",", -1)) {
+      for (String host : site.getValue().strip().split("\\s*,\\s*", -1)) {
         int offset = nodesByHost.merge(host, 1, Integer::sum) - 1;
         nodes.add(
             new ClusterFile.Member(

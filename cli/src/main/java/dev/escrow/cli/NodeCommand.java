@@ -187,6 +187,7 @@ final class NodeCommand implements Callable<Void> {
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));
       editions.next().ifPresent(server::reconfigure);
+      server.setFileAlarm(editions.alarm());
     }
   }
 

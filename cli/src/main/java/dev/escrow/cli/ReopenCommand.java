@@ -5,17 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
+import dev.escrow.server.config.TextFiles;
 import dev.escrow.server.http.InvalidRequestException;
 import dev.escrow.server.http.RequestHeaders;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -106,10 +105,8 @@ final class ReopenCommand implements Callable<Integer> {
   }
 
   /** The whole file is checked first, so that a mistake in it changes nothing. */
-  private List<Call> readPayments() throws IOException {
-    try (Stream<String> lines = Files.lines(file)) {
-      return lines.filter(line -> !line.isBlank()).map(ReopenCommand::parse).toList();
-    }
+  private List<Call> readPayments() {
+    return TextFiles.lines(file).filter(line -> !line.isBlank()).map(ReopenCommand::parse).toList();
   }
 
   private static Call parse(String line) {

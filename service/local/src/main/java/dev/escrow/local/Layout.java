@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.JsonFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The sites of a cluster, how many nodes each has, and how far apart they are. */
 public record Layout(List<String> sites, List<Integer> nodeCounts, int[][] rttMillis) {
@@ -37,23 +39,36 @@ public record Layout(List<String> sites, List<Integer> nodeCounts, int[][] rttMi
   }
 
   /** Some of the sites of a network file. */
-  public static Layout of(Path networkFile, List<String> sites, int nodesPerSite)
-      throws IOException {
-    return of(JSON.readTree(networkFile.toFile()), sites, nodesPerSite);
+  public static Layout of(Path networkFile, List<String> sites, int nodesPerSite) {
+    return of(JsonFiles.read(networkFile, JsonNode.class), sites, nodesPerSite);
   }
 
   private static Layout of(JsonNode network, List<String> chosen, int nodesPerSite) {
     List<String> known = network.path("sites").valueStream().map(JsonNode::asText).toList();
     List<String> sites = chosen.equals(List.of("all")) ? known : chosen;
     int[] rows = sites.stream().mapToInt(site -> position(site, known)).toArray();
+    JsonNode table = network.path("rtt_ms");
+    if (Set.copyOf(known).size() != known.size()
+        || !Stream.concat(Stream.of(table), table.valueStream())
+            .allMatch(list -> list.isArray() && list.size() == known.size())) {
+      throw new IllegalArgumentException(
+          "the network file's rtt_ms must have one row and one column for each of " + known);
+    }
     int[][] rttMillis = new int[rows.length][rows.length];
     for (int from = 0; from < rows.length; from++) {
       for (int to = 0; to < rows.length; to++) {
-        rttMillis[from][to] =
-            network.required("rtt_ms").required(rows[from]).required(rows[to]).asInt();
+        rttMillis[from][to] = millis(table.get(rows[from]).get(rows[to]));
       }
     }
     return new Layout(sites, Collections.nCopies(sites.size(), nodesPerSite), rttMillis);
+  }
+
+  private static int millis(JsonNode cell) {
+    if (!cell.asText().matches("[0-9]{1,9}(\\.[0-9]+)?")) {
+      throw new IllegalArgumentException(
+          "the network file's rtt_ms holds " + cell + ", which is not a number of milliseconds");
+    }
+    return (int) Math.round(cell.asDouble());
   }
 
   public int site(String name) {

@@ -36,6 +36,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -83,6 +84,7 @@ public final class Server {
   private final StaleFileCheck fileCheck = new StaleFileCheck();
   private ClusterFile file;
   private ClusterFile newestFile;
+  private volatile Optional<String> fileAlarm = Optional.empty();
 
   /**
    * Starts a node and opens its ports. A mistake in the settings is found before anything changes.
@@ -154,6 +156,11 @@ public final class Server {
             takeUpNewestFile();
           }
         });
+  }
+
+  /** Says why an edit of the cluster file has been ignored, if one has. For any thread. */
+  public void setFileAlarm(Optional<String> alarm) {
+    fileAlarm = alarm;
   }
 
   /** A leader's links are fixed for its term, so it hands over before it takes up a new site. */
@@ -281,6 +288,7 @@ public final class Server {
         .ifPresent(alarms::add);
     alarms.addAll(libraryAlarms);
     fileCheck.alarm(status.ready()).ifPresent(alarms::add);
+    fileAlarm.ifPresent(alarms::add);
     guard.alarm().ifPresent(alarms::add);
     if (tls != null) {
       tls.alarm().ifPresent(alarms::add);

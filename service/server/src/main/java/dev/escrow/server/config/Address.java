@@ -19,7 +19,11 @@ public record Address(String host, int port) {
     if (colon < 1 || port < 1 || port > 65_535) {
       throw new SetupException("'" + text + "' is not host:port");
     }
-    return new Address(text.substring(0, colon).replaceAll("^\\[(.*)]$", "$1"), port);
+    String host = text.substring(0, colon).replaceAll("^\\[(.*)]$", "$1");
+    if (!host.matches("[A-Za-z0-9._-]+") && !NetUtil.isValidIpV6Address(host)) {
+      throw new SetupException("'" + host + "' is not a host name or an IP address");
+    }
+    return new Address(host, port);
   }
 
   /** Whether the host is an IP address, and so needs no lookup. */

@@ -63,7 +63,7 @@ public record ClusterFile(
       nodes = List.copyOf(required(nodes, "nodes"));
       require(
           !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,
-          "a site has 1 to " + MAX_NODES_PER_SITE + " nodes");
+          "a site has 1 to " + MAX_NODES_PER_SITE + " nodes, retired ones included");
       List<String> names = nodes.stream().map(Member::name).toList();
       require(returned == null || names.containsAll(returned), "returned names a site's own nodes");
       require(
@@ -280,6 +280,13 @@ public record ClusterFile(
         next.nodeIds().containsAll(nodeIds()),
         "a node that leaves stays listed, and is named in retired");
     for (int site = 0; site < sites.size(); site++) {
+      List<String> names = sites.get(site).nodeNames();
+      for (String name : names) {
+        int position = next.sites.get(site).nodeNames().indexOf(name);
+        require(
+            position < 0 || position == names.indexOf(name),
+            name + " has moved; a node keeps its position, and new ones are appended");
+      }
       List<Integer> earlier = sites.get(site).returns();
       require(
           next.sites.get(site).returns().stream().limit(earlier.size()).toList().equals(earlier),

@@ -54,6 +54,13 @@ public final class Editions {
     }
   }
 
+  /** Present while the file cannot be used. */
+  public Optional<String> alarm() {
+    return Optional.of(lastComplaint)
+        .filter(complaint -> !complaint.isEmpty())
+        .map(complaint -> "this node keeps to its last good cluster file; mend it: " + complaint);
+  }
+
   /** Logs what is allowed in a file, but is seldom meant. */
   public static void warnOfRisks(ClusterFile file) {
     long seconds = file.topology().retentionSeconds();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,11 +12,13 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterFileTest {
   private static final String VALID =
@@ -54,6 +57,10 @@ class ClusterFileTest {
           "retention_s"    | "retention"         | retention: unknown member
           : 60             | : 0                 | retention_s is from 1
           : 60             | : 1.5               | line 1: retention_s: a value is missing or of the wrong type
+          : 60             | : ""                | retention_s: a value is missing or of the wrong type
+          : 60             | : " "               | retention_s: a value is missing or of the wrong type
+          [90, 0]          | ["", 0]             | rtt_ms[1][0]: a value is missing or of the wrong type
+          "b:2"            | "b:1:2"             | 'b:1' is not a host name
           [90, 0]          | [90.5, 0]           | rtt_ms[1][0]: a value is missing or of the wrong type
           ["fra"]          | ["sin"]             | stewards are one or more of the sites [iad, fra]
           [90, 0]          | [90]                | a row and a column for each
@@ -124,6 +131,47 @@ class ClusterFileTest {
 
     assertThat(editions.next().map(file -> file.member(new NodeId(1, 0)).http().host()))
         .contains("c");
+  }
+
+  @Test
+  void anEditThatMovesAnotherNodeIsIgnoredWithAnAlarmUntilItIsMended() throws Exception {
+    var editions =
+        new Editions(path, ClusterFile.read(Files.writeString(path, VALID)), new NodeId(0, 0));
+    String inserted =
+        """
+        "fra-1", "peer": "c:1", "http": "c:2", "grpc": "c:3"}, {"name": "fra-0"
+        """;
+
+    Files.writeString(path, VALID.replace("\"fra-0\"", inserted));
+    assertThat(editions.next()).isEmpty();
+    assertThat(editions.alarm().orElseThrow()).contains("fra-0 has moved");
+
+    Files.writeString(path, VALID);
+    assertThat(editions.next()).isPresent();
+    assertThat(editions.alarm()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "retired nodes keep their positions: see journal/bug-positions-for-life.md",
+      withExceptions = KnownBug.class)
+  void aSiteOfSixtyCanReplaceAFifthNode() {
+    List<ClusterFile.Member> nodes =
+        IntStream.range(0, 65)
+            .mapToObj(number -> "iad-" + number)
+            .map(
+                name ->
+                    new ClusterFile.Member(
+                        name, new Address(name, 1), new Address(name, 2), new Address(name, 3)))
+            .toList();
+    List<String> retired = nodes.stream().limit(5).map(ClusterFile.Member::name).toList();
+
+    try {
+      assertThat(new ClusterFile.Site("iad", nodes, retired).members()).hasSize(60);
+    } catch (SetupException refusal) {
+      KnownBug.showsIf(refusal.toString().contains("1 to 64 nodes"), "the 65th name is refused");
+      throw refusal;
+    }
   }
 
   /** The file would then be the one that old images have. */

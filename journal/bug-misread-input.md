@@ -1,0 +1,22 @@
+# Operators' files and options were misread in silence
+
+**Who found it.** Testers of release 1.0, who typed and saved things as people do. In most rows a library's lenient default had never been questioned.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `init --site iad=A --site iad=B` made a site of one node. `--add-site`, `--shared-name` and `--at` had the same flaw | A map kept the last value | No command takes a key twice | `OperatorsInputTest`, `ArgumentsTest` |
+| `A B C`, `A;B` and `A:7100` each became one host | Nothing checked a host | `Address` takes only a name or an IP address. Spaces around commas are dropped | `OperatorsInputTest` |
+| Round trips of `"95 ms"` became 0, so other stewards were chosen | Jackson's `asInt` | The table must be a square of numbers | `OperatorsInputTest` |
+| `"retention_s": ""` cut a week to a day at running nodes | Jackson turned it into null, which means the default | An empty text is no number, in any of the files | `ClusterFileTest` |
+| A node that was listed in the middle of its site brought `cut_off` with no cut | A node compared only its own entry | A running node ignores a file in which any name has moved. An ignored file now raises an alarm | `ClusterFileTest` |
+| Half of a `nodes.pem` did the same | The JDK drops an unfinished last certificate | Every certificate that begins must be read, and a running node takes no shorter list | `KeyFormsTest` |
+| Files with a byte order mark were refused with no cause | Nothing looked for one | `TextFiles` drops UTF-8's mark, and names UTF-16 | `OperatorsInputTest` |
+| Another cluster's `ca.pem` gave "General OpenSslEngine problem" | Only the outermost cause was printed | A cause about a certificate replaces it | `FailedCallsTest` |
+| `demo` did not start with a small `-Xmx` | The launcher's soft limit of 4 GiB exceeded it | The launcher sizes that heap only if the operator has not | `CommandsIT.theDemosJvmStartsWithASmallHeap` |
+
+**What was rejected.** Turning off all of Jackson's coercion would refuse `"604800"`, which release 1.0 reads rightly.
+Requiring `nodes.pem` to list every node of the cluster file would raise an alarm whenever one of the two files arrives first.
+
+**What remains.** A node that starts has no earlier file to compare with. It takes a file in which other nodes have moved, or a `nodes.pem` that ends exactly between two certificates.
+
+**Cost.** Nothing changes on a call's path.
