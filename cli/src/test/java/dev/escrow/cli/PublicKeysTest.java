@@ -132,6 +132,6 @@ class PublicKeysTest {
   private int exitOf(String command) {
     return Main.lineOf(Main.COMMANDS)
         .setErr(new PrintWriter(errors, true))
-        .execute(command.replace("DIR", dir.toString()).split(" ", -1));
+        .execute(command.replace(" DIR", " " + dir).split(" ", -1));
   }
 }

@@ -108,6 +108,6 @@ class SlipsTest {
   private int run(String command) {
     return Main.lineOf(Main.COMMANDS)
         .setErr(new PrintWriter(errors, /* autoFlush= */ true))
-        .execute(command.replace("DIR", dir.toString()).split(" "));
+        .execute(command.replace(" DIR", " " + dir).split(" "));
   }
 }
