@@ -11,6 +11,7 @@ import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.RecoveryPage;
 import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.raft.RaftLog;
@@ -41,6 +42,8 @@ class EncodingsTest {
   private static final int INPUTS = 30_000;
   private static final int INPUT_BYTES = 160;
   private static final int RARE_MESSAGES_KIND = 27;
+  private static final Set<Class<?>> NEW_KINDS =
+      Set.of(Message.Prolong.class, Message.WriteOffListed.class);
 
   private final StringBuilder description = new StringBuilder();
   private final Set<Class<?>> seen = new HashSet<>();
@@ -81,7 +84,7 @@ class EncodingsTest {
       description.setLength(0);
       byte[] bytes = input(owner, random);
       List<Object> messages = decode(decoder, bytes);
-      describe(isOfVersion12(owner, bytes, messages) ? List.of() : messages);
+      describe(isOfVersion12(owner, bytes, messages) ? List.of() : untilANewKind(messages));
       checksum.update(description.toString().getBytes(UTF_8));
     }
 
@@ -110,6 +113,17 @@ class EncodingsTest {
     var in = new Decoder(bytes);
     int tag = in.tag();
     return tag >= 12 || (tag == 3 && in.count() >= Topology.MAX_SITES);
+  }
+
+  /** Version 11 reads the ledger's messages up to the first of a kind that it lacks. */
+  private List<Object> untilANewKind(List<Object> messages) {
+    for (int at = 0; at < messages.size(); at++) {
+      if (messages.get(at) instanceof Message message && NEW_KINDS.contains(message.getClass())) {
+        seen.add(message.getClass());
+        return messages.subList(0, at);
+      }
+    }
+    return messages;
   }
 
   /** Most bytes are small, or few inputs would be valid. */
@@ -210,6 +224,7 @@ class EncodingsTest {
     switch (record.getClass().getSimpleName() + "." + name) {
       case "Poll.present", "RecoveryRequest.namedPayers" -> assertThat(value).hasToString("0");
       case "Status.custody", "IndexReport.stored" -> assertThat(value).isNull();
+      case "Ready.firstIsImported" -> assertThat(value).isEqualTo(false);
       case "Sources.stored" -> assertThat(value).isEqualTo(Coverage.NONE);
       case "RecoveryPage.coverage" -> {
         description.append("cursors");
