@@ -55,6 +55,16 @@ class DocumentsTest {
   }
 
   @Test
+  void aTestOfAnOpenBugAcceptsOnlyThatBug() {
+    assertThat(
+            project.files("").stream()
+                .filter(file -> file.endsWith(".java"))
+                .flatMap(file -> find("(?ms)^ *(@ExpectedToFail.*? void \\w+)", file).stream()))
+        .isNotEmpty()
+        .allMatch(test -> test.contains("withExceptions = KnownBug.class)"));
+  }
+
+  @Test
   void theReadmeIsUnderEightKilobytes() {
     assertThat(project.read("README.md").getBytes(UTF_8).length).isLessThan(8000);
   }

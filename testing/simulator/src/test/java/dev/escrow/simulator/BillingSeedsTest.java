@@ -1,19 +1,25 @@
 package dev.escrow.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import dev.escrow.bugs.KnownBug;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class BillingSeedsTest {
+  private final PlayedSeeds seeds = PlayedSeeds.of(Seeds.Family.BILLING, 100, Map.of());
+
   @Test
   void refundsWithdrawalsAndFreezesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
-    var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false).of(Seeds.Family.BILLING);
-    int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
+    seeds.assertThatNoOtherFails();
+  }
 
-    assertThat(seeds.run(1, 100, cores, _ -> {}))
-        .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
-        .allMatch(failure -> failure.reason().matches("late \\d+"));
+  @Test
+  @ExpectedToFail(value = "see journal/checking-billing.md", withExceptions = KnownBug.class)
+  void billingMakesNoAnswerLateWithNoFaultNear() {
+    seeds.showTheKnownOnes();
   }
 }

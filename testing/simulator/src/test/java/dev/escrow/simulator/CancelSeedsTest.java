@@ -1,18 +1,25 @@
 package dev.escrow.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import dev.escrow.bugs.KnownBug;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class CancelSeedsTest {
+  private final PlayedSeeds seeds = PlayedSeeds.of(Seeds.Family.CANCELS, 30, Map.of());
+
   @Test
   void cancelsOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
-    var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false).of(Seeds.Family.CANCELS);
-    int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
-    assertThat(seeds.run(1, 30, cores, _ -> {}))
-        .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
-        .allMatch(failure -> failure.reason().matches("late \\d+"));
+    seeds.assertThatNoOtherFails();
+  }
+
+  @Test
+  @ExpectedToFail(value = "these late answers are not traced", withExceptions = KnownBug.class)
+  void cancelsMakeNoAnswerLateWithNoFaultNear() {
+    seeds.showTheKnownOnes();
   }
 }

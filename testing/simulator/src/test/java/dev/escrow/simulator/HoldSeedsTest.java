@@ -1,19 +1,27 @@
 package dev.escrow.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import dev.escrow.bugs.KnownBug;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HoldSeedsTest {
+  private final PlayedSeeds seeds = PlayedSeeds.of(Seeds.Family.HOLDS, 150, Map.of());
+
   @Test
   void holdsOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
-    var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false).of(Seeds.Family.HOLDS);
-    int cores = Math.min(12, Runtime.getRuntime().availableProcessors());
+    seeds.assertThatNoOtherFails();
+  }
 
-    assertThat(seeds.run(1, 150, cores, _ -> {}))
-        .filteredOn(result -> result.verdict() == Seeds.Verdict.FAILED)
-        .allMatch(failure -> failure.reason().matches("late \\d+"));
+  @Test
+  @ExpectedToFail(
+      value = "these late answers are not traced: see journal/holds.md",
+      withExceptions = KnownBug.class)
+  void holdsMakeNoAnswerLateWithNoFaultNear() {
+    seeds.showTheKnownOnes();
   }
 }

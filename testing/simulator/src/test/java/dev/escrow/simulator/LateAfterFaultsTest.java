@@ -133,34 +133,33 @@ class LateAfterFaultsTest {
   @Test
   @ExpectedToFail(
       value = "near cuts and changes of leader, some answers are late for no proven limit",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noAnswerIsLateNearFaultsForAnUnexplainedReason() {
     var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false);
 
-    assertThat(
-            LongStream.of(31, 62, 64, 66, 100, 112)
-                .parallel()
-                .mapToObj(seed -> onlyLate(new Simulation(seeds.scenario(seed)).run()))
-                .flatMap(outcome -> outcome.late().keySet().stream())
-                .toList())
-        .doesNotContain(Cause.UNEXPLAINED, Cause.BYSTANDER);
+    KnownBug.showsUpTo(
+        0, unexplained(seeds, LongStream.of(31, 62, 64, 66, 100, 112)), "late answers");
   }
 
   /** The same holds for these seeds. Callers of a site that is absent are left aside. */
   @Test
   @ExpectedToFail(
       value = "during fences, joins and changes of members, some answers are late",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noAnswerIsLateDuringOperationsForAnUnexplainedReason() {
     var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
 
-    assertThat(
-            LongStream.of(1, 30, 35, 45)
-                .parallel()
-                .mapToObj(seed -> onlyLate(new Simulation(seeds.scenario(seed)).run()))
-                .flatMap(outcome -> outcome.late().keySet().stream())
-                .toList())
-        .doesNotContain(Cause.UNEXPLAINED, Cause.BYSTANDER);
+    KnownBug.showsUpTo(0, unexplained(seeds, LongStream.of(1, 30, 35, 45)), "late answers");
+  }
+
+  private static long unexplained(Seeds seeds, LongStream tried) {
+    return tried
+        .parallel()
+        .mapToObj(seed -> onlyLate(new Simulation(seeds.scenario(seed)).run()))
+        .flatMap(outcome -> outcome.late().entrySet().stream())
+        .filter(late -> late.getKey() == Cause.UNEXPLAINED || late.getKey() == Cause.BYSTANDER)
+        .mapToLong(late -> late.getValue().count())
+        .sum();
   }
 
   /** Anything worse than a late answer is no expected failure. */

@@ -2,6 +2,7 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -19,38 +20,40 @@ class LateSeedsTest {
   @Test
   @ExpectedToFail(
       value = "a site whose majority stands still for about 200 ms looks like one that is down",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noAnswerIsLateOnOneCoreMachines() {
     LongStream tried = LongStream.of(94_000_121, 94_000_953, 94_001_092, 94_001_786);
 
-    assertThat(tried.parallel().filter(seed -> isLate(seeds, seed)).boxed().toList()).isEmpty();
+    KnownBug.showsUpTo(0, lateAnswers(seeds, tried), "late answers");
   }
 
   @Test
   @ExpectedToFail(
       value = "these late answers are not traced: see journal/bug-loosened-tests.md",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noAnswerIsLateDuringOperations() {
     var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
     LongStream tried = LongStream.of(7_000_001, 7_410_021, 8_840_169);
 
-    assertThat(tried.filter(seed -> isLate(operations, seed)).findFirst()).isEmpty();
+    KnownBug.showsUpTo(0, lateAnswers(operations, tried), "late answers");
   }
 
   @Test
   @ExpectedToFail(
       value = "callers get 429 just after slow links recover: see journal/read-barriers.md",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noAnswerIsLateJustAfterSlowLinksRecover() {
-    assertThat(isLate(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 39)).isFalse();
+    KnownBug.showsUpTo(
+        0, lateAnswers(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 39), "late answers");
   }
 
   @Test
   @ExpectedToFail(
       value = "a far site's refusal takes up to 580 ms: see journal/read-barriers.md",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noRefusalIsLateOnAnAccountThatLivesOnTopUps() {
-    assertThat(isLate(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 7)).isFalse();
+    KnownBug.showsUpTo(
+        0, lateAnswers(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 7), "late answers");
   }
 
   @Test
@@ -72,15 +75,21 @@ class LateSeedsTest {
   /** See journal/bug-late-near-faults.md. */
   @Test
   void noFarCallIsGivenUpAtAHandOver() {
-    assertThat(isLate(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 930_044)).isFalse();
+    assertThat(lateAnswers(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 930_044)).isZero();
+  }
+
+  private static long lateAnswers(Seeds seeds, LongStream tried) {
+    return tried.parallel().map(seed -> lateAnswers(seeds, seed)).sum();
   }
 
   /** Anything worse is no expected failure. */
-  private static boolean isLate(Seeds seeds, long seed) {
+  private static long lateAnswers(Seeds seeds, long seed) {
     Outcome outcome = new Simulation(seeds.scenario(seed)).run();
     if (!outcome.passed() && !(outcome instanceof Outcome.Finished run && run.wasOnlyLate())) {
       throw new IllegalStateException("seed " + seed + ": " + outcome.reason());
     }
-    return !outcome.passed();
+    return outcome instanceof Outcome.Finished run
+        ? run.report().tree().at("/violations/late").asLong()
+        : 0;
   }
 }
