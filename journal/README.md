@@ -403,3 +403,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A month of history slowed each expiry and export](bug-slow-expiry-and-export.md) | Fixed in part |
 | Bug: [The checks of a fence went by an account's first steward](bug-fence-checks-after-a-move.md) | Fixed |
 | Bug: [Frozen accounts could spend after a restore](bug-restore-lost-freezes.md) | Fixed in part |
+| Bug: [After a move, lost books were taken for whole](bug-lost-books-hidden-by-a-move.md) | Fixed |
+| Bug: [A site that replaced a lost one ignored that site's charges](bug-new-site-ignores-lost-charges.md) | Fixed |
+| Bug: [The last site stopped serving when another joined](bug-last-site-retires-again.md) | Fixed |

@@ -178,6 +178,7 @@ record MessageRouter(
       case Message.Adopted m -> quorum.onAdopted(from, m);
       case Message.Restated m -> {
         steward.onRestated(from, m.slots());
+        handover.onRestated(from, m);
         membership.onRestated(from, m);
       }
     }

@@ -12,8 +12,11 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message.BookCopy;
 import dev.escrow.ledger.model.Message.PassedOn;
+import dev.escrow.ledger.model.Message.Restated;
 import dev.escrow.ledger.model.Message.Sale;
 import dev.escrow.ledger.model.Message.Settled;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.HandoverState;
 import dev.escrow.ledger.proto.HandoverState.Stage;
@@ -95,6 +98,9 @@ public final class Handover implements Component {
   /** The slots whose stewards have all sent this site their own spending as they reported it. */
   private int wholeSlots;
 
+  /** The slots that were moved here, whose books still lack the old steward's own spending. */
+  private int unrestatedSlots;
+
   public Handover(
       LedgerContext site,
       Books books,
@@ -118,6 +124,14 @@ public final class Handover implements Component {
   public void onReconfigured(Topology before) {
     Topology now = site.topology;
     movedSlots |= now.slotsChangedSince(before) & now.movedSlots();
+    if (booksCanLapse()) {
+      wholeSlots = slotsWithBooks(before) & slotsKeptUnder(before.roster().fenced());
+      int moved =
+          now.slotsWhere(
+              slot ->
+                  now.configuration().versionOf(slot) != before.configuration().versionOf(slot));
+      unrestatedSlots |= moved & now.slotsOf(site.self) & ~wholeSlots;
+    }
     adoptedMoves[site.self] = 0; // A new member needs the empty marker too.
     if (now.isSteward(site.self) || now.slotsWhere(suspensions::holdsToken) != 0) {
       boolean inherits = (now.slotsOf(site.self) & now.slotsChangedSince(before)) != 0;
@@ -143,7 +157,13 @@ public final class Handover implements Component {
     if (marker.fenced() == passedOn[from]) {
       passedMoves[from] = marker.moves();
     }
-    wholeSlots |= marker.wholeSlots();
+    wholeSlots |= marker.wholeSlots() & (booksCanLapse() ? slotsKeptUnder(marker.fenced()) : ~0);
+  }
+
+  public void onRestated(int from, Restated restated) {
+    Configuration theirs = restated.configuration();
+    unrestatedSlots &=
+        ~(restated.slots() & site.topology.slotsWhere(slot -> theirs.wasLastMovedBy(slot, from)));
   }
 
   /** The token's last holder may have credited purchases of which new members have not heard. */
@@ -205,10 +225,30 @@ public final class Handover implements Component {
   }
 
   private int slotsWithBooks() {
-    var founding = Configuration.founding(site.topology.founders(), site.topology.stewards());
-    return wholeSlots
-        | site.topology.slotsWhere(
-            slot -> founding.stewardOf(slot) == site.self || founding.heirOf(slot) == site.self);
+    return slotsWithBooks(site.topology);
+  }
+
+  private int slotsWithBooks(Topology topology) {
+    int founded = slotsKeptIn(Configuration.founding(topology.founders(), topology.stewards()));
+    return (wholeSlots & ~unrestatedSlots)
+        | (booksCanLapse() ? founded & ~topology.movedSlots() : founded);
+  }
+
+  /** A move can put an heir third, where it no longer hears of the steward's spending at once. */
+  private boolean booksCanLapse() {
+    return moves() != 0 && site.upgrade.active() >= ProtocolVersion.SECOND;
+  }
+
+  /** Leaves out later fences, which would hide that a move has put this site third meanwhile. */
+  private int slotsKeptUnder(int fenced) {
+    var roster = new Roster(site.topology.size(), fenced);
+    return slotsKeptIn(site.topology.configuration().with(roster));
+  }
+
+  private int slotsKeptIn(Configuration configuration) {
+    return site.topology.slotsWhere(
+        slot ->
+            configuration.stewardOf(slot) == site.self || configuration.heirOf(slot) == site.self);
   }
 
   /**
@@ -408,6 +448,7 @@ public final class Handover implements Component {
         .addAllPassedMoves(Arrays.stream(passedMoves).boxed().toList())
         .setMovedSlots(movedSlots)
         .setWholeSlots(wholeSlots)
+        .setUnrestatedSlots(unrestatedSlots)
         .build();
   }
 
@@ -428,5 +469,6 @@ public final class Handover implements Component {
     }
     movedSlots = state.getMovedSlots();
     wholeSlots = state.getWholeSlots();
+    unrestatedSlots = state.getUnrestatedSlots();
   }
 }

@@ -8,6 +8,7 @@ import dev.escrow.ledger.context.Reconfiguration;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.LaneHeader;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.View;
@@ -86,7 +87,7 @@ public final class Membership {
   /** Takes in news of a fence, a join or a move: see {@link Reconfiguration}. */
   void adopt(Configuration news) {
     Topology before = site.topology;
-    Configuration next = before.configuration().merge(news);
+    Configuration next = reprieved(reprieved(before.configuration()).merge(news));
     if (next.equals(before.configuration())) {
       return;
     }
@@ -97,6 +98,13 @@ public final class Membership {
     site.topology = before.with(next);
     components.forEach(part -> part.onReconfigured(before));
     changeView.accept(viewOf(site.view), ~before.roster().members());
+  }
+
+  /** Under the first version, the last members' orders to retire only rest until a site joins. */
+  private Configuration reprieved(Configuration configuration) {
+    return site.upgrade.active() >= ProtocolVersion.SECOND
+        ? configuration.reprievingTheLast()
+        : configuration;
   }
 
   /** Whatever waits for a slot to be complete is reviewed as at any change of the view. */

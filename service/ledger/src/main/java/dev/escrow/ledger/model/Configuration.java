@@ -34,16 +34,21 @@ public final class Configuration {
   /** The sites that have been ordered to retire, a bit each. */
   private final int retiring;
 
+  /** How often all orders to retire have been called off. It tells later orders from those. */
+  private final long reprieves;
+
   private final int retired;
   private final long moves;
 
   /** Each slot's members, in order of preference. */
   private final int[][] ranked;
 
-  private Configuration(Roster roster, List<Preferences> preferences, int retiring, int retired) {
+  private Configuration(
+      Roster roster, List<Preferences> preferences, int retiring, long reprieves, int retired) {
     this.roster = roster;
     this.preferences = preferences;
     this.retiring = retiring;
+    this.reprieves = reprieves;
     this.retired = retired & roster.fenced();
     moves = preferences.stream().mapToLong(Preferences::version).sum();
     ranked = preferences.stream().map(list -> rank(list.first, roster)).toArray(int[][]::new);
@@ -69,7 +74,7 @@ public final class Configuration {
                         .toList())
             .map(first -> new Preferences(0, first))
             .toList();
-    return new Configuration(new Roster(sites, 0), lists, 0, 0);
+    return new Configuration(new Roster(sites, 0), lists, 0, 0, 0);
   }
 
   public Roster roster() {
@@ -108,12 +113,17 @@ public final class Configuration {
 
   /** Whether nothing has changed since so many sites founded the cluster. */
   public boolean isFounding(int founders) {
-    return roster.equals(new Roster(founders, 0)) && retiring == 0 && moves() == 0;
+    return roster.equals(new Roster(founders, 0)) && orders() == 0 && moves() == 0;
   }
 
   /** It rises with each move of the slot, and is 0 before the first. */
   public long versionOf(int slot) {
     return preferences.get(slot).version;
+  }
+
+  /** Whether that site, as the slot's steward, made its latest move. */
+  public boolean wasLastMovedBy(int slot, int site) {
+    return slot < slots() && versionOf(slot) != 0 && versionOf(slot) % Topology.MAX_SITES == site;
   }
 
   /** It rises with each move. So a site has heard of no more moves than a sender with the same. */
@@ -135,7 +145,7 @@ public final class Configuration {
         IntStream.concat(IntStream.of(to), ranking(slot)).distinct().boxed().toList();
     List<Preferences> changed = new ArrayList<>(preferences);
     changed.set(slot, new Preferences(version, first));
-    return new Configuration(roster, changed, retiring, retired);
+    return new Configuration(roster, changed, retiring, reprieves, retired);
   }
 
   /** The retiring members, a bit each. If no other member is left, they all serve again. */
@@ -144,11 +154,28 @@ public final class Configuration {
   }
 
   public Configuration retiring(int site) {
-    return new Configuration(roster, preferences, retiring | 1 << site, retired);
+    return new Configuration(roster, preferences, retiring | 1 << site, reprieves, retired);
+  }
+
+  /** Calls the orders to retire off for good, if every member has one. */
+  public Configuration reprievingTheLast() {
+    return (roster.members() & ~retiring) == 0
+        ? new Configuration(roster, preferences, 0, reprieves + 1, retired)
+        : this;
+  }
+
+  /** The retiring sites' bits, with the count of reprieves above them. */
+  private long orders() {
+    return reprieves << Topology.MAX_SITES | retiring;
+  }
+
+  private int retiringAfter(long latestReprieve) {
+    return reprieves == latestReprieve ? retiring : 0;
   }
 
   public Configuration retired(int site) {
-    return new Configuration(roster.fencing(site), preferences, retiring, retired | 1 << site);
+    return new Configuration(
+        roster.fencing(site), preferences, retiring, reprieves, retired | 1 << site);
   }
 
   /** The fenced sites that did not retire, and so may have taken rights and IDs with them. */
@@ -159,7 +186,7 @@ public final class Configuration {
   public Configuration with(Roster changed) {
     return changed.equals(roster)
         ? this
-        : new Configuration(changed, preferences, retiring, retired);
+        : new Configuration(changed, preferences, retiring, reprieves, retired);
   }
 
   public Configuration merge(Configuration other) {
@@ -170,23 +197,30 @@ public final class Configuration {
                     (slot < other.slots() && other.versionOf(slot) > versionOf(slot) ? other : this)
                         .preferences.get(slot))
             .toList();
+    long reprieve = Math.max(reprieves, other.reprieves);
+    int ordered = retiringAfter(reprieve) | other.retiringAfter(reprieve);
     return new Configuration(
-        roster.merge(other.roster), latest, retiring | other.retiring, retired | other.retired);
+        roster.merge(other.roster), latest, ordered, reprieve, retired | other.retired);
   }
 
   public Encoder encode(Encoder out) {
     return roster
         .encode(out)
         .all(preferences, list -> out.count(list.version).all(list.first, site -> out.count(site)))
-        .count(retiring)
+        .count(orders())
         .count(retired);
   }
 
   public static Configuration decode(Decoder in) {
+    Roster roster = Roster.decode(in);
+    List<Preferences> lists =
+        in.all(() -> new Preferences(in.count(), in.all(() -> in.below(Topology.MAX_SITES))));
+    long orders = in.count();
     return new Configuration(
-        Roster.decode(in),
-        in.all(() -> new Preferences(in.count(), in.all(() -> in.below(Topology.MAX_SITES)))),
-        in.below(1 << Topology.MAX_SITES),
+        roster,
+        lists,
+        (int) (orders % (1 << Topology.MAX_SITES)),
+        orders >> Topology.MAX_SITES,
         in.below(1 << Topology.MAX_SITES));
   }
 
@@ -194,7 +228,7 @@ public final class Configuration {
     var proto = ConfigurationProto.newBuilder().setRoster(roster.toProto());
     preferences.forEach(
         list -> proto.addSlotsBuilder().setVersion(list.version).addAllSites(list.first));
-    return proto.setRetiring(retiring).setRetired(retired).build();
+    return proto.setRetiring(retiring).setReprieves(reprieves).setRetired(retired).build();
   }
 
   public static Configuration of(ConfigurationProto proto) {
@@ -202,6 +236,7 @@ public final class Configuration {
         Roster.of(proto.getRoster()),
         proto.getSlotsList().stream().map(Configuration::preferencesOf).toList(),
         proto.getRetiring(),
+        proto.getReprieves(),
         proto.getRetired());
   }
 
@@ -220,12 +255,12 @@ public final class Configuration {
         return false;
       }
     }
-    return roster.equals(that.roster) && retiring == that.retiring && retired == that.retired;
+    return roster.equals(that.roster) && orders() == that.orders() && retired == that.retired;
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(roster, moves(), retiring, retired);
+    return Objects.hash(roster, moves(), orders(), retired);
   }
 
   @Override

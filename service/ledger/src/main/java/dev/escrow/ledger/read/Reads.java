@@ -91,6 +91,9 @@ public final class Reads implements Component {
   private long lostIdsEndGeneration;
   private long lostIdsEndMillis;
 
+  /** A new site hears of earlier fences before it knows the generation, so it dates them again. */
+  private boolean hasRedatedLostIds;
+
   public Reads(
       LedgerContext site,
       Holdings holdings,
@@ -175,8 +178,7 @@ public final class Reads implements Component {
   @Override
   public void onReconfigured(Topology before) {
     if ((before.roster().members() & site.topology.configuration().lost()) != 0) {
-      // That site may have been a generation ahead of this one.
-      lostIdsEndGeneration = site.generations.current() + 1 + ChargeRecord.WINDOW + 1;
+      dateLostIds();
       lostIdsEndMillis = site.nowMillis + 1000 * (site.wallClock.retentionSeconds() + 1);
     }
     for (Read read : List.copyOf(open.values())) {
@@ -186,6 +188,22 @@ public final class Reads implements Component {
       } else {
         site.answer(read.ticket, No.UNDECIDED);
       }
+    }
+  }
+
+  private void dateLostIds() {
+    // The lost site may have been a generation ahead of this one.
+    lostIdsEndGeneration = site.generations.current() + 1 + ChargeRecord.WINDOW + 1;
+  }
+
+  private void redateLostIdsOnceJoined() {
+    if (lostIdsEndGeneration != 0
+        && !hasRedatedLostIds
+        && site.self >= site.topology.founders()
+        && site.reconfiguration.isActive()
+        && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      hasRedatedLostIds = true;
+      dateLostIds();
     }
   }
 
@@ -274,6 +292,7 @@ public final class Reads implements Component {
 
   /** Answers the reads that have nothing left to wait for. It comes at the end of an entry. */
   public void flush(RefundTaker refunds) {
+    redateLostIdsOnceJoined();
     if (replied.isEmpty()) {
       return;
     }
@@ -417,6 +436,7 @@ public final class Reads implements Component {
         ReadsState.newBuilder()
             .setLastNumber(lastNumber)
             .setLostIdsEndGeneration(lostIdsEndGeneration)
+            .setHasRedatedLostIds(hasRedatedLostIds)
             .setLostIdsEndMillis(lostIdsEndMillis);
     open.values().forEach(read -> state.addReads(read.save()));
     recentVoids.forEach((account, recent) -> state.addRecentVoids(recent.save(account)));
@@ -429,6 +449,7 @@ public final class Reads implements Component {
     lastNumber = state.getLastNumber();
     lostIdsEndGeneration = state.getLostIdsEndGeneration();
     lostIdsEndMillis = state.getLostIdsEndMillis();
+    hasRedatedLostIds = state.getHasRedatedLostIds();
     for (ReadsState.RecentVoids each : state.getRecentVoidsList()) {
       recentVoids.computeIfAbsent(Key.of(each.getAccount()), _ -> new RecentVoids()).load(each);
     }
