@@ -6,6 +6,7 @@ import dev.escrow.ledger.model.Loss;
 import dev.escrow.server.config.TextFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Give back units that were written off with a fenced site. It takes the role admin.",
       "That site may have spent them, so they come at your cost, and count as a purchase. Running"
-          + " this again adds nothing. With no account, it only lists the losses."
+          + " this again adds nothing. With no account, it only lists the losses, and how old each lost site's last report is."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
@@ -33,7 +34,13 @@ import picocli.CommandLine.Parameters;
       Exit.BAD_INPUT + ":bad input or token",
       Exit.UNDECIDED + ":not all was decided; run it again"
     },
-    footer = {"", "Example:", "  ./escrow credit acme --up-to 500", "  ./escrow credit --all"})
+    footer = {
+      "",
+      "Example:",
+      "  ./escrow credit",
+      "  ./escrow credit acme --up-to 500 --machines-stopped",
+      "  ./escrow credit --all --machines-stopped"
+    })
 final class CreditCommand implements Callable<Integer> {
   private static final int ACCOUNTS_AT_ONCE = 200;
 
@@ -48,6 +55,12 @@ final class CreditCommand implements Callable<Integer> {
       names = "--all",
       description = "Credit every account that has a loss, unless its book was lost.")
   boolean all;
+
+  @Option(
+      names = "--machines-stopped",
+      description =
+          "Your word that every machine of the fenced sites is stopped for good, without which nothing is credited. A site that is only paused or cut off is just as silent, and can still spend these units.")
+  boolean machinesStopped;
 
   @Option(
       names = "--up-to",
@@ -100,14 +113,22 @@ final class CreditCommand implements Callable<Integer> {
           .removeIf(account -> survey.lostBooks().contains(firstStewards.apply(account)));
     }
     List<Loss> after = List.copyOf(losses.values());
+    var lastReports = new LastReports(survey.reportedMillis(), Instant.now());
     if (all || !named.isEmpty()) {
+      if (!machinesStopped) {
+        throw new IllegalArgumentException(
+            "nothing was credited, since a site that is only paused or cut off can still spend these units; see for yourself that every machine of the fenced sites (%s) is stopped for good, and add --machines-stopped%s"
+                .formatted(String.join(", ", Operator.fenced(status)), lastReports.text()));
+      }
       after =
           after.stream()
               .gather(Gatherers.mapConcurrent(ACCOUNTS_AT_ONCE, loss -> credit(asked, loss)))
               .toList();
     }
     var report = new LossReport(after, survey.lostBooks());
-    output.print(report.json(), report.text("written off"));
+    output.print(
+        report.json().putPOJO("reported_until_ms", survey.reportedMillis()),
+        report.text("written off") + lastReports.text());
     return Exit.YES;
   }
 

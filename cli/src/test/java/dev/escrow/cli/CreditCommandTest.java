@@ -54,9 +54,19 @@ class CreditCommandTest {
 
   @Test
   void allCreditsEveryLoss() {
-    assertThat(run("credit --all --dir DIR")).isZero();
+    assertThat(run("credit --all --machines-stopped --dir DIR")).isZero();
 
     assertThat(credited).containsExactlyInAnyOrder(ofIad, ofFra);
+  }
+
+  /** A site that is paused and cut off can be fenced, and then wake and spend the same units. */
+  @Test
+  void nothingIsCreditedWithoutTheOperatorsWordThatTheMachinesAreStopped() {
+    assertThat(run("credit --all --dir DIR")).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run("credit --dir DIR " + ofFra)).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run("credit --dir DIR")).isZero();
+
+    assertThat(credited).isEmpty();
   }
 
   /** Its write-off includes any spending that no survivor heard of. */
@@ -64,7 +74,7 @@ class CreditCommandTest {
   void allLeavesOutAnAccountWhoseBookWasLost() {
     lostBooks = "[\"fra\"]";
 
-    assertThat(run("credit --all --dir DIR")).isZero();
+    assertThat(run("credit --all --machines-stopped --dir DIR")).isZero();
 
     assertThat(credited).containsExactly(ofIad);
   }
@@ -73,7 +83,7 @@ class CreditCommandTest {
   void anAccountWhoseBookWasLostIsCreditedByName() {
     lostBooks = "[\"fra\"]";
 
-    assertThat(run("credit --dir DIR " + ofFra)).isZero();
+    assertThat(run("credit --machines-stopped --dir DIR " + ofFra)).isZero();
 
     assertThat(credited).containsExactly(ofFra);
   }
@@ -90,7 +100,7 @@ class CreditCommandTest {
 
   @Test
   void aNameTogetherWithAllIsRefused() {
-    assertThat(run("credit --all --dir DIR " + ofFra)).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run("credit --all --machines-stopped --dir DIR " + ofFra)).isEqualTo(Exit.BAD_INPUT);
 
     assertThat(credited).isEmpty();
   }
@@ -100,7 +110,7 @@ class CreditCommandTest {
   void aCreditThatIsListedAlreadyIsStillConfirmed() {
     listedAsCredited = 7;
 
-    assertThat(run("credit --dir DIR " + ofFra)).isZero();
+    assertThat(run("credit --machines-stopped --dir DIR " + ofFra)).isZero();
 
     assertThat(credited).containsExactly(ofFra);
   }
@@ -111,7 +121,7 @@ class CreditCommandTest {
   void aPageThatDisagreesWithTheStatusAboutAFenceIsNotBelieved(String field) {
     census = ", " + field;
 
-    assertThat(run("credit --all --dir DIR")).isEqualTo(Exit.UNDECIDED);
+    assertThat(run("credit --all --machines-stopped --dir DIR")).isEqualTo(Exit.UNDECIDED);
 
     assertThat(credited).isEmpty();
   }
@@ -121,7 +131,7 @@ class CreditCommandTest {
     fences = ", \"fenced\": [\"dub\"]";
     census = ", \"fenced\": [\"site-2\"]";
 
-    assertThat(run("credit --all --dir DIR")).isZero();
+    assertThat(run("credit --all --machines-stopped --dir DIR")).isZero();
   }
 
   private String accountOf(String steward) {

@@ -74,8 +74,10 @@ class LostSiteIT {
       assertThat(balance.remaining() + loss.path("units").asLong()).isEqualTo(BOUGHT - 10);
       assertThat(balance.held()).containsOnlyKeys("iad", "fra");
     }
+    assertThat(order("admin", "credit", "--all").err())
+        .contains("--machines-stopped", "sin's last report");
     for (int repeat = 0; repeat < 2; repeat++) {
-      JsonNode credit = order("admin", "credit", "--all", "--json").json();
+      JsonNode credit = order("admin", "credit", "--all", "--machines-stopped", "--json").json();
       assertThat(credit.path("credited")).isEqualTo(credit.path("units"));
     }
 

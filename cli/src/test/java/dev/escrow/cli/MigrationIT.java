@@ -117,7 +117,8 @@ class MigrationIT {
     Path none = Files.createFile(dir.resolve("payments.txt"));
     await("they reopen", () -> onDemo(NEW, "reopen", "--payments=" + none).exit() == 0);
     buy("sin", accounts.getFirst(), "after", 5);
-    await("all are credited", () -> onDemo(NEW, "credit", "--all").exit() == 0);
+    await(
+        "all are credited", () -> onDemo(NEW, "credit", "--all", "--machines-stopped").exit() == 0);
     spendExactlyTheRest("sin", accounts);
   }
 

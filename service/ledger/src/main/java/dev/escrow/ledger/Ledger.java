@@ -43,6 +43,7 @@ import dev.escrow.ledger.steward.Steward;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -454,6 +455,11 @@ public final class Ledger {
   /** What has been written off the accounts that this site stewards, from that position on. */
   public Loss.Page writtenOff(long from) {
     return parts.losses.writtenOff(from);
+  }
+
+  /** See {@link dev.escrow.ledger.holder.SpendingReports#reportedMillis}. */
+  public Map<Integer, Long> reportedMillis() {
+    return parts.holdings.reports.reportedMillis();
   }
 
   /** The first stewards whose books were lost with their heirs, so that losses are unknown. */

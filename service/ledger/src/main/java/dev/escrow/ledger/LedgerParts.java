@@ -164,7 +164,8 @@ final class LedgerParts {
     var checked = components.add("checked spending", new CheckedSpending(site));
     books = components.add("books", new Books(site, bookRows, placement, checked, voids));
     holdings =
-        components.add("holdings", new Holdings(site, placement, redemptionIds, books, deferrals));
+        components.add(
+            "holdings", new Holdings(site, placement, redemptionIds, books, deferrals, storage));
     saleBroadcast =
         components.add("sale copies", new LazyBroadcast(site, storage, Spools.SALE_COPIES));
     refundBroadcast =

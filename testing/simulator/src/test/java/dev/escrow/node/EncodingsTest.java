@@ -43,7 +43,7 @@ class EncodingsTest {
   private static final int INPUT_BYTES = 160;
   private static final int RARE_MESSAGES_KIND = 27;
   private static final Set<Class<?>> NEW_KINDS =
-      Set.of(Message.Prolong.class, Message.WriteOffListed.class);
+      Set.of(Message.Prolong.class, Message.WriteOffListed.class, Message.Reported.class);
 
   private final StringBuilder description = new StringBuilder();
   private final Set<Class<?>> seen = new HashSet<>();

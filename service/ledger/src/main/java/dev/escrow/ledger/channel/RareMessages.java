@@ -24,6 +24,7 @@ import dev.escrow.ledger.proto.PassedOnProto;
 import dev.escrow.ledger.proto.ReadyProto;
 import dev.escrow.ledger.proto.RemainderProto;
 import dev.escrow.ledger.proto.ReplayProto;
+import dev.escrow.ledger.proto.ReportedProto;
 import dev.escrow.ledger.proto.RestatedProto;
 import dev.escrow.ledger.proto.RoomProto;
 import dev.escrow.ledger.proto.SettledProto;
@@ -63,6 +64,7 @@ final class RareMessages {
           about(50, Message.SetFreeze.class, FreezeProto.parser(), Message.SetFreeze::of),
           kind(51, Message.FreezeState.class, FreezeProto.parser(), Message.FreezeState::of),
           // Fences and joins.
+          kind(5, Message.Reported.class, ReportedProto.parser(), Message.Reported::of),
           kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of),
           kind(1, Message.Expected.class, ListedProto.parser(), Message.Expected::of),
           kind(2, Message.Adopted.class, AdoptedProto.parser(), Message.Adopted::of),

@@ -36,6 +36,7 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.proto.HoldingsState;
 import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Restatement;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.state.Table.Row;
@@ -114,6 +115,9 @@ public final class Holdings implements Component {
   /** A borrower has counted the rights here without those of the open holds. */
   private static final int COUNTED_WITH_HOLDS = 8;
 
+  /** The account is queued among the {@link SpendingReports}. */
+  private static final int QUEUED = 16;
+
   private static final Widths WIDTHS =
       Widths.inGroupsOf(UNSETTLED + UnsettledColumns.COLUMNS)
           .with(Widths.UNITS, SPENT, SPENT_LATELY, REQUESTS)
@@ -122,6 +126,7 @@ public final class Holdings implements Component {
 
   public final Table table = new Table(WIDTHS);
   public final Gifts gifts = new Gifts();
+  public final SpendingReports reports;
 
   private final StewardTransfers fromStewards = new StewardTransfers();
 
@@ -147,13 +152,19 @@ public final class Holdings implements Component {
   private final List<Key> gained = new ArrayList<>();
 
   public Holdings(
-      LedgerContext site, Placement placement, RequestIds ids, Books books, Deferrals deferrals) {
+      LedgerContext site,
+      Placement placement,
+      RequestIds ids,
+      Books books,
+      Deferrals deferrals,
+      LedgerStorage storage) {
     this.site = site;
     this.placement = placement;
     this.ids = ids;
     this.books = books;
     this.deferrals = deferrals;
     sweep = new Sweep(site, table);
+    reports = new SpendingReports(site, storage, table);
   }
 
   /** The rights that can be spent, which leaves out those in holds. */
@@ -264,8 +275,35 @@ public final class Holdings implements Component {
     if (site.view.up(site.topology.stewardOf(account))
         && placement.worthReporting(row.get(HELD), row.get(SPENT_LATELY), row.get(REQUESTS))) {
       report(account, row);
+    } else if (!request.isHold()) {
+      reportSoon(request, row);
     }
     return true;
+  }
+
+  private void reportSoon(Request.Redeem charge, Row row) {
+    if (charge.id().minted() && reports.areInForce()) {
+      queue(charge.account(), row);
+    }
+  }
+
+  private void queueIfItHasNews(Key account) {
+    if (hasNews(table.findOrBlank(account))) {
+      queue(account, open(account));
+    }
+  }
+
+  private void queue(Key account, Row row) {
+    if (!has(row, QUEUED)) {
+      raise(row, QUEUED);
+      reports.add(account);
+    }
+  }
+
+  private void reportQueued(Key account) {
+    Row row = open(account);
+    lower(row, QUEUED);
+    report(account, row);
   }
 
   private void charge(Row row, Request.Redeem request) {
@@ -362,6 +400,7 @@ public final class Holdings implements Component {
     row.set(DECLARED, Math.min(row.get(DECLARED), row.get(RESERVED)));
     if (capture != null) {
       pay(row, capture);
+      reportSoon(capture, row);
     }
     long freed = units - (capture == null ? 0 : capture.units());
     row.add(SPENT_LATELY, -freed);
@@ -575,6 +614,7 @@ public final class Holdings implements Component {
    * sooner or later, however little it is.
    */
   public void sweep() {
+    reports.advance(this::queueIfItHasNews, this::reportQueued);
     sweep.advance(this::reportIfInReach);
   }
 
@@ -590,7 +630,7 @@ public final class Holdings implements Component {
   }
 
   public long maxIdleMillis() {
-    return sweep.maxIdleMillis();
+    return Math.min(sweep.maxIdleMillis(), reports.maxIdleMillis());
   }
 
   /** Brings the steward's book up to date with everything that this site has done. */
@@ -773,6 +813,7 @@ public final class Holdings implements Component {
   @Override
   public void onReconfigured(Topology before) {
     pledges.dropThoseTo(site.topology.roster().fenced());
+    reports.onReconfigured(before);
     formerSlots = (formerSlots | before.slotsOf(site.self)) & ~site.topology.slotsOf(site.self);
   }
 
@@ -920,6 +961,7 @@ public final class Holdings implements Component {
   public HoldingsState save() {
     var state = HoldingsState.newBuilder().setSweep(sweep.save()).setFormerSlots(formerSlots);
     pledges.save(state);
+    reports.save(state);
     return state.build();
   }
 
@@ -928,6 +970,7 @@ public final class Holdings implements Component {
     var state = HoldingsState.parseFrom(saved);
     sweep.load(state.getSweep());
     pledges.load(state);
+    reports.load(state);
     formerSlots = state.getFormerSlots();
   }
 }

@@ -27,6 +27,7 @@ import dev.escrow.ledger.proto.PassedOnProto;
 import dev.escrow.ledger.proto.ReadyProto;
 import dev.escrow.ledger.proto.RemainderProto;
 import dev.escrow.ledger.proto.ReplayProto;
+import dev.escrow.ledger.proto.ReportedProto;
 import dev.escrow.ledger.proto.RestatedProto;
 import dev.escrow.ledger.proto.RoomProto;
 import dev.escrow.ledger.proto.SettledProto;
@@ -760,6 +761,18 @@ public sealed interface Message {
 
     public static Ready of(ReadyProto proto) {
       return new Ready(proto.getGeneration(), proto.getFirstIsImported());
+    }
+  }
+
+  /** The sender has reported all that it had spent under minted IDs by this time on its clock. */
+  record Reported(long wallMillis) implements Rare {
+    @Override
+    public ReportedProto toProto() {
+      return ReportedProto.newBuilder().setWallMillis(wallMillis).build();
+    }
+
+    public static Reported of(ReportedProto proto) {
+      return new Reported(proto.getWallMillis());
     }
   }
 

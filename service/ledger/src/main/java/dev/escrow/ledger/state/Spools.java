@@ -22,6 +22,8 @@ public enum Spools {
   /** One for each delay. */
   HOLD_TIMERS(5),
   FEED(10),
+  /** One for each slot. */
+  UNREPORTED_SPENDING(15),
 
   /** One for each site that takes refunds. */
   REFUND_COPIES(11);

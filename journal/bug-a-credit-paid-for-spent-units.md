@@ -1,0 +1,33 @@
+# A credit paid for spent units, and took silence for death
+
+**Who found it.** Both cases were admitted in the documents. A tester then showed them on real processes.
+
+**How it showed.**
+
+- A connected site spent 500 of 90,000 units under minted IDs, and was lost 15 s later. The fence wrote those units off as unspent, `credit --all` gave them back, and 90,500 were redeemed.
+- A site was paused and cut off. `fence` and `credit` both took it for dead. It woke and spent what it held, so that 1,197 of 900 units were redeemed.
+
+**The cause.** Reports served placement, so spending that was small beside a holding waited up to 20 minutes for a sweep. Nothing told the operator how stale a write-off was. And the only check that a site had stopped was that it did not answer.
+
+## The fix
+
+- From version 12, a charge under a minted ID queues its account, which is reported 750 ms later (`SpendingReports`). An account is queued at most once, and the queues lie on disk, so a cut adds at most one record for each account.
+- A marker follows the reports, with the time up to which they are complete. `credit` and `fence` print the oldest such time among the stewards.
+- `credit` gives nothing back without `--machines-stopped`.
+
+**No design can cure the second case outright.** A cut-off site must go on redeeming, for a cut of any length. Until the heal, it sees the same whether or not it has been fenced, and the others see the same whether it is dead or alive.
+So a rule that ever credits a dead site's units also credits those of a live one, which then spends them. Only someone who can see the machines knows more. A lease would bound the wait, but would stop every site whose cut outlasts it.
+The same holds for what a site spends in its last moment or in a cut. A fence alone makes no rights, so it needs no such word.
+
+## Mistakes on the way
+
+| The first draft | What was wrong | Now |
+|---|---|---|
+| Reported 2,000 accounts in each entry | Entries come every few milliseconds, so that bounded nothing. The peak spreads 400,000 redemptions a second over 2 million accounts, and most would have sent a report to one of three stewards | A site sends at most 4,000 a second. Beyond that its reports fall behind, and the marker says by how much |
+| Queued only new spending | Just after an upgrade, the marker vouched for spending that version 11 had left to the sweep | Every earlier holding is checked first, and its news counts as old as the site |
+| Sent every heir the marker | An heir would have vouched for reports that were lost with their steward | It forgets the other sites' markers when it succeeds a lost steward, and the time is then called unknown |
+
+**What it cost.** A minted redemption tests one flag, and the account's first in a while appends about 20 bytes to a queue. Twelve sites can send three stewards 16,000 more reports a second each. That was computed, and not measured at the peak.
+At the peak the promise of a second does not hold: a site that spends from a million accounts needs about four minutes to report them all. A script that runs `escrow credit` must add the new option.
+
+**Tests.** `SpendingReportsTest` has eight cases that fail without the fix, and two that are expected to fail, for the lag and for the site that wakes. See also `CreditCommandTest.nothingIsCreditedWithoutTheOperatorsWordThatTheMachinesAreStopped` and `LostSiteIT`.

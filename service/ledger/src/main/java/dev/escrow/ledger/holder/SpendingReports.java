@@ -1,0 +1,219 @@
+package dev.escrow.ledger.holder;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.Encoder;
+import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.Reported;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.proto.HoldingsState;
+import dev.escrow.ledger.state.LedgerStorage;
+import dev.escrow.ledger.state.Spools;
+import dev.escrow.ledger.state.Table;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Has spending under minted IDs reported within a second, since a fence writes off as unspent what
+ * only the lost site knew of. Own IDs need none of this, because their charge streams show them.
+ *
+ * <p>Each slot has a queue of accounts, which stands still while its steward is out of reach. An
+ * account is queued at most once, and the queues move at a bounded rate, so a site that spends from
+ * very many accounts falls behind. {@link Reported} tells the other sites how far the reports have
+ * come, so that an operator can see what a write-off may have missed.
+ */
+public final class SpendingReports {
+  /** An account's later redemptions in this time share its report. */
+  private static final long DELAY_MILLIS = 750;
+
+  // At most so many accounts are reported this often, since each report takes a steward's time.
+  private static final int BATCH = 400;
+  private static final long BATCH_MILLIS = 100;
+
+  /** So many of the accounts from version 11 are checked with each batch. */
+  private static final int EARLIER_ROWS = 1_000;
+
+  /** {@link Reported} follows reports at most this often. */
+  private static final long MARKER_MILLIS = 1_000;
+
+  /** A site with nothing to report says so this often, if it has entries anyway. */
+  private static final long QUIET_MARKER_MILLIS = 60_000;
+
+  private final LedgerContext site;
+  private final LedgerStorage storage;
+  private final Table holdings;
+  private final Encoder scratch = new Encoder();
+
+  /** By site, the time on its wall clock up to which it has reported. */
+  private final Map<Integer, Long> reportedMillis = new TreeMap<>();
+
+  private boolean areInForce;
+
+  /** How many accounts may have spending from version 11, which queued nothing. */
+  private int earlierRows;
+
+  private long batchDueMillis;
+  private long markedMillis;
+  private boolean owesMarker;
+
+  SpendingReports(LedgerContext site, LedgerStorage storage, Table holdings) {
+    this.site = site;
+    this.storage = storage;
+    this.holdings = holdings;
+  }
+
+  boolean areInForce() {
+    return areInForce;
+  }
+
+  private LedgerStorage.Spool queueOf(int slot) {
+    return Spools.UNREPORTED_SPENDING.on(storage, slot);
+  }
+
+  /** Spending from version 11 may be as old as the site. */
+  void add(Key account) {
+    account.encode(scratch.count(earlierRows > 0 ? 0 : site.nowMillis));
+    queueOf(site.topology.slotOf(account)).append(scratch.take());
+  }
+
+  /** When the slot's first account was queued, or now if there is none. */
+  private long oldestMillis(int slot) {
+    LedgerStorage.Spool queue = queueOf(slot);
+    return queue.start() < queue.end()
+        ? new Decoder(queue.read(queue.start())).count()
+        : site.nowMillis;
+  }
+
+  private boolean isMoving(int slot) {
+    LedgerStorage.Spool queue = queueOf(slot);
+    return queue.start() < queue.end() && site.view.up(site.topology.stewardOfSlot(slot));
+  }
+
+  /**
+   * Does an entry's share of the work.
+   *
+   * @param checker queues an account from version 11, if it has news
+   * @param reporter takes the accounts that are due
+   */
+  void advance(Consumer<Key> checker, Consumer<Key> reporter) {
+    if (!areInForce && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      areInForce = true;
+      earlierRows = holdings.size();
+    }
+    if (!areInForce || site.nowMillis < batchDueMillis) {
+      return;
+    }
+    batchDueMillis = site.nowMillis + BATCH_MILLIS;
+    for (int end = Math.max(0, earlierRows - EARLIER_ROWS); earlierRows > end; earlierRows--) {
+      checker.accept(holdings.key(earlierRows - 1));
+    }
+    for (int slot = 0; slot < site.topology.slots(); slot++) {
+      if (isMoving(slot)) {
+        reportDue(queueOf(slot), reporter);
+      }
+    }
+    if (site.nowMillis - markedMillis >= (owesMarker ? MARKER_MILLIS : QUIET_MARKER_MILLIS)) {
+      markedMillis = site.nowMillis;
+      owesMarker = false;
+      mark();
+    }
+  }
+
+  private void reportDue(LedgerStorage.Spool queue, Consumer<Key> reporter) {
+    long next = queue.start();
+    long end = Math.min(queue.end(), next + Math.ceilDiv(BATCH, site.topology.slots()));
+    for (; next < end; next++) {
+      var in = new Decoder(queue.read(next));
+      if (site.nowMillis - in.count() < DELAY_MILLIS) {
+        break;
+      }
+      reporter.accept(Key.decode(in));
+    }
+    if (next > queue.start()) {
+      queue.trim(next);
+      owesMarker = true;
+    }
+  }
+
+  /**
+   * Only stewards and their heirs can come to count this site's losses. A steward's marker follows
+   * its own spending, which takes the bulk lane to its heir.
+   */
+  private void mark() {
+    if (earlierRows > 0 || !site.reconfiguration.isActive()) {
+      return;
+    }
+    long oldest = site.nowMillis;
+    int receivers = site.topology.heirsOf(site.topology.slotsOf(site.self));
+    for (int slot = 0; slot < site.topology.slots(); slot++) {
+      oldest = Math.min(oldest, oldestMillis(slot));
+      receivers |= 1 << site.topology.stewardOfSlot(slot);
+    }
+    receivers &= site.others() & site.upSites();
+    var marker = new Reported(site.wallClock.millis() - (site.nowMillis - oldest));
+    if (site.topology.isSteward(site.self)) {
+      site.sendInBulk(receivers, marker);
+    } else {
+      site.sendToAll(receivers, marker);
+    }
+  }
+
+  public void onReported(int from, Reported marker) {
+    reportedMillis.put(from, marker.wallMillis());
+  }
+
+  /** The other sites' reports may have been lost with the steward that this site succeeds. */
+  void onReconfigured(Topology before) {
+    int inherited = site.topology.slotsOf(site.self) & ~before.slotsOf(site.self);
+    for (; inherited != 0; inherited &= inherited - 1) {
+      int last = before.stewardOfSlot(Integer.numberOfTrailingZeros(inherited));
+      if ((site.topology.configuration().lost() >> last & 1) != 0) {
+        reportedMillis.keySet().removeIf(other -> other != last);
+      }
+    }
+  }
+
+  /** By site, the time on its wall clock up to which its reports are known here to be complete. */
+  public Map<Integer, Long> reportedMillis() {
+    return Map.copyOf(reportedMillis);
+  }
+
+  /** How long the ledger may go without an entry, for all that the reports need. */
+  long maxIdleMillis() {
+    if (!areInForce) {
+      return Long.MAX_VALUE;
+    }
+    long due = owesMarker ? markedMillis + MARKER_MILLIS : Long.MAX_VALUE;
+    if (earlierRows > 0) {
+      due = batchDueMillis;
+    }
+    for (int slot = 0; slot < site.topology.slots(); slot++) {
+      due = isMoving(slot) ? Math.min(due, oldestMillis(slot) + DELAY_MILLIS) : due;
+    }
+    return due == Long.MAX_VALUE ? due : Math.max(due, batchDueMillis) - site.nowMillis;
+  }
+
+  void save(HoldingsState.Builder state) {
+    state
+        .setReportsAreInForce(areInForce)
+        .setEarlierRows(earlierRows)
+        .setBatchDueMillis(batchDueMillis)
+        .setMarkedMillis(markedMillis)
+        .setOwesMarker(owesMarker);
+    reportedMillis.forEach(
+        (from, millis) -> state.addReportsBuilder().setSite(from).setWallMillis(millis));
+  }
+
+  void load(HoldingsState state) {
+    areInForce = state.getReportsAreInForce();
+    earlierRows = state.getEarlierRows();
+    batchDueMillis = state.getBatchDueMillis();
+    markedMillis = state.getMarkedMillis();
+    owesMarker = state.getOwesMarker();
+    state
+        .getReportsList()
+        .forEach(each -> reportedMillis.put(each.getSite(), each.getWallMillis()));
+  }
+}

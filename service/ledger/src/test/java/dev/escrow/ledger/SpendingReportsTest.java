@@ -1,0 +1,204 @@
+package dev.escrow.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.bugs.KnownBug;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Request.HoldCall;
+import dev.escrow.ledger.model.Request.Redeem;
+import dev.escrow.ledger.model.RequestId;
+import dev.escrow.ledger.steward.Book;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A write-off leaves out what a connected site had spent a second before it was lost. */
+class SpendingReportsTest extends LossStories {
+  private static final long BOUGHT = 90_000;
+
+  SpendingReportsTest() {
+    sites = new Sites(4, 50, new NeverWorthReporting());
+  }
+
+  private static final class NeverWorthReporting extends EvenSplit {
+    @Override
+    public void place(Book book) {}
+
+    @Override
+    public boolean worthReporting(long held, long spent, long requests) {
+      return false;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {EAST, STEWARD})
+  void aSmallRedemptionIsNotWrittenOff(int payer) {
+    buyAndSpendTenAt(payer);
+    pass(1_000);
+    fence(payer);
+
+    assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
+  }
+
+  @Test
+  void norIsACapture() {
+    sites.settle(EAST, mintedOrder(EAST, BOUGHT));
+    RequestId job = sites.minted("job", EAST);
+    sites.settle(EAST, Redeem.hold(ACME, job, 50, 600));
+    pass(5_000);
+    sites.settle(EAST, new HoldCall(ACME, job, EAST, HoldCall.Action.CAPTURE, 10));
+    pass(1_000);
+    fence(EAST);
+
+    assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
+  }
+
+  @Test
+  void norIsSpendingFromACutThatHasHealed() {
+    sites.settle(EAST, mintedOrder(EAST, BOUGHT));
+    sites.isolate(EAST);
+    spendTenAt(EAST);
+    pass(5_000);
+    sites.reload(EAST);
+    sites.heal();
+    pass(1_000);
+    fence(EAST);
+
+    assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
+  }
+
+  @Test
+  void norIsSpendingFromBeforeAnUpgrade() {
+    sites.version = ProtocolVersion.FIRST;
+    buyAndSpendTenAt(EAST);
+    pass(5_000);
+    assertThat(reportedAccounts(List.of(ACME))).isZero();
+    sites.version = ProtocolVersion.SECOND;
+    pass(2_000);
+    fence(EAST);
+
+    assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
+  }
+
+  @Test
+  void theLastReportIsFromBeforeWhatALostSiteSpentInItsCut() {
+    long began = sites.wallMillis;
+    buyAndSpendTenAt(EAST);
+    pass(3_000);
+    long cut = sites.wallMillis;
+    sites.isolate(EAST);
+    spendTenAt(EAST);
+    pass(120_000);
+    fence(EAST);
+    sites.reload(STEWARD);
+
+    assertThat(sites.ledger(STEWARD).reportedMillis().get(EAST)).isBetween(began + 1, cut);
+  }
+
+  @Test
+  void anHeirVouchesForNoReportThatWentToTheLostSteward() {
+    sites.settle(STEWARD, new Request.Move(WEST));
+    buyAndSpendTenAt(EAST);
+    pass(3_000);
+    sites.settle(WEST, new Request.Move(STEWARD));
+    pass(3_000);
+    assertThat(sites.ledger(WEST).reportedMillis()).containsKey(EAST);
+
+    loseAndFence(STEWARD, HEIR, EAST);
+
+    assertThat(sites.ledger(WEST).reportedMillis()).doesNotContainKey(EAST);
+  }
+
+  @Test
+  void aBurstOverManyAccountsIsReportedAtABoundedRateAndNotCalledReportedEarly() {
+    List<Key> accounts = spendFromEightThousandAccounts();
+    long spent = sites.wallMillis;
+
+    pass(1_000);
+    pass(1_000);
+    assertThat(reportedAccounts(accounts)).isBetween(4_000L, 5_200L);
+    assertThat(sites.ledger(STEWARD).reportedMillis()).containsEntry(EAST, spent);
+
+    pass(2_000);
+    pass(1_000);
+    assertThat(reportedAccounts(accounts)).isEqualTo(8_000);
+    assertThat(sites.ledger(STEWARD).reportedMillis().get(EAST)).isGreaterThan(spent);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rate is bounded: see journal/bug-a-credit-paid-for-spent-units.md",
+      withExceptions = KnownBug.class)
+  void aBurstOverManyAccountsIsReportedWithinASecond() {
+    List<Key> accounts = spendFromEightThousandAccounts();
+    pass(1_000);
+
+    assertThat(reportedAccounts(accounts)).isPositive();
+    KnownBug.showsIf(reportedAccounts(accounts) < accounts.size(), "some spending is unreported");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cut-off site must serve: see journal/bug-a-credit-paid-for-spent-units.md",
+      withExceptions = KnownBug.class)
+  void aSiteThatWasOnlyCutOffSpendsNothingThatHasBeenCredited() {
+    sites.settle(EAST, mintedOrder(EAST, BOUGHT));
+    fence(EAST);
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, BOUGHT)))
+        .isInstanceOf(Answer.Yes.class);
+
+    var job = new Redeem(ACME, sites.minted("job", EAST), 10);
+    KnownBug.showsIf(sites.send(EAST, job).isYes(), "it has spent credited units");
+  }
+
+  private List<Key> spendFromEightThousandAccounts() {
+    List<Key> accounts = IntStream.range(0, 8_000).mapToObj(n -> Sites.key("a" + n)).toList();
+    sites.sendAll(
+        EAST,
+        accounts.stream()
+            .<Request>map(
+                each ->
+                    new Request.Purchase(
+                        each, "name", sites.minted("order" + each, EAST), 100, EAST))
+            .toList());
+    pass(3_000);
+    sites.sendAll(
+        EAST,
+        accounts.stream()
+            .<Request>map(each -> new Redeem(each, sites.minted("job" + each, EAST), 1))
+            .toList());
+    return accounts;
+  }
+
+  private long reportedAccounts(List<Key> accounts) {
+    return accounts.stream()
+        .filter(each -> sites.ledger(STEWARD).parts.books.read(each).totals(EAST).spent() > 0)
+        .count();
+  }
+
+  @Override
+  long writtenOff() {
+    return sites
+        .ledger(Integer.numberOfTrailingZeros(~lost))
+        .writtenOff(0)
+        .losses()
+        .getFirst()
+        .units();
+  }
+
+  private void buyAndSpendTenAt(int site) {
+    sites.settle(site, mintedOrder(site, BOUGHT));
+    spendTenAt(site);
+  }
+
+  private void spendTenAt(int site) {
+    var job = new Redeem(ACME, sites.minted("job" + sites.wallMillis, site), 10);
+    assertThat(sites.send(site, job).isYes()).isTrue();
+  }
+}
