@@ -11,4 +11,4 @@ A withdrawal's ID is forgotten sooner than a purchase's, so a rerun also refuses
 
 **Cost.** A restore with debts takes a second run of the import. If that run dies between the withdrawal and the unfreezing, the account stays frozen until the operator unfreezes it.
 
-**Test.** `ArchiveTest.anExportCarriesDebtsAndSaysHowFarEachSiteWasRead` and `RestoreIT`.
+**Test.** `ArchiveTest.anExportCarriesDebtsAndSaysHowFarEachSiteWasRead` and `ImportIT`.

@@ -13,4 +13,4 @@ A lookup tells no expiry. Where two lines have the same size and only one was bo
 
 **Cost.** At least three lookups for each account, one after another, with 2,000 accounts in flight. An import needs all sites in reach.
 
-**Test.** `AccountImportTest`, and `RestoreIT` on real nodes.
+**Test.** `AccountImportTest`, and `ImportIT` on real nodes.

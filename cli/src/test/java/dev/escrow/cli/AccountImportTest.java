@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Imports that follow each other under one batch. {@code RestoreIT} has debts, on real nodes. */
+/** Imports that follow each other under one batch. {@code ImportIT} has debts, on real nodes. */
 class AccountImportTest {
   private static final Line EXPIRING = new Line("acme", 1_000, Instant.ofEpochSecond(9_000));
   private static final Line LASTING = new Line("acme", 1_000, null);

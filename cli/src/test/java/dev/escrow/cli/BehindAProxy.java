@@ -155,7 +155,8 @@ abstract class BehindAProxy {
       var sockets = Tls.trusting(cluster.dir.resolve("tls/ca.pem")).getSocketFactory();
       try (Socket socket = sockets.createSocket(InetAddress.getLoopbackAddress(), front)) {
         socket.getOutputStream().write(request.getBytes(US_ASCII));
-        awaitRead(socket); // HAProxy 2.6 misses a hang-up only if the body came apart.
+        awaitRead(socket);
+        Thread.sleep(100); // HAProxy 2.6 misses a hang-up only if the body came apart.
         socket.getOutputStream().write("{\"units\": 1}".getBytes(US_ASCII));
         awaitRead(socket);
         Thread.sleep(200); // The caller's timeout.

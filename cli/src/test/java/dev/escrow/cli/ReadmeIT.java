@@ -1,10 +1,12 @@
 package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -12,6 +14,9 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** Runs the README's examples as they are written, in their order. */
 @ExtendWith(SharedDemo.Provider.class)
 class ReadmeIT {
+  /** The time in which a person reads one answer and types the next command. */
+  private static final Duration TYPING = Duration.ofSeconds(3);
+
   private static final String PROGRAM =
       """
       import dev.escrow.api.*;
@@ -38,7 +43,7 @@ class ReadmeIT {
   void itsCommandsCurlAndJavaAllWork() throws Exception {
     for (String line : example("./escrow buy").lines().toList()) {
       shell(line.replaceFirst("( +#.*)?$", " --dir \"\\$DEMO\""));
-      awaitEffectOf(line);
+      assertTimeout(TYPING, () -> awaitEffectOf(line), line);
     }
     assertThat(demo.balance("acme").remaining()).isZero();
 
@@ -59,7 +64,6 @@ class ReadmeIT {
     assertThat(demo.balance("acme").remaining()).isEqualTo(97);
   }
 
-  /** Waits for what happens while a person reads one answer and types the next command. */
   private void awaitEffectOf(String command) throws Exception {
     if (command.contains(" buy ")) {
       SharedDemo.await("sin has its share", () -> demo.held("sin", "acme") >= 10);

@@ -2,64 +2,66 @@ package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code escrow import} on real nodes. */
-@ExtendWith(SharedDemo.Provider.class)
-final class RestoreIT {
-  private final SharedDemo demo;
-  private final Path file;
-  private final String account;
-
-  RestoreIT(SharedDemo demo, @TempDir Path folder) {
-    this.demo = demo;
-    file = folder.resolve("balances.jsonl");
-    account = demo.newAccount();
-  }
-
-  private void importing(String... members) throws Exception {
-    Files.write(
-        file,
-        Stream.of(members)
-            .map(rest -> "{\"account\": \"%s\", %s}".formatted(account, rest))
-            .toList());
-    demo.command(0, "import " + file + " --batch restore");
-  }
-
-  private void awaitRemaining(long units) throws Exception {
-    SharedDemo.await(
-        units + " units remain",
-        () ->
-            demo.http("iad", 0).get("/v1/accounts/" + account).json().path("remaining").asLong()
-                == units);
-  }
+/** A site that nobody can vouch for, after a loss of power and after a restore from a backup. */
+class RestoreIT {
+  private static final int[] NODES = {0, 1, 2};
 
   @Test
-  void aNewerExportUnderTheSameBatchBuysNoLineTwice() throws Exception {
-    String expiring = "\"units\": 1000, \"expires_at\": \"2999-01-01T00:00:00Z\"";
-    importing(expiring);
+  void theTimeThatMustBeConfirmedTellsARestoreFromALossOfPower(@TempDir Path folder)
+      throws Exception {
+    try (var lab = new Lab(folder, 3)) {
+      lab.list(3, NODES);
+      lab.start(NODES);
+      lab.awaitReady(NODES);
+      assertThat(lab.http(0).buy("acme", "order", 1_000).status()).isEqualTo(200);
+      lab.kill(NODES);
+      lab.takeImages(NODES);
+      Instant copied = Instant.now();
+      lab.start(NODES);
+      lab.awaitReady(NODES);
+      Thread.sleep(2_000); // The last sale is then the only entry of its second.
+      Instant lastSale = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+      assertThat(lab.http(0).redeem("acme", "job", 900).status()).isEqualTo(200);
 
-    importing("\"units\": 50", "\"units\": 1000", expiring);
+      lab.kill(NODES);
+      lab.reboot(NODES);
+      Instant afterLossOfPower = startAndAskTheTime(lab);
+      assertThat(afterLossOfPower).isAfterOrEqualTo(lastSale);
+      assertThat(confirm(lab, afterLossOfPower).exit()).isZero();
+      lab.awaitReady(NODES);
 
-    awaitRemaining(2_050);
+      lab.kill(NODES);
+      lab.restoreImages(NODES);
+      assertThat(startAndAskTheTime(lab)).isBefore(copied);
+      assertThat(confirm(lab, lastSale).exit()).isEqualTo(Exit.BAD_INPUT);
+      assertThat(lab.status(0).path("leader").asInt()).isNegative();
+    }
   }
 
-  @Test
-  void anAccountInDebtIsFrozenUntilItsRepeatedPurchaseHasPaidForThat() throws Exception {
-    Http node = demo.http("iad", 0);
-    importing("\"units\": -900");
-    assertThat(node.buy(account, "unarchived", 1_000).outcome()).isEqualTo("200");
-    assertThat(node.redeem(account, "early", 1_000).outcome()).endsWith("frozen");
+  /** Follows the alarm's advice, which starts nothing and shows the time that an alarm has too. */
+  private static Instant startAndAskTheTime(Lab lab) throws Exception {
+    lab.start(NODES);
+    var alarms = new StringBuilder();
+    for (int node : NODES) {
+      lab.awaitAlarm(node, "restored copy");
+      alarms.append(lab.status(node).path("alarms"));
+    }
+    Run advice = Run.escrow("confirm-nodes", "lab", "--config=" + lab.file(0));
+    Instant newest = lab.newestEntry(NODES);
+    assertThat(advice.exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(advice.err()).contains(" s ago", "--newest-entry lab=" + newest);
+    assertThat(alarms).contains("newest entry is from " + newest, "s before it started");
+    return newest;
+  }
 
-    importing("\"units\": -900");
-    importing("\"units\": -900");
-
-    awaitRemaining(100);
-    assertThat(node.redeem(account, "job", 100).outcome()).isEqualTo("200");
+  private static Run confirm(Lab lab, Instant time) throws Exception {
+    return Run.escrow(
+        "confirm-nodes", "lab", "--config=" + lab.file(0), "--newest-entry=lab=" + time);
   }
 }
