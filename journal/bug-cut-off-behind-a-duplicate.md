@@ -49,3 +49,7 @@ The new story of `LeasesTest.retriesDoNotKeepALeaseThatHasBecomeUntrue` is as st
 A request that lacks no more than the account has spent still waits for every member in reach to answer the heir's inquiries. Those travel in the bulk lane, which a member with full disks does not read.
 So after one own ID of one unit, every retry is `unavailable` until that member has room, although no duplicate could bring back more than that unit. That breaks P34, and came with the wait [at an heir](#at-an-heir), which we keep because it prevents a wrong `cut_off`.
 `ReturnedUnitsTest.anHeirRefusesThoughAMemberInReachTakesNoIds` shows it, and is expected to fail. The heir could bound its wait by the units of the payments whose inquiries are unanswered. That has not been built.
+
+## It came back
+
+Since [the duplicate index](duplicate-index.md), a `cut_off` no longer waits for duplicates, and `ReturnedUnitsTest` was changed to accept that. An audit of the tests found it. The six stories of `CutOffBehindADuplicateTest` ask for the yes again, and are expected to fail. No new fix has been tried yet.

@@ -216,25 +216,28 @@ final class Story {
     return asked;
   }
 
+  Timers timers() {
+    return new Timers() {
+      @Override
+      public long nanos() {
+        return world.nanos();
+      }
+
+      @Override
+      public long wallMillis() {
+        return world.wallMillis();
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        world.schedule(delayNanos, task);
+      }
+    };
+  }
+
   Retrier library(String site) {
     var nodes = cluster.site(leader(site).site());
-    Timers timers =
-        new Timers() {
-          @Override
-          public long nanos() {
-            return world.nanos();
-          }
-
-          @Override
-          public long wallMillis() {
-            return world.wallMillis();
-          }
-
-          @Override
-          public void schedule(long delayNanos, Runnable task) {
-            world.schedule(delayNanos, task);
-          }
-        };
+    Timers timers = timers();
     Connector connector =
         (node, stream) -> new ClientStream(world, nodes.get(node), stream, 500_000);
     var dispatcher = new Dispatcher(site, nodes.size(), connector, timers, world.splitRandom());

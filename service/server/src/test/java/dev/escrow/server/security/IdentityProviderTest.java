@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.auth0.jwt.algorithms.Algorithm;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.server.config.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens of an outside issuer, which a node knows only by its key set. */
 class IdentityProviderTest {
@@ -113,6 +115,18 @@ class IdentityProviderTest {
             jwk("pss", PAIR).replace("'use': 'sig'", "'alg': 'PS256'"),
             jwk("one", PAIR)));
     assertThat(Keyring.read(file).publicKeys()).map(IssuerKey::id).containsExactly("one");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aShortKeyBesideAGoodOneIsPassedOver() throws IOException {
+    try {
+      trust(ISSUER, jwk("legacy", newPair(1024)) + "," + jwk("two", NEXT_PAIR));
+    } catch (SetupException e) {
+      KnownBug.showsIf(e.toString().contains("2048 to 4096 bits"), "the whole set is refused");
+      throw e;
+    }
+    assertThat(Keyring.read(file).publicKeys()).map(IssuerKey::id).containsExactly("two");
   }
 
   @Test
