@@ -177,7 +177,7 @@ def refund_of_a_fenced_sites_charge(c: Cluster) -> None:
     expect(answers["before"]["code"] == "unavailable", "no site says yes for a payer that is out of reach", answers["before"])
     assert c.operate("fence", "sin", "--for-ever")
     for account, charge in ("before", 800), ("after", 30), ("duplicate", 50):
-        if account not in answers or answers[account]["code"] == "unavailable":
+        if account != "duplicate":
             answers[account] = refund(c, account, "job", charge)
         due, remaining, written_off = 900 - charge + answers[account].get("units", 0), c.balance(account)["remaining"], losses(c).get(account, 0)
         expect(answers[account]["code"] == "yes" and remaining + written_off == due, f"an acknowledged refund is paid or written off ({account})",

@@ -174,6 +174,26 @@ class RefundsTest {
   }
 
   @Test
+  void atTheFirstVersionAfterAHealARefusalAndABalanceWaitForARefundOnItsWayToItsPayer() {
+    startAgainAtTheFirstVersion();
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    sites.isolate(WEST);
+    refund(WEST, JOB, 4);
+    sites.reload(WEST);
+    sites.heal();
+
+    Pending read = sites.send(STEWARD, new Request.Balance(ACME));
+    Pending all = sites.send(WEST, new Redeem(ACME, sites.minted("all", WEST), 94));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertThat(List.of(read, all)).allMatch(call -> call.answer == null);
+    sites.runUntilQuiet();
+
+    assertThat(all.isYes()).isTrue();
+    assertThat(((Answer.Balance) requireNonNull(read.answer)).refunded()).isEqualTo(4);
+  }
+
+  @Test
   void nothingShowsARefundBeforeTheStewardHasHeardOfIt() {
     RequestId id = sites.minted("job", EAST);
     sites.settle(EAST, new Redeem(ACME, id, 50));
@@ -322,6 +342,19 @@ class RefundsTest {
 
     assertWrittenOff(44);
     assertThat(refund(STEWARD, JOB, 4)).isEqualTo(new Refunded(4, true, true));
+  }
+
+  @Test
+  void atTheFirstVersionARefundThatIsDueAtAFencedSiteGoesIntoItsWriteOff() {
+    startAgainAtTheFirstVersion();
+    sites.settle(EAST, new Redeem(ACME, JOB, 10));
+    sites.settle(WEST, new Redeem(ACME, JOB, 10));
+    sites.isolate(EAST);
+    assertThat(refund(WEST, JOB, 4)).isEqualTo(new Refunded(4, false, false));
+
+    fenceEast();
+
+    assertWrittenOff(44);
   }
 
   @Test
