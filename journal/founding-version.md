@@ -20,3 +20,4 @@
 One test of an open bug, `FinalRefusalsTest.aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink`, then passed. The bug was not cured: of 16 starting times within 200 ms, seven still took 1.29 s. The test now tries all 16.
 
 **Tests.** `FoundingVersionTest`.
+A second reader found that `ProtocolVersionTest` pinned version 11 without refunds, holds, withdrawals, cancels, freezes or moves. A second game now plays those. Its pin was computed by the code of release 1.0, and today's code gives the same.
