@@ -30,5 +30,6 @@ In one scene the ID had been retried twice, and its first charge was forgotten. 
 The oracle had required payment only of complete refunds, and now requires it of every yes. After a fence it now lets an undecided call count, but only if that call's order was sent.
 A second reader found that the spot `refund_of_a_fenced_sites_charge` had begun to retry a duplicate's `unavailable`, which must fail it and now does again.
 That reader also found that two scenes of `RefundsTest` had been rewritten for version 12, so their old bodies now run under version 11 as well.
+The same reader found that an ordered, undecided call raised only the oracle's upper bound, so it could hide another ID's lost refund. If its site survives, it now raises the lower bound too.
 
 **What is left.** An unknown payer can still fail in two ways. It may have used up its share by refunds of hundreds of trillions of units, of which the called site has not heard. Or its charge may be from before a migration, which no site refunds.

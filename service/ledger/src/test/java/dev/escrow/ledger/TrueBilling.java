@@ -191,8 +191,11 @@ final class TrueBilling {
           highest(
               own,
               call ->
-                  call.answer instanceof Answer.Refunded yes
-                      && (yes.complete() || (lost >> call.site & 1) == 0));
+                  (call.answer instanceof Answer.Refunded yes
+                          && (yes.complete() || (lost >> call.site & 1) == 0))
+                      || (call.answer == No.UNDECIDED
+                          && call.isOrdered
+                          && (lost >> call.site & 1) == 0));
       most +=
           highest(
               own,
