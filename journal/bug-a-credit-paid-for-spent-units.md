@@ -31,3 +31,6 @@ The same holds for what a site spends in its last moment or in a cut. A fence al
 At the peak the promise of a second does not hold: a site that spends from a million accounts needs about four minutes to report them all. A script that runs `escrow credit` must add the new option.
 
 **Tests.** `SpendingReportsTest` has eight cases that fail without the fix, and two that are expected to fail, for the lag and for the site that wakes. See also `CreditCommandTest.nothingIsCreditedWithoutTheOperatorsWordThatTheMachinesAreStopped` and `LostSiteIT`.
+
+**A tester broke the fix** on real processes, in three runs of three. A steward spent 500 units in a cut of 4 s, and was lost 15 s after the heal. The credit paid for them as before, and the printed time now wrongly vouched for that spending.
+A steward's own queue moves in a cut, since it is never out of its own reach, and `TotalsSweep.onReported` drops the copy for a cut-off heir. Its queue should stand still until the heir is in reach. That has not been tried, and `norIsAStewardsSpendingFromACutThatHasHealed` is expected to fail.

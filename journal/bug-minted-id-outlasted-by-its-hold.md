@@ -35,3 +35,5 @@ After an upgrade, a site keeps its minted IDs and closed holds until its last ea
 **What was left alone.** An own ID is new once it is forgotten, so a capture that comes later than that is charged, as the contract says. A capture that adds no charge is a replay, and like any replay it does not renew the ID's record.
 
 **Tests.** `HeldIdsTest` puts the upgrade before, between and after the two calls. Without the fix 23 of its 26 cases fail, and the other three show that a late capture of an unused ID is still charged.
+
+**A tester measured what the upgrade costs.** At a site with other minted traffic, all of ten holds that were older than the retention period at the finalize got `expired` for their captures, though their IDs had never been used. Version 11 has forgotten what would tell them from charged ones, so the choice is between that refusal and a possible second charge. The refusal stays, since the caller sees it and can charge under a new ID. The changelog has the step that avoids it.

@@ -74,6 +74,22 @@ class SpendingReportsTest extends LossStories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "its heir's copy is dropped: see journal/bug-a-credit-paid-for-spent-units.md",
+      withExceptions = KnownBug.class)
+  void norIsAStewardsSpendingFromACutThatHasHealed() {
+    sites.settle(STEWARD, mintedOrder(STEWARD, BOUGHT));
+    sites.isolate(STEWARD);
+    spendTenAt(STEWARD);
+    pass(5_000);
+    sites.heal();
+    pass(1_000);
+    fence(STEWARD);
+
+    assertThat(KnownBug.showsAs(BOUGHT, writtenOff())).isEqualTo(BOUGHT - 10);
+  }
+
+  @Test
   void norIsSpendingFromBeforeAnUpgrade() {
     sites.version = ProtocolVersion.FIRST;
     buyAndSpendTenAt(EAST);
