@@ -21,3 +21,5 @@ The ledger must either refuse a withdrawal once the account has bought more, or 
 **Cost.** One more global balance for each expiry.
 
 **Test.** `ExpiryAndAlertsTest` has two cases for the fix, and two that are expected to fail.
+
+**The fix bred a bug,** which a tester found by reading. All reserved units came off each lot, so one hold of 100 spared three lots of 100 that were due together. They now come off once, from the first lots (`aHoldComesOffLotsThatAreDueTogetherOnlyOnce`). A long hold still spares a part of each lot that falls due at another time.

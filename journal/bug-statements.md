@@ -11,3 +11,5 @@
 **What is left.** The archive cannot tell that a fenced site never served, so the time from its listing to its fence stays incomplete. A gap that release 1.0 recorded from 1970 is not mended.
 
 **Cost.** A refused reader costs a second call to a node.
+
+**The fix bred a bug,** which a tester found by reading. A new site now began at the others' time, but a time of 0 was also how the archive knew that it had never read a site. An export would have called itself complete without that site. The row now says so apart from its time (`theBooksDoNotAddUpUntilASiteThatIsListedLaterHasBeenRead`).

@@ -31,12 +31,15 @@ record Coverage(Database database) {
     }
   }
 
-  /** A site that is new to the archive did nothing while every other was known and being read. */
+  /**
+   * A site that is new to the archive did nothing while every other was known and being read. Its
+   * {@code seq_time_ms} is 0 until its first page, and null while it has no last event.
+   */
   void noteSite(String site) {
     database.update(
         """
-        INSERT OR IGNORE INTO sites (site, state, through_ms)
-        SELECT ?, 'uncopied', coalesce(min(through_ms), 0) FROM sites WHERE state != 'fenced'
+        INSERT OR IGNORE INTO sites (site, state, seq_time_ms, through_ms)
+        SELECT ?, 'uncopied', 0, coalesce(min(through_ms), 0) FROM sites WHERE state != 'fenced'
         """,
         site);
   }
@@ -85,7 +88,7 @@ record Coverage(Database database) {
 
   void advance(String site, FeedReply.Events page) {
     database.update(
-        "UPDATE sites SET seq = ?2, seq_time_ms = iif(seq = ?2, seq_time_ms, nullif(?3, 0)), through_ms = ?4 WHERE site = ?1",
+        "UPDATE sites SET seq = ?2, seq_time_ms = nullif(iif(seq = ?2, seq_time_ms, ?3), 0), through_ms = ?4 WHERE site = ?1",
         site,
         page.next(),
         page.events().isEmpty() ? 0 : page.events().getLast().time().toEpochMilli(),
@@ -120,7 +123,7 @@ record Coverage(Database database) {
   boolean leavesSitesOut() {
     return !knowsSites()
         || database.number(
-                "SELECT count(*) FROM sites WHERE state = 'uncopied' OR state = 'copied' AND through_ms = 0")
+                "SELECT count(*) FROM sites WHERE state = 'uncopied' OR state = 'copied' AND 0 IN (through_ms, seq_time_ms)")
             > 0;
   }
 

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,10 +66,15 @@ final class Expirer implements Task {
       for (var due : dueLots(archive, accounts).entrySet()) {
         String account = due.getKey();
         if (before.get(account) instanceof Reply.Balance archived) {
-          Consumer<Lot> expiry =
-              lot -> expire(call -> ask(site, call), archive, account, lot, archived.purchased());
-          withdrawals.add(
-              CompletableFuture.runAsync(() -> due.getValue().forEach(expiry), threads));
+          Runnable expiry =
+              () ->
+                  expire(
+                      call -> ask(site, call),
+                      archive,
+                      account,
+                      due.getValue(),
+                      archived.purchased());
+          withdrawals.add(CompletableFuture.runAsync(expiry, threads));
         }
       }
     }
@@ -120,27 +124,33 @@ final class Expirer implements Task {
 
   /**
    * A lot whose withdrawal is not decided stays, and is tried again. Open holds are taken to be of
-   * the lot's units, as debits are.
+   * the first lots' units, as debits are.
    *
    * @param purchased what the account had bought before the archive caught up. Later purchases may
    *     hide debits that the replay lacks
    */
   static void expire(
-      Function<Call, Reply> cluster, Archive archive, String account, Lot lot, long purchased) {
-    if (!(cluster.apply(Call.balance(account)) instanceof Reply.Balance balance)) {
-      return;
-    }
-    long units =
-        Math.min(lot.units(), balance.remaining() - Math.max(0, balance.purchased() - purchased))
-            - balance.reserved();
-    if (units > 0
-        && cluster.apply(Call.withdraw(account, lot.expiryId(), units))
-            instanceof Reply.Problem problem) {
-
-      if (problem.code() != Code.ID_REUSED) {
+      Function<Call, Reply> cluster,
+      Archive archive,
+      String account,
+      List<Lot> lots,
+      long purchased) {
+    long heldOfEarlierLots = 0;
+    for (Lot lot : lots) {
+      if (!(cluster.apply(Call.balance(account)) instanceof Reply.Balance balance)) {
         return;
       }
+      long archived = balance.remaining() - Math.max(0, balance.purchased() - purchased);
+      long left = Math.clamp(archived - heldOfEarlierLots, 0, lot.units());
+      long held = Math.clamp(balance.reserved() - heldOfEarlierLots, 0, left);
+      heldOfEarlierLots += held;
+      if (left > held
+          && cluster.apply(Call.withdraw(account, lot.expiryId(), left - held))
+              instanceof Reply.Problem problem
+          && problem.code() != Code.ID_REUSED) {
+        continue;
+      }
+      archive.change(tables -> tables.lots().remove(account, lot));
     }
-    archive.change(tables -> tables.lots().remove(account, lot));
   }
 }

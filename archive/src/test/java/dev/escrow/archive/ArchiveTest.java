@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
+import dev.escrow.api.FeedReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,21 @@ class ArchiveTest {
           allEvents(account, archive.call(tables -> Statement.at(tables, account, parsed))));
     }
     return events;
+  }
+
+  @Test
+  void theBooksDoNotAddUpUntilASiteThatIsListedLaterHasBeenRead() {
+    var nothing = new FeedReply.Events(List.of(), 0, false, Instant.ofEpochSecond(9), List.of());
+    archive.change(
+        tables -> {
+          tables.coverage().advance("east", nothing);
+          tables.coverage().advance("west", nothing);
+          tables.coverage().copyOnly(Set.of("east", "west", "north"));
+        });
+    assertThat(archive.<Boolean>call(tables -> tables.coverage().addsUp())).isFalse();
+
+    archive.change(tables -> tables.coverage().advance("north", nothing));
+    assertThat(archive.<Boolean>call(tables -> tables.coverage().addsUp())).isTrue();
   }
 
   @Test

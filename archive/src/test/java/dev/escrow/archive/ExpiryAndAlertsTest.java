@@ -232,7 +232,7 @@ class ExpiryAndAlertsTest {
                 : new Reply.Yes(withdrawn.addAndGet(call.units()), "east", false),
         archive,
         ACME,
-        lotsDueAt(200).getFirst(),
+        lotsDueAt(200),
         purchasedBefore);
     return withdrawn.get();
   }
@@ -240,6 +240,14 @@ class ExpiryAndAlertsTest {
   @Test
   void aTopUpDoesNotHideSpendingThatTheArchiveLacks() {
     assertThat(withdrawnGiven(100, new Reply.Balance(200, 10, Map.of()))).isEqualTo(90);
+  }
+
+  @Test
+  void aHoldComesOffLotsThatAreDueTogetherOnlyOnce() {
+    buy(1, "another lot", 100, 100);
+
+    assertThat(withdrawnGiven(1_200, new Reply.Balance(1_200, 0, Map.of(), 70, 0, 0)))
+        .isEqualTo(130);
   }
 
   @Test
@@ -271,7 +279,7 @@ class ExpiryAndAlertsTest {
         },
         archive,
         ACME,
-        lotsDueAt(200).getFirst(),
+        lotsDueAt(200),
         100);
 
     KnownBug.showsIf(remaining.get() == 90, "the expiry took 10 units of the top-up");
