@@ -18,6 +18,7 @@
 
 **Cost.** Headers of version 12 are a few bytes longer, which redraws every seed of the simulator.
 One test of an open bug, `FinalRefusalsTest.aFarIdThatWasJustLookedUpIsAnsweredInTimeOverASlowLink`, then passed. The bug was not cured: of 16 starting times within 200 ms, seven still took 1.29 s. The test now tries all 16.
+Later changes of timing made `RecoveryTest`'s two expected failures pass too: its outage went from 14,128 late answers to none, though no fix aimed at that. They are ordinary tests now, and the bug stays listed.
 
 **Tests.** `FoundingVersionTest`.
 A second reader found that `ProtocolVersionTest` pinned version 11 without refunds, holds, withdrawals, cancels, freezes or moves. A second game now plays those. Its pin was computed by the code of release 1.0, and today's code gives the same.

@@ -10,7 +10,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MoveSeedsTest {
-  private final PlayedSeeds seeds = PlayedSeeds.of(Seeds.Family.MOVES, 30, Map.of(1L, 6, 2L, 79, 19L, 3, 26L, 772, 30L, 13));
+  private final PlayedSeeds seeds =
+      PlayedSeeds.of(Seeds.Family.MOVES, 30, Map.of(1L, 6, 2L, 79, 19L, 3, 26L, 772, 30L, 13));
 
   @Test
   void movesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
