@@ -12,6 +12,8 @@
 | A hung class never ended | Each has a deadline, at which its threads are printed |
 | The injector's losses had no seed | They take the workload's. Threads still draw in an order of their own |
 
+**A second reader found that the first cures were weaker.** `ReadmeIT` had come to wait a minute for what must happen in 3 s, and `BehindAProxy` had lost the gap that provokes its bug. Both are back. That reader also found that a new test had overwritten `RestoreIT`, which is restored, and noted that no test now judges lateness on untrained JVMs.
+
 **Cost.** The classes that run alone add about three minutes. No limit was loosened.
 
 **What is left.** The server's three classes still read the real clock, since the listeners take no other, so a starved host can still fail them.

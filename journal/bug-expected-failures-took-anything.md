@@ -10,6 +10,8 @@
 
 **One test had never shown its bug.** `aRefundThatASiteAcknowledgedWhileCutOffFromAllOthersOutlivesIt` wanted 104 units and got 0, not the 100 of a lost refund. It read the books of a site that was not the steward, so no fix could have made it pass. It now reads the steward's, and gets 100.
 
+**Four families of seeds** passed with any number of late answers. Now any failing seed fails the build, but for seven that are pinned with their counts: five of 30 with moves, and two of 100 with billing. These counts and the other bounds are what the code gave when they were set, and were not compared with release 1.0's.
+
 **Cost.** A change of timing can carry a count past its bound, and must then be looked at.
 
 **Tests.** `DocumentsTest.aTestOfAnOpenBugAcceptsOnlyThatBug` keeps other excuses out.

@@ -161,7 +161,7 @@ class ExpiryAndAlertsTest {
           },
           archive,
           ACME,
-          lotsDueAt(200).getFirst(),
+          lotsDueAt(200),
           50);
     }
 

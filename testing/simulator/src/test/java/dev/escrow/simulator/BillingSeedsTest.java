@@ -10,7 +10,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class BillingSeedsTest {
-  private final PlayedSeeds seeds = PlayedSeeds.of(Seeds.Family.BILLING, 100, Map.of());
+  private final PlayedSeeds seeds =
+      PlayedSeeds.of(Seeds.Family.BILLING, 100, Map.of(7L, 13, 9L, 73));
 
   @Test
   void refundsWithdrawalsAndFreezesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
