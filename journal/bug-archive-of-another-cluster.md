@@ -18,3 +18,5 @@ An archive that is spoilt already is not mended.
 **Cost.** Copying starts a round trip later, or a second later if a site is silent.
 
 **Test.** `AdmissionTest`.
+
+**Another fix opened a second way in,** which a tester found on real processes. The archiver now follows its cluster file, and a copier that was between two pages went on at the new addresses as if it had checked them: 900 units became about 970,000. A check now holds only for the addresses at which it was made. `aRunningCopierTakesNothingFromAnotherClusterAtNewAddresses` failed before.

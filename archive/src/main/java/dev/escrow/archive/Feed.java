@@ -3,11 +3,15 @@ package dev.escrow.archive;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.v1.StatusResponse;
+import java.util.List;
 import java.util.Optional;
 
 /** A site's feed, as the archiver reads it. Its calls block. */
 interface Feed {
   String site();
+
+  /** Where it is read now. Other addresses may be another cluster's. */
+  List<String> addresses();
 
   FeedReply read(EventQuery query);
 

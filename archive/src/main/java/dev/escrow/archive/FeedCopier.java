@@ -33,8 +33,8 @@ final class FeedCopier implements Task {
   private long seq;
   private long seqMillis;
 
-  /** Whether the site has shown its cluster and its last archived event since it last failed. */
-  private boolean isVerified;
+  /** Where the site has shown its cluster and its last archived event since it last failed. */
+  private @Nullable List<String> verifiedAt;
 
   private volatile @Nullable Code lastFailure;
   private volatile long caughtUpNanos = System.nanoTime();
@@ -63,6 +63,8 @@ final class FeedCopier implements Task {
 
   @Override
   public Duration step() throws InterruptedException {
+    List<String> addresses = feed.addresses();
+    boolean isVerified = addresses.equals(verifiedAt);
     // Asking waits for the writer, so it is done only when the site has failed to answer.
     if (!isVerified && cursor().isFenced()) {
       return WAIT;
@@ -80,6 +82,9 @@ final class FeedCopier implements Task {
     FeedReply reply = feed.read(query.withAfter(seq - (rereads ? 1 : 0)));
     if (reply instanceof FeedReply.Failure failure && failure.problem().code() == Code.EXPIRED) {
       reply = feed.read(query);
+    }
+    if (!feed.addresses().equals(addresses)) {
+      return Duration.ZERO;
     }
     if (!(reply instanceof FeedReply.Events page)) {
       noteFailure(((FeedReply.Failure) reply).problem());
@@ -100,7 +105,7 @@ final class FeedCopier implements Task {
       seqMillis = 0;
     }
     seq = page.next();
-    isVerified = true;
+    verifiedAt = addresses;
     lastFailure = null;
     return page.more() ? Duration.ZERO : GATHERING;
   }
@@ -134,7 +139,7 @@ final class FeedCopier implements Task {
     }
     warn(problem);
     size.noteFailure();
-    isVerified = false;
+    verifiedAt = null;
   }
 
   private void warn(Reply.Problem problem) {

@@ -32,8 +32,9 @@ final class Source implements Feed {
     return name;
   }
 
-  Connection connection() {
-    return connection;
+  @Override
+  public List<String> addresses() {
+    return connection.addresses;
   }
 
   EscrowClient client() {

@@ -96,7 +96,7 @@ final class Sources implements Task, AutoCloseable {
     for (var listed : directory.sites().entrySet()) {
       String name = listed.getKey();
       Source known = sites.stream().filter(site -> site.site().equals(name)).findAny().orElse(null);
-      if (isClosed || (known != null && known.connection().addresses().equals(listed.getValue()))) {
+      if (isClosed || (known != null && known.addresses().equals(listed.getValue()))) {
         continue;
       }
       var connection =

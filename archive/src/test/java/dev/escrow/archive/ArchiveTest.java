@@ -186,6 +186,21 @@ class ArchiveTest {
   }
 
   @Test
+  void aRunningCopierTakesNothingFromAnotherClusterAtNewAddresses() throws InterruptedException {
+    east.cluster = "ours";
+    east.add(100, PURCHASE, "acme", "order", 10);
+    var writer = new PageWriter(archive);
+    var copier = new FeedCopier(east, archive, writer);
+    copier.step();
+    east.cluster = "theirs";
+    east.add(200, PURCHASE, "acme", "their order", 5_000);
+
+    assertThatThrownBy(copier::step).hasMessageContaining("a new folder");
+    writer.step();
+    assertThat(statement("acme", 0, 1_000).events()).containsExactly(east.events.getFirst());
+  }
+
+  @Test
   void anotherClustersFeedIsRefusedWhetherItIsShorterOrLonger() {
     east.add(100, PURCHASE, "acme", "order", 10);
     east.copyTo(archive);

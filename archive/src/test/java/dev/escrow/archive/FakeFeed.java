@@ -68,6 +68,11 @@ final class FakeFeed implements Feed {
   }
 
   @Override
+  public List<String> addresses() {
+    return List.of(cluster + ":8200");
+  }
+
+  @Override
   public Optional<StatusResponse> status() {
     return Optional.of(StatusResponse.newBuilder().setSite(site).setCluster(cluster).build());
   }
