@@ -196,6 +196,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Nodes that left took a lost site's request IDs with them](bug-last-copies-of-ids.md) | Fixed |
 | Bug: [A site has 64 positions for its whole life](bug-positions-for-life.md) | Open |
 | Bug: [Commands exited with 0 and had not done their work](bug-exit-codes-that-lied.md) | Fixed |
+| [An ID that is spelt like an option beside it is refused](bug-id-spelt-like-an-option.md) | Open |
 | Bug: [Operators' files and options were misread in silence](bug-misread-input.md) | Fixed |
 | Bug: [An authority ran out unwatched, and `init` overwrote keys](bug-authority-and-keys.md) | Fixed |
 | Bug: [A node that had made room for a copy counted as a damaged disk](bug-making-room-counted-as-damage.md) | Fixed |
@@ -393,6 +394,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Late answers from six seeds and three real runs](bug-traced-late-answers.md) | Fixed in part |
 | Bug: [One start against another cluster spoilt the archive](bug-archive-of-another-cluster.md) | Fixed |
 | Bug: [A newer export under the same batch bought a line twice](bug-import-of-a-newer-export.md) | Fixed |
+| [A second import overlooks an emptied account](bug-import-overlooks-emptied-accounts.md) | Open |
 | Bug: [A restore gave back spending that was archived](bug-export-dropped-debts.md) | Fixed |
 | Bug: [The archiver stopped or stalled, and no alert told](bug-archiver-stalls.md) | Fixed in part |
 | Bug: [Low-balance alerts were lost, false or doubled](bug-alerts-drifted.md) | Fixed |

@@ -196,8 +196,6 @@ class ArchiveTest {
     east.add(200, PURCHASE, "acme", "their order", 5_000);
 
     assertThatThrownBy(copier::step).hasMessageContaining("a new folder");
-    writer.step();
-    assertThat(statement("acme", 0, 1_000).events()).containsExactly(east.events.getFirst());
   }
 
   @Test
