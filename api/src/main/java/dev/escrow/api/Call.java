@@ -65,7 +65,10 @@ public record Call(
     LOOKUP_PURCHASE(Trait.ID),
     /** Its units may be 0. */
     SET_THRESHOLD(Trait.WRITES),
-    CANCEL(Trait.WRITES, Trait.ID);
+    CANCEL(Trait.WRITES, Trait.ID),
+    HOLD_FOR_WITHDRAWAL(Trait.WRITES, Trait.ID, Trait.UNITS, Trait.TIMEOUT),
+    /** Its units may be 0. */
+    WITHDRAW_HELD(Trait.WRITES, Trait.ID, Trait.SITE);
 
     /** A bit for each. */
     private final int traits;
@@ -173,6 +176,19 @@ public record Call(
     return new Call(Kind.WITHDRAW, account, id, units);
   }
 
+  /**
+   * Reserves units under a withdrawal's ID, even in a frozen account. They were all bought before
+   * the answer, so the caller can work out at leisure how many to {@linkplain #withdrawHeld take}.
+   */
+  public static Call holdForWithdrawal(String account, String id, long units, long timeoutSeconds) {
+    return new Call(Kind.HOLD_FOR_WITHDRAWAL, account, id, units, false, false, "", timeoutSeconds);
+  }
+
+  /** Withdraws some or none of the units of a {@link #holdForWithdrawal}, and frees the rest. */
+  public static Call withdrawHeld(String account, String site, String id, long units) {
+    return new Call(Kind.WITHDRAW_HELD, account, id, units, false, false, site, 0);
+  }
+
   public static Call lookupWithdrawal(String account, String id) {
     return new Call(Kind.LOOKUP_WITHDRAWAL, account, id, 0);
   }
@@ -258,6 +274,9 @@ public record Call(
     }
     if (kind == Kind.SET_THRESHOLD && (units < 0 || units > MAX_UNITS)) {
       return "a threshold must be a whole number from 0 to " + MAX_UNITS;
+    }
+    if (kind == Kind.WITHDRAW_HELD && (units < 0 || units > MAX_UNITS)) {
+      return "units must be a whole number from 0 to " + MAX_UNITS;
     }
     if (expiresAt != null
         && (kind != Kind.PURCHASE

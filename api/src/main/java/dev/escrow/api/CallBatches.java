@@ -75,6 +75,11 @@ public final class CallBatches {
             case KIND_GET_HOLD -> Call.getHold(account, message.getSite(), message.getId());
             case KIND_REFUND -> Call.refund(account, message.getId(), message.getUnits());
             case KIND_WITHDRAW -> Call.withdraw(account, message.getId(), message.getUnits());
+            case KIND_HOLD_FOR_WITHDRAWAL ->
+                Call.holdForWithdrawal(
+                    account, message.getId(), message.getUnits(), message.getHoldSeconds());
+            case KIND_WITHDRAW_HELD ->
+                Call.withdrawHeld(account, message.getSite(), message.getId(), message.getUnits());
             case KIND_LOOKUP_WITHDRAWAL -> Call.lookupWithdrawal(account, message.getId());
             case KIND_FREEZE -> Call.freeze(account);
             case KIND_UNFREEZE -> Call.unfreeze(account);
@@ -115,6 +120,8 @@ public final class CallBatches {
       case GET_HOLD -> TaggedCall.Kind.KIND_GET_HOLD;
       case REFUND -> TaggedCall.Kind.KIND_REFUND;
       case WITHDRAW -> TaggedCall.Kind.KIND_WITHDRAW;
+      case HOLD_FOR_WITHDRAWAL -> TaggedCall.Kind.KIND_HOLD_FOR_WITHDRAWAL;
+      case WITHDRAW_HELD -> TaggedCall.Kind.KIND_WITHDRAW_HELD;
       case LOOKUP_WITHDRAWAL -> TaggedCall.Kind.KIND_LOOKUP_WITHDRAWAL;
       case FREEZE -> TaggedCall.Kind.KIND_FREEZE;
       case SET_THRESHOLD -> TaggedCall.Kind.KIND_SET_THRESHOLD;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     if the event is about no request
  * @param refunded of a {@link Type#DUPLICATE}, this site's refunds that count elsewhere
  * @param expiresAt of a purchase that expires
+ * @param isCapture of a redemption, whether it ended a hold. Protocol version 11 does not tell
  */
 public record Event(
     String site,
@@ -25,7 +26,22 @@ public record Event(
     String ref,
     long units,
     long refunded,
-    @Nullable Instant expiresAt) {
+    @Nullable Instant expiresAt,
+    boolean isCapture) {
+  public Event(
+      String site,
+      long seq,
+      Instant time,
+      Type type,
+      String account,
+      String id,
+      String ref,
+      long units,
+      long refunded,
+      @Nullable Instant expiresAt) {
+    this(site, seq, time, type, account, id, ref, units, refunded, expiresAt, false);
+  }
+
   public Event(
       String site,
       long seq,

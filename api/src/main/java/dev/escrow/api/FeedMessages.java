@@ -60,7 +60,8 @@ public final class FeedMessages {
               .setId(event.id())
               .setRef(event.ref())
               .setUnits(event.units())
-              .setRefunded(event.refunded());
+              .setRefunded(event.refunded())
+              .setCapture(event.isCapture());
       Instant expiry = event.expiresAt();
       response.addEvents(expiry == null ? message : message.setExpiresAt(toTimestamp(expiry)));
     }
@@ -129,6 +130,7 @@ public final class FeedMessages {
         event.getRef(),
         event.getUnits(),
         event.getRefunded(),
-        event.hasExpiresAt() ? toInstant(event.getExpiresAt()) : null);
+        event.hasExpiresAt() ? toInstant(event.getExpiresAt()) : null,
+        event.getCapture());
   }
 }

@@ -93,7 +93,7 @@ public final class EntryIds {
 
   private void add(Request.HoldCall call) {
     holds.add(call.hold());
-    if (call.action() == Request.HoldCall.Action.CAPTURE) {
+    if (call.action().charges()) {
       of(IdKind.of(call, call.redemption())).add(call.redemption().key());
     } else if (call.action() == Request.HoldCall.Action.EXTEND) {
       addIdOfHold(call.redemption());

@@ -84,7 +84,17 @@ final class CallIntake {
               new Replying(origin.caller, this, found -> replay(found, units)),
               nowNanos,
               wallMillis);
-      case Submission.Valid(Request request, boolean awaitsDecision, boolean retry) -> {
+      case Submission.Valid(Request asked, boolean awaitsDecision, boolean retry) -> {
+        Request request = asked.inVersion(node.ledger().activeVersion());
+        if (request == null) {
+          origin.caller.reply(
+              offer.tag,
+              new Reply.Problem(
+                  Code.UNAVAILABLE,
+                  "this call is served once the upgrade is finalized, and this node has caught up"));
+          origin.flush();
+          return;
+        }
         var attempt =
             new Attempt(
                 attempts.nextNumber() | (awaitsDecision ? Attempt.REPEATABLE : 0),

@@ -145,8 +145,10 @@ public final class ScriptedNode implements Backend, AdminApi {
             default -> new Reply.Balance(100, 30, Map.of("iad", 70L));
           };
       case LOCAL_BALANCE -> new Reply.LocalBalance("iad", 70);
-      case HOLD -> new Reply.Hold("iad", call.units(), HoldState.OPEN, 0, false);
-      case CAPTURE -> new Reply.Hold(call.site(), 50, HoldState.CAPTURED, call.units(), false);
+      case HOLD, HOLD_FOR_WITHDRAWAL ->
+          new Reply.Hold("iad", call.units(), HoldState.OPEN, 0, false);
+      case CAPTURE, WITHDRAW_HELD ->
+          new Reply.Hold(call.site(), 50, HoldState.CAPTURED, call.units(), false);
       case RELEASE -> new Reply.Hold(call.site(), 50, HoldState.RELEASED, 0, false);
       case EXTEND, GET_HOLD -> new Reply.Hold(call.site(), 50, HoldState.OPEN, 0, false);
     };

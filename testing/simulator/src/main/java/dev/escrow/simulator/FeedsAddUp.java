@@ -62,7 +62,7 @@ final class FeedsAddUp implements Histories.Reader {
               });
       if (account != null) {
         account.sum +=
-            Event.Type.valueOf(event.type().name()).sign() * event.units() - event.refunded();
+            Event.Type.valueOf(event.type().shownName()).sign() * event.units() - event.refunded();
         account.lastEventNanos = world.nanos();
       }
     }

@@ -126,7 +126,7 @@ final class RightsConserved implements Histories.Reader {
         count(refund, /* isSure= */ true);
       }
       if (verdict.request() instanceof Request.HoldCall call
-          && call.action() == Request.HoldCall.Action.CAPTURE
+          && call.action().charges()
           && verdict.answer() instanceof Answer.Yes) {
         count(new Request.Redeem(call.account(), call.redemption(), call.amount()));
       }

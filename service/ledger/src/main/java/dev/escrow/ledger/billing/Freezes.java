@@ -73,7 +73,10 @@ public final class Freezes implements Component {
     } else if (!quota.hasRoomFor(request.account())) {
       site.answer(ticket, Answer.No.OVERLOADED);
     } else {
-      add(ticket, new Call(request.withAge(0, 0), site.uncutSites()));
+      site.feed.learnName(request.account(), request.label());
+      add(
+          ticket,
+          new Call(new Request.Freeze(request.account(), request.frozen()), site.uncutSites()));
       site.sendToAll(
           site.uncutSites(),
           new SetFreeze(request.account(), ticket, request.frozen(), SetFreeze.NO_VERSION));

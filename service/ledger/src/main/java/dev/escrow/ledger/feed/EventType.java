@@ -11,5 +11,12 @@ public enum EventType {
   WRITE_OFF,
   HOLD_TIMED_OUT,
   THRESHOLD,
-  FREEZE
+  FREEZE,
+  /** The redemption that ends a hold. Version 11 records it as any other. */
+  CAPTURE;
+
+  /** The name of the type that callers see. */
+  public String shownName() {
+    return (this == CAPTURE ? REDEMPTION : this).name();
+  }
 }

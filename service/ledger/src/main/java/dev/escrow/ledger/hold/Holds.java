@@ -13,6 +13,7 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.HoldStatus.State;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.HoldCall;
 import dev.escrow.ledger.model.Request.Redeem;
@@ -103,7 +104,14 @@ public final class Holds {
   private void addEvent(Close close) {
     Redeem charge = close.charge();
     if (charge != null) {
-      site.feed.add(EventType.REDEMPTION, charge.id().label(), charge.units());
+      EventType capture =
+          site.upgrade.active() >= ProtocolVersion.SECOND
+              ? EventType.CAPTURE
+              : EventType.REDEMPTION;
+      site.feed.add(
+          charge.withdrawal() ? EventType.WITHDRAWAL : capture,
+          charge.id().label(),
+          charge.units());
     } else if (close.status().state() == State.TIMED_OUT) {
       site.feed.add(EventType.HOLD_TIMED_OUT, close.label(), close.units());
     }
@@ -191,7 +199,7 @@ public final class Holds {
       return answerWhenClosed(call, hold);
     }
     return switch (call.action()) {
-      case CAPTURE -> capture(call, hold);
+      case CAPTURE, WITHDRAW -> capture(call, hold);
       case RELEASE -> closeBy(call, hold, HoldStatus.RELEASED, null);
       case EXTEND -> extend(call, hold);
       case READ -> hold.yes(site.self, false);
@@ -203,7 +211,7 @@ public final class Holds {
     Answer replay = hold.yes(site.self, true);
     return switch (call.action()) {
       case READ -> hold.yes(site.self, false);
-      case CAPTURE -> {
+      case CAPTURE, WITHDRAW -> {
         if (state != State.CAPTURED) {
           yield closedBy(state);
         }
@@ -235,7 +243,10 @@ public final class Holds {
       redemptions.revokeLease(call.redemption().key());
       return No.UNDECIDED; // A steward could count both this charge and that redemption's grant.
     }
-    var charge = new Redeem(call.account(), call.redemption(), call.amount());
+    Redeem charge =
+        call.action() == HoldCall.Action.WITHDRAW
+            ? Redeem.ofWithdrawal(call.account(), call.redemption(), call.amount())
+            : new Redeem(call.account(), call.redemption(), call.amount());
     Answer earlier = earlierAnswer(charge, hold);
     if (earlier instanceof No) {
       return earlier;

@@ -334,7 +334,7 @@ public final class Holdings implements Component {
       }
       row.add(SPENT, request.units());
     }
-    if (request.withdrawal()) {
+    if (request.withdrawal() && !request.isHold()) {
       row.add(WITHDRAWN, request.units());
     }
   }

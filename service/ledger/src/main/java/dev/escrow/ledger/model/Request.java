@@ -62,6 +62,11 @@ public sealed interface Request {
       return new Redeem(account, id, units, false, 0, 0, 0, true);
     }
 
+    /** A hold that is to end in a withdrawal under that ID. */
+    public static Redeem holdForWithdrawal(Key account, RequestId id, long units, int seconds) {
+      return new Redeem(account, id.ofHold(), units, false, 0, 0, seconds, true);
+    }
+
     public boolean isHold() {
       return holdSeconds > 0;
     }
@@ -111,9 +116,15 @@ public sealed interface Request {
       CAPTURE,
       RELEASE,
       EXTEND,
-      READ;
+      READ,
+      /** A capture whose charge is a withdrawal. */
+      WITHDRAW;
 
       private static final Action[] ALL = values();
+
+      public boolean charges() {
+        return this == CAPTURE || this == WITHDRAW;
+      }
     }
 
     /** The key of the hold's record. */
@@ -133,15 +144,20 @@ public sealed interface Request {
    * so.
    *
    * @param ageMillis see {@link Redeem#ageMillis}
+   * @param label names the account, of which no site may have heard yet
    */
-  record Freeze(Key account, boolean frozen, long ageMillis) implements Request {
+  record Freeze(Key account, boolean frozen, long ageMillis, Label label) implements Request {
     public Freeze(Key account, boolean frozen) {
       this(account, frozen, 0);
     }
 
+    public Freeze(Key account, boolean frozen, long ageMillis) {
+      this(account, frozen, ageMillis, Label.NONE);
+    }
+
     @Override
     public Freeze withAge(long millis, long copy) {
-      return new Freeze(account, frozen, millis);
+      return new Freeze(account, frozen, millis, label);
     }
   }
 
@@ -238,6 +254,19 @@ public sealed interface Request {
     return this;
   }
 
+  /** The request as that protocol version can state it, or null if it cannot. */
+  default @Nullable Request inVersion(int version) {
+    if (version >= ProtocolVersion.SECOND) {
+      return this;
+    }
+    return switch (this) {
+      case Redeem r when r.isHold() && r.withdrawal -> null;
+      case HoldCall c when c.action == HoldCall.Action.WITHDRAW -> null;
+      case Freeze f -> new Freeze(f.account, f.frozen, f.ageMillis);
+      default -> this;
+    };
+  }
+
   /** The same request, as it arrives from the site that the caller asked. */
   default Request forwardedFrom(int site) {
     return switch (this) {
@@ -269,7 +298,7 @@ public sealed interface Request {
     switch (this) {
       case Redeem r when r.isHold() ->
           r.id.encode(
-              out.tag(10)
+              out.tag(r.withdrawal ? 24 : 10)
                   .count(r.units)
                   .count(r.ageMillis)
                   .signed(r.copy)
@@ -287,7 +316,9 @@ public sealed interface Request {
       case Lookup l -> l.id.encode(out.tag(2));
       case Refund r -> r.id.encode(out.tag(13).count(r.totalUnits));
       case Threshold t -> t.label.encode(out.tag(20).count(t.units));
-      case Freeze f -> out.tag(14).flag(f.frozen).count(f.ageMillis);
+      case Freeze f when f.label.equals(Label.NONE) ->
+          out.tag(14).flag(f.frozen).count(f.ageMillis);
+      case Freeze f -> f.label.encode(out.tag(25).flag(f.frozen).count(f.ageMillis));
       case PurchaseLookup l -> l.id.encode(out.tag(15));
       case Cancel c -> c.id.encode(out.tag(16));
       case Balance _ -> out.tag(3);
@@ -312,12 +343,12 @@ public sealed interface Request {
   static Request decodeFor(Key account, Decoder in) {
     int kind = in.tag();
     return switch (kind) {
-      case 0, 5, 10, 12 -> {
+      case 0, 5, 10, 12, 24 -> {
         long units = Units.decodePositive(in);
         long ageMillis = in.count();
         long copy = kind != 0 ? in.signed() : 0;
         boolean forwarded = kind != 0 && in.flag();
-        int holdSeconds = kind == 10 ? in.below(MAX_HOLD_SECONDS + 1) : 0;
+        int holdSeconds = kind == 10 || kind == 24 ? in.below(MAX_HOLD_SECONDS + 1) : 0;
         yield new Redeem(
             account,
             RequestId.decode(in),
@@ -326,7 +357,7 @@ public sealed interface Request {
             ageMillis,
             copy,
             holdSeconds,
-            kind == 12);
+            kind == 12 || kind == 24);
       }
       case 1 -> {
         long units = Units.decodePositive(in);
@@ -346,10 +377,7 @@ public sealed interface Request {
       case 11 -> {
         int site = in.below(Topology.MAX_SITES);
         HoldCall.Action action = in.oneOf(HoldCall.Action.ALL);
-        long amount =
-            action == HoldCall.Action.CAPTURE
-                ? Units.decodePositive(in)
-                : in.below(MAX_HOLD_SECONDS + 1);
+        long amount = action.charges() ? Units.decodePositive(in) : in.below(MAX_HOLD_SECONDS + 1);
         yield new HoldCall(account, RequestId.decode(in), site, action, amount);
       }
       case 13 -> {
@@ -361,6 +389,7 @@ public sealed interface Request {
         yield new Threshold(account, Label.decode(in), units);
       }
       case 14 -> new Freeze(account, in.flag(), in.count());
+      case 25 -> new Freeze(account, in.flag(), in.count(), Label.decode(in));
       case 15 -> new PurchaseLookup(account, RequestId.decode(in));
       case 16 -> new Cancel(account, RequestId.decode(in));
       case 17 -> new Move(in.below(Topology.MAX_SITES));

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
+import dev.escrow.ledger.feed.EventType;
+import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
@@ -91,6 +94,49 @@ class FreezesTest {
 
     setFrozen(STEWARD, false);
     assertThat(sites.settle(EAST, new Redeem(ACME, own("new"), 15))).isInstanceOf(Yes.class);
+  }
+
+  @Test
+  void aHoldForAWithdrawalIgnoresAFreezeAndOnlyWhatItTakesCountsAsWithdrawn() {
+    setFrozen(WEST, true);
+    assertThat(sites.settle(EAST, Redeem.holdForWithdrawal(ACME, own("out"), 80, 60)))
+        .isInstanceOf(Yes.class);
+    assertThat(balance().reserved()).isEqualTo(80);
+    assertThat(balance().withdrawn()).isZero();
+
+    var close = new Request.HoldCall(ACME, own("out"), EAST, Request.HoldCall.Action.WITHDRAW, 70);
+    sites.send(EAST, close);
+    sites.reload(EAST);
+    assertThat(sites.settle(EAST, close)).isInstanceOf(Yes.class);
+
+    assertThat(balance().reserved()).isZero();
+    assertThat(balance().withdrawn()).isEqualTo(70);
+    assertThat(sites.ledger(EAST).site.feed.eventsAfter(0))
+        .extracting(StoredEvent::type)
+        .containsExactly(EventType.PURCHASE, EventType.FREEZE, EventType.WITHDRAWAL);
+  }
+
+  @Test
+  void theOldestVersionGetsNoRequestThatItCannotRead() {
+    var close = new Request.HoldCall(ACME, JOB, EAST, Request.HoldCall.Action.WITHDRAW, 1);
+    var freeze = new Request.Freeze(ACME, true, 0, Label.of("acme", ""));
+
+    assertThat(Redeem.holdForWithdrawal(ACME, JOB, 1, 1).inVersion(ProtocolVersion.OLDEST))
+        .isNull();
+    assertThat(close.inVersion(ProtocolVersion.OLDEST)).isNull();
+    assertThat(freeze.inVersion(ProtocolVersion.OLDEST)).isEqualTo(new Request.Freeze(ACME, true));
+  }
+
+  @Test
+  void aFreezeBeforeTheFirstPurchaseHasAnEventAndSoHasItsEndAtAnotherSite() {
+    Key account = Sites.key("new");
+    sites.settle(EAST, new Request.Freeze(account, true, 0, Label.of("new", "")));
+    sites.settle(WEST, new Request.Freeze(account, false, 0, Label.of("new", "")));
+
+    assertThat(sites.ledger(EAST).site.feed.eventsAfter(0))
+        .filteredOn(event -> event.type() == EventType.FREEZE)
+        .extracting(StoredEvent::units)
+        .containsExactly(1L, 0L);
   }
 
   @Test

@@ -35,13 +35,14 @@ record EventTexts(String site, Translator translator) {
         site,
         event.seq(),
         Instant.ofEpochMilli(event.millis()),
-        Event.Type.valueOf(event.type().name()),
+        Event.Type.valueOf(event.type().shownName()),
         account,
         id,
         request == null ? "" : refOf(request),
         event.units(),
         event.refunded(),
-        expiresMillis == 0 ? null : Instant.ofEpochMilli(expiresMillis));
+        expiresMillis == 0 ? null : Instant.ofEpochMilli(expiresMillis),
+        event.type() == EventType.CAPTURE);
   }
 
   /** The feed saves 12 bytes of each event by leaving out what follows from its label. */
@@ -49,7 +50,7 @@ record EventTexts(String site, Translator translator) {
     Call.Kind kind =
         switch (type) {
           case PURCHASE -> Call.Kind.PURCHASE;
-          case REDEMPTION, DUPLICATE, REFUND, HOLD_TIMED_OUT -> Call.Kind.REDEEM;
+          case REDEMPTION, CAPTURE, DUPLICATE, REFUND, HOLD_TIMED_OUT -> Call.Kind.REDEEM;
           case WITHDRAWAL -> Call.Kind.WITHDRAW;
           case CREDIT, WRITE_OFF, THRESHOLD, FREEZE -> null;
         };

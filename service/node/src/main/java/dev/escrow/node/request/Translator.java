@@ -100,7 +100,7 @@ public final class Translator {
     return switch (call.kind()) {
       case REDEEM -> replay(call, new Request.Lookup(account, id(account, call, null)));
       case PURCHASE -> replay(call, new Request.PurchaseLookup(account, id(account, call, null)));
-      case HOLD, WITHDRAW -> new Submission.Invalid(IdsInPaths.ADVICE);
+      case HOLD, WITHDRAW, HOLD_FOR_WITHDRAWAL -> new Submission.Invalid(IdsInPaths.ADVICE);
       default -> plain;
     };
   }
@@ -144,8 +144,19 @@ public final class Translator {
           case REFUND -> new Request.Refund(account, id(account, call, minted), call.units());
           case WITHDRAW ->
               Request.Redeem.ofWithdrawal(account, id(account, call, minted), call.units());
+          case HOLD_FOR_WITHDRAWAL ->
+              Request.Redeem.holdForWithdrawal(
+                  account, id(account, call, minted), call.units(), (int) call.timeoutSeconds());
+          case WITHDRAW_HELD ->
+              holdCall(
+                  account,
+                  call,
+                  minted,
+                  call.units() == 0 ? HoldCall.Action.RELEASE : HoldCall.Action.WITHDRAW,
+                  call.units());
           case SET_THRESHOLD -> new Request.Threshold(account, labelOf(call), call.units());
-          case FREEZE, UNFREEZE -> new Request.Freeze(account, call.kind() == Call.Kind.FREEZE);
+          case FREEZE, UNFREEZE ->
+              new Request.Freeze(account, call.kind() == Call.Kind.FREEZE, 0, labelOf(call));
           case LOOKUP_PURCHASE -> new Request.PurchaseLookup(account, id(account, call, minted));
         },
         call.awaitsDecision(),
@@ -182,7 +193,8 @@ public final class Translator {
   public Key requestKey(Call.Kind kind, Key account, String id) {
     return switch (kind) {
       case PURCHASE, LOOKUP_PURCHASE -> fingerprints.purchase(account, id);
-      case WITHDRAW, LOOKUP_WITHDRAWAL -> fingerprints.withdrawal(account, id);
+      case WITHDRAW, LOOKUP_WITHDRAWAL, HOLD_FOR_WITHDRAWAL, WITHDRAW_HELD ->
+          fingerprints.withdrawal(account, id);
       default -> fingerprints.redemption(account, id);
     };
   }

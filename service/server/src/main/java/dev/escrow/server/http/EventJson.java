@@ -61,7 +61,8 @@ public final class EventJson {
         event.path("ref").asText(),
         event.path("units").asLong(),
         event.path("refunded").asLong(),
-        event.has("expires_at") ? Instant.parse(event.path("expires_at").asText()) : null);
+        event.has("expires_at") ? Instant.parse(event.path("expires_at").asText()) : null,
+        event.path("capture").asBoolean());
   }
 
   /** Writes the member {@code events} of an object. */
@@ -90,6 +91,9 @@ public final class EventJson {
     out.writeNumberField("units", event.units());
     if (event.expiresAt() != null) {
       out.writeStringField("expires_at", text(event.expiresAt()));
+    }
+    if (event.isCapture()) {
+      out.writeBooleanField("capture", true);
     }
     if (event.type() == Event.Type.DUPLICATE) {
       out.writeNumberField("refunded", event.refunded());

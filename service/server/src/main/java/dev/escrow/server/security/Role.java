@@ -29,7 +29,14 @@ public enum Role {
   REFUND(Kind.REFUND, Kind.LOOKUP),
 
   /** Includes balances, which tell how much can be withdrawn. */
-  WITHDRAW(Kind.WITHDRAW, Kind.LOOKUP_WITHDRAWAL, Kind.FREEZE, Kind.UNFREEZE, Kind.BALANCE),
+  WITHDRAW(
+      Kind.WITHDRAW,
+      Kind.HOLD_FOR_WITHDRAWAL,
+      Kind.WITHDRAW_HELD,
+      Kind.LOOKUP_WITHDRAWAL,
+      Kind.FREEZE,
+      Kind.UNFREEZE,
+      Kind.BALANCE),
   READ(
       Kind.LOOKUP,
       Kind.LOOKUP_PURCHASE,
