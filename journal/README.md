@@ -402,7 +402,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The archive could not be copied as advised, nor read from a read-only medium](bug-copies-of-the-archive.md) | Fixed |
 | Bug: [Every user could read the archive, and a webhook's password was dropped](bug-archive-open-to-all.md) | Fixed |
 | Bug: [Statements were refused, or turned incomplete](bug-statements.md) | Fixed |
-| Bug: [An expiry took a later purchase's units](bug-expiry-took-a-top-up.md) | Fixed in part |
+| Bug: [An expiry took a later purchase's units](bug-expiry-took-a-top-up.md) | Fixed |
+| Bug: [Units that were held at their expiry lasted for ever](bug-held-units-never-expired.md) | Fixed in part |
 | Bug: [A month of history slowed each expiry and export](bug-slow-expiry-and-export.md) | Fixed in part |
 | Bug: [The checks of a fence went by an account's first steward](bug-fence-checks-after-a-move.md) | Fixed |
 | Bug: [Frozen accounts could spend after a restore](bug-restore-lost-freezes.md) | Fixed in part |

@@ -7,7 +7,7 @@
 - After `retire --drain`, an idle account's one purchase expired 44 s late, behind an account with four. That showed in 2 of 2 runs.
 - After a `retire --remove` that was given before the site had closed, statements said `complete: false`, though the archiver had every event. That showed in 3 of 4 runs, and not when the command came 5 s after `closed`.
 
-**Cause.** `Sources.members` includes retiring sites, which answer a withdrawal with `unavailable`. `Expirer.step` sends each round to the next site, retries each lot there for 10 s, and waits for all of them before its next round.
+**Cause.** `Sources.members` includes retiring sites, which answer a withdrawal with `unavailable`. `Expirer.step` sends each round to the next site, retries each lot there for 10 s, and waits for all of them before its next round. That is fixed: the expirer leaves out the sites that a node's status lists as retiring, at no cost, and `purchasesExpireInTime` passes.
 
 `SiteWatch` learns where a site's feed ends only by polling it once a second while it is `closed`. `--remove` waits for that stage and leaves at once, so the poll can miss it, and `Coverage.noteFence` then records a gap.
 

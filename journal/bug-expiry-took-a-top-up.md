@@ -6,9 +6,9 @@
 
 **Cause.** The withdrawal was capped by what was available, in which a top-up hides both a debit that the archive lacks and a hold.
 
-**Fix.** The expirer reads `purchased` before the archive catches up, and counts nothing that was bought since. It also takes reserved units off the lot, as it does debits. Both err towards the customer.
+**The first fix.** The expirer read `purchased` before the archive catches up, and counted nothing that was bought since. It also took reserved units off the lot, as it does debits. Both err towards the customer.
 
-**What is left.** The same run now fails for 1 of 80 accounts. A debit and then a top-up can still fall between the last balance and the withdrawal, which is one or two round trips. And held units that are released never expire. No client can close the first:
+**What that left.** The same run then failed for 1 of 80 accounts. A debit and then a top-up could still fall between the last balance and the withdrawal, which is one or two round trips. And held units that were released [never expired](bug-held-units-never-expired.md). No client can close the first:
 
 | Idea | Why it fails |
 |---|---|
@@ -16,10 +16,18 @@
 | Hold the units, catch up, and capture what is due | A capture is a redemption, so it is billed |
 | Give the excess back | A withdrawal has no refund, and a token that may purchase could make units |
 
-The ledger must either refuse a withdrawal once the account has bought more, or let a hold end in one. The second also needs the feed to tell which holds were open at the expiry.
+**That fix bred a bug,** which a tester found by reading. All reserved units came off each lot, so one hold of 100 spared three lots of 100 that were due together.
 
-**Cost.** One more global balance for each expiry.
+**The cure.** A hold can now end in a withdrawal. The expirer holds what seems due, catches up with every site, replays the account, and withdraws that much of the hold (`Expiry`). Whatever happened before the hold is in the replay, and nothing after it can touch the held units.
+The ledger gains no state: the hold has a withdrawal's key and ignores a freeze, and its close makes a withdrawal in place of a redemption. The race that the first fix narrowed is gone, and so is its arithmetic.
 
-**Test.** `ExpiryAndAlertsTest` has two cases for the fix, and two that are expected to fail.
+Our first plan was a withdrawal that the ledger refuses once the account has bought more. But a site spends its own rights without asking, and rights can reach it before the news of their sale. Only a poll of all sites knows `purchased`, and the rights must be set aside during that poll, which is a hold.
 
-**The fix bred a bug,** which a tester found by reading. All reserved units came off each lot, so one hold of 100 spared three lots of 100 that were due together. They now come off once, from the first lots (`aHoldComesOffLotsThatAreDueTogetherOnlyOnce`). A long hold still spares a part of each lot that falls due at another time.
+Two things followed from the design:
+
+- An ID makes one hold at a site, so a second try needs another ID, and the ID no longer keeps two archivers apart. Each reads the balance after its own hold, so one of them sees the other's hold or withdrawal. A withdrawal that exceeds its lot comes off the other expired lots.
+- A lot now ends by its withdrawal's event. If it were deleted at the yes, as before, that event would come off the next lot.
+
+**Cost.** An expiry takes a hold besides its two balances and its withdrawal, and its account is replayed twice. In the race, the top-up's units are reserved by mistake for a second or two. The calls need protocol version 12, so a new archiver expires nothing until the upgrade is finalized. The racy path was not kept for that time.
+
+**Test.** `ExpiryTest` puts a debit and a top-up, a hold, or a second archiver before each of the expirer's calls. `FreezesTest` has the ledger's side.

@@ -116,6 +116,14 @@ final class Database implements AutoCloseable {
     return this;
   }
 
+  /** A reader finds no such table in a file that only release 1.0 has written. */
+  private Database withCaptures() {
+    if (!has("captures")) {
+      run("CREATE TEMP TABLE captures (position INTEGER PRIMARY KEY)");
+    }
+    return this;
+  }
+
   private static String script(String name) {
     try (var text = requireNonNull(Database.class.getResourceAsStream(name))) {
       return new String(text.readAllBytes(), UTF_8);
@@ -141,7 +149,10 @@ final class Database implements AutoCloseable {
     settings.setReadOnly(true);
     // SQLite's locks need files beside the archive, which it cannot make beside a read-only backup.
     boolean isUnlocked = !Files.isWritable(folder) && !Files.exists(folder.resolve(FILE + "-wal"));
-    return new Database(folder, settings, isUnlocked).ofThisRelease().withHours("TEMP TABLE");
+    return new Database(folder, settings, isUnlocked)
+        .ofThisRelease()
+        .withHours("TEMP TABLE")
+        .withCaptures();
   }
 
   private Database ofThisRelease() {

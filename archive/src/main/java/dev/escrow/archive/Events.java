@@ -56,18 +56,23 @@ record Events(Database database) {
     Map<String, Long> lastPositions = headsOf(minute, accounts);
     List<Object[]> rows = new ArrayList<>();
     List<Object[]> heads = new ArrayList<>();
+    List<Object[]> captures = new ArrayList<>();
     long position = lastPosition();
     for (String account : accounts) {
       long previous = lastPositions.getOrDefault(account, 0L);
       long change = 0;
       for (Event event : byAccount.getOrDefault(account, List.of())) {
         rows.add(rowOf(++position, event, previous));
+        if (event.isCapture()) {
+          captures.add(new Object[] {position});
+        }
         previous = position;
         change += event.change();
       }
       heads.add(new Object[] {minute, account, change, position});
     }
     database.updateAll("INSERT INTO events VALUES %s", rows);
+    database.updateAll("INSERT INTO captures VALUES %s", captures);
     database.updateAll(
         """
         INSERT INTO minutes VALUES %s ON CONFLICT DO UPDATE
@@ -150,6 +155,7 @@ record Events(Database database) {
         row.getString("ref"),
         row.getLong("units"),
         row.getLong("refunded"),
-        row.getLong("expires_ms") == 0 ? null : Instant.ofEpochMilli(row.getLong("expires_ms")));
+        row.getLong("expires_ms") == 0 ? null : Instant.ofEpochMilli(row.getLong("expires_ms")),
+        row.getBoolean("capture"));
   }
 }

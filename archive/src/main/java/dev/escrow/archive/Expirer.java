@@ -5,13 +5,15 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +27,17 @@ final class Expirer implements Task {
 
   private static final int ACCOUNTS_PER_STEP = 1_000;
   private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final long LEAST_WAIT_MILLIS = 1_500;
+
+  /** An archive that is further behind might hold far more than is due. */
+  private static final Duration LATELY = Duration.ofSeconds(3);
 
   private final Sources sources;
   private final Archive archive;
   private String lastAccount = "";
   private int turn;
-  private final AtomicBoolean hasWarned = new AtomicBoolean();
+  private final Set<Code> logged = ConcurrentHashMap.newKeySet();
 
   Expirer(Sources sources, Archive archive) {
     this.sources = sources;
@@ -47,58 +54,95 @@ final class Expirer implements Task {
                     .accountsDue(
                         tables.coverage().throughMillis(), lastAccount, ACCOUNTS_PER_STEP));
     lastAccount = accounts.size() < ACCOUNTS_PER_STEP ? "" : accounts.getLast();
-    List<EscrowClient> members = sources.members();
-    if (accounts.isEmpty() || members.isEmpty()) {
+    List<EscrowClient> sites = sources.serving();
+    if (accounts.isEmpty()
+        || sites.isEmpty()
+        || !(sources.hasCaughtUpWith(System.nanoTime() - LATELY.toNanos())
+            || sources.catchUp(PATIENCE))) {
       return PAUSE;
     }
-    EscrowClient site = members.get(turn++ % members.size());
-    Map<String, Reply> before = Balances.read(site, accounts);
-    // A later event may show that another archiver has expired a lot, under a forgotten ID.
-    if (!sources.catchUp(Duration.ofMinutes(1))) {
-      return PAUSE;
-    }
+    EscrowClient site = sites.get(turn++ % sites.size());
+    List<Expiry> expiries = hold(call -> ask(site, call), archive, accounts);
     // In a cut the sites cannot compare their clocks, so the debits' order may not be known yet.
-    if (!(site.call(Call.balance(accounts.get(turn % accounts.size()))) instanceof Reply.Balance)) {
-      return PAUSE;
-    }
-    List<CompletableFuture<Void>> withdrawals = new ArrayList<>();
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (var due : dueLots(archive, accounts).entrySet()) {
-        String account = due.getKey();
-        if (before.get(account) instanceof Reply.Balance archived) {
-          Runnable expiry =
-              () ->
-                  expire(
-                      call -> ask(site, call),
-                      archive,
-                      account,
-                      due.getValue(),
-                      archived.purchased());
-          withdrawals.add(CompletableFuture.runAsync(expiry, threads));
-        }
-      }
-    }
-    withdrawals.forEach(CompletableFuture::join);
+    boolean isKnown =
+        sources.catchUp(PATIENCE)
+            && site.call(Call.balance(accounts.get(turn % accounts.size())))
+                instanceof Reply.Balance;
+    finish(archive, expiries, isKnown ? dueLots(archive, accounts) : Map.of());
     return PAUSE;
   }
 
   /** A token that lacks the role is no reason to stop the copying. */
   private Reply ask(EscrowClient site, Call call) {
     Reply reply = site.call(call);
-    if (reply instanceof Reply.Problem problem
-        && problem.code() == Code.FORBIDDEN
-        && !hasWarned.getAndSet(true)) {
-      LOG.error("Nothing expires until the token also has the role withdraw");
+    if (reply instanceof Reply.Problem problem && logged.add(problem.code())) {
+      switch (problem.code()) {
+        case FORBIDDEN -> LOG.error("Nothing expires until the token also has the role withdraw");
+        case INVALID ->
+            LOG.error(
+                "Nothing expires until the cluster's upgrade is finalized: {}", problem.detail());
+        case UNAVAILABLE -> LOG.warn("An expiry has to wait: {}", problem.detail());
+        default -> {}
+      }
     }
     return reply;
   }
 
-  /** Replays the accounts' events on a snapshot, so that the feeds are copied meanwhile. */
-  static Map<String, List<Lot>> dueLots(Archive archive, List<String> accounts) {
+  /**
+   * Holds what seems to be due. This replay is not kept, since it may lack news of wrong clocks.
+   */
+  static List<Expiry> hold(Function<Call, Reply> cluster, Archive archive, List<String> accounts) {
+    Map<String, List<Lot>> due = new HashMap<>();
+    try (Tables snapshot = snapshotOf(archive)) {
+      long throughMillis = snapshot.coverage().throughMillis();
+      accounts.stream()
+          .filter(snapshot.coverage()::isReconciled)
+          .forEach(account -> due.put(account, snapshot.lots().dueBy(account, throughMillis)));
+    }
+    List<Expiry> expiries = accounts.stream().map(account -> new Expiry(cluster, account)).toList();
+    atOnce(expiries, expiry -> expiry.hold(due.getOrDefault(expiry.account(), List.of())));
+    for (Expiry expiry : expiries) {
+      if (expiry.wasEmpty()) {
+        List<Lot> spent = due.getOrDefault(expiry.account(), List.of());
+        archive.change(tables -> spent.forEach(lot -> tables.lots().remove(expiry.account(), lot)));
+      }
+    }
+    return expiries;
+  }
+
+  /** The wait for holds is random, so that two archivers do not keep meeting each other's. */
+  static void finish(Archive archive, List<Expiry> expiries, Map<String, List<Lot>> due) {
+    atOnce(expiries, expiry -> expiry.finish(due.getOrDefault(expiry.account(), List.of())));
+    archive.change(
+        tables -> {
+          long untilMillis =
+              tables.coverage().throughMillis()
+                  + ThreadLocalRandom.current().nextLong(LEAST_WAIT_MILLIS, 2 * LEAST_WAIT_MILLIS);
+          expiries.stream()
+              .filter(Expiry::metHolds)
+              .forEach(expiry -> tables.lots().postpone(expiry.account(), untilMillis));
+        });
+  }
+
+  private static void atOnce(List<Expiry> expiries, Consumer<Expiry> step) {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      expiries.stream()
+          .map(expiry -> CompletableFuture.runAsync(() -> step.accept(expiry), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private static Tables snapshotOf(Archive archive) {
     archive.change(tables -> tables.events().addToTotals());
     archive.commit();
+    return archive.snapshot();
+  }
+
+  /** Replays the accounts' events on a snapshot, so that the feeds are copied meanwhile. */
+  static Map<String, List<Lot>> dueLots(Archive archive, List<String> accounts) {
     Map<String, List<Lot>> left = new HashMap<>();
-    try (Tables snapshot = archive.snapshot()) {
+    try (Tables snapshot = snapshotOf(archive)) {
       long throughMillis = snapshot.coverage().throughMillis();
       long gaps = snapshot.coverage().gaps();
       accounts.stream()
@@ -110,47 +154,9 @@ final class Expirer implements Task {
               left.clear(); // The lots may have been adjusted since the snapshot.
             }
             left.forEach((account, lots) -> tables.lots().store(account, throughMillis, lots));
-            // A site that has been read further may have the lot's withdrawal, or late spending of
-            // it.
-            left.replaceAll(
-                (account, _) ->
-                    tables.lots().leftAt(account, Long.MAX_VALUE).stream()
-                        .filter(lot -> lot.expiresMillis() <= throughMillis)
-                        .toList());
+            left.replaceAll((account, _) -> tables.lots().dueBy(account, throughMillis));
           });
     }
     return left;
-  }
-
-  /**
-   * A lot whose withdrawal is not decided stays, and is tried again. Open holds are taken to be of
-   * the first lots' units, as debits are.
-   *
-   * @param purchased what the account had bought before the archive caught up. Later purchases may
-   *     hide debits that the replay lacks
-   */
-  static void expire(
-      Function<Call, Reply> cluster,
-      Archive archive,
-      String account,
-      List<Lot> lots,
-      long purchased) {
-    long heldOfEarlierLots = 0;
-    for (Lot lot : lots) {
-      if (!(cluster.apply(Call.balance(account)) instanceof Reply.Balance balance)) {
-        return;
-      }
-      long archived = balance.remaining() - Math.max(0, balance.purchased() - purchased);
-      long left = Math.clamp(archived - heldOfEarlierLots, 0, lot.units());
-      long held = Math.clamp(balance.reserved() - heldOfEarlierLots, 0, left);
-      heldOfEarlierLots += held;
-      if (left > held
-          && cluster.apply(Call.withdraw(account, lot.expiryId(), left - held))
-              instanceof Reply.Problem problem
-          && problem.code() != Code.ID_REUSED) {
-        continue;
-      }
-      archive.change(tables -> tables.lots().remove(account, lot));
-    }
   }
 }

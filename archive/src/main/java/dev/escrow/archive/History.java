@@ -111,7 +111,7 @@ record History(Database database, String account, long lastPosition) {
       database.forEach(
           CHAIN
               + """
-              SELECT * FROM chain CROSS JOIN events USING (position)
+              SELECT *, position IN captures AS capture FROM chain CROSS JOIN events USING (position)
               WHERE (time_ms, position) > (?3, ?4) AND time_ms < ?5 AND position <= ?6
               ORDER BY time_ms, position LIMIT ?7
               """,

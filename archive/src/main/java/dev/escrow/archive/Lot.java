@@ -17,7 +17,7 @@ record Lot(
     long usableMillis) {
   static final String EXPIRY_PREFIX = "expiry:";
 
-  /** The ID under which it is withdrawn, so that it expires once. */
+  /** The ID of a withdrawal that ends it. One that takes a part has a colon and more after this. */
   String expiryId() {
     return EXPIRY_PREFIX + ref;
   }

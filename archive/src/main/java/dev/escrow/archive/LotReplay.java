@@ -16,12 +16,14 @@ import java.util.regex.Pattern;
 /**
  * Works out what is left of an account's lots, from its events in order of time.
  *
- * <p>Each debit uses up the unexpired lot that expires soonest. Besides, the lots never hold more
- * than the balance. So units that were spent after they expired are not taken again from a later
- * purchase, nor are those that a slow clock shows as spent before they were bought.
+ * <p>Each debit uses up the unexpired lot that expires soonest, and a capture uses expired ones
+ * too. Besides, the lots never hold more than the balance. So units that were spent after they
+ * expired are not taken again from a later purchase, nor are those that a slow clock shows as spent
+ * before they were bought.
  */
 final class LotReplay {
-  private static final Pattern EXPIRY_ID = Pattern.compile(Lot.EXPIRY_PREFIX + "[0-9a-f]{24}");
+  private static final Pattern EXPIRY_ID =
+      Pattern.compile(Lot.EXPIRY_PREFIX + "[0-9a-f]{24}(:.+)?");
 
   private final Map<String, Lot> unbought = new HashMap<>();
   private final TreeSet<Lot> open =
@@ -55,13 +57,22 @@ final class LotReplay {
     if (bought != null) {
       keep(bought);
     } else if (event.type() == Event.Type.WITHDRAWAL && EXPIRY_ID.matcher(event.id()).matches()) {
-      use(openUnits, lot -> lot.expiryId().equals(event.id()));
-    } else if (event.type() == Event.Type.WRITE_OFF) {
-      use(event.units(), _ -> true); // The lost site may have spent these units before any expiry.
+      expire(event);
+    } else if (event.type() == Event.Type.WRITE_OFF || event.isCapture()) {
+      // Before any expiry, the lost site may have spent these units, or the hold reserved them.
+      use(event.units(), _ -> true);
     } else if (event.type().sign() < 0) {
       use(event.units(), lot -> lot.usableMillis() > event.time().toEpochMilli());
     }
     use(openUnits - balance, _ -> true);
+  }
+
+  /** Two archivers agree on how many units are due, but may take them in the name of one lot. */
+  private void expire(Event withdrawal) {
+    long rest = openUnits - withdrawal.units();
+    use(withdrawal.units(), lot -> withdrawal.id().startsWith(lot.expiryId()));
+    use(openUnits - rest, lot -> lot.expiresMillis() <= withdrawal.time().toEpochMilli());
+    use(openUnits, lot -> lot.expiryId().equals(withdrawal.id()));
   }
 
   /** The lots that have units left at that time, with the soonest to expire first. */

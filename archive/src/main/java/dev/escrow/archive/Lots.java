@@ -25,11 +25,29 @@ record Lots(Database database) {
   /** In order, so many of the accounts after that one which have a lot that is due by that time. */
   List<String> accountsDue(long millis, String after, int most) {
     return database.list(
-        "SELECT DISTINCT account FROM lots INDEXED BY lots_by_expiry WHERE expires_ms <= ? AND account > ? ORDER BY account LIMIT ?",
+        """
+        SELECT DISTINCT account FROM lots INDEXED BY lots_by_expiry LEFT JOIN postponements USING (account)
+        WHERE expires_ms <= ?1 AND coalesce(until_ms, 0) <= ?1 AND account > ?2 ORDER BY account LIMIT ?3
+        """,
         row -> row.getString(1),
         millis,
         after,
         most);
+  }
+
+  /** The account is not due before that time. */
+  void postpone(String account, long untilMillis) {
+    database.update("REPLACE INTO postponements VALUES (?, ?)", account, untilMillis);
+  }
+
+  /**
+   * What all the events leave of the lots that are due by that time. A site that has been read
+   * further may have a lot's withdrawal, or late spending of it.
+   */
+  List<Lot> dueBy(String account, long millis) {
+    return leftAt(account, Long.MAX_VALUE).stream()
+        .filter(lot -> lot.expiresMillis() <= millis)
+        .toList();
   }
 
   /** What the events before that time leave of the lots that were bought before it. */

@@ -18,6 +18,7 @@ final class SiteWatch implements Task {
   private int turn;
   private volatile boolean hasHeard;
   private volatile boolean seesCut;
+  private volatile List<String> retiring = List.of();
 
   SiteWatch(List<Source> sites, Archive archive) {
     this.sites = sites;
@@ -26,6 +27,10 @@ final class SiteWatch implements Task {
 
   boolean hasHeard() {
     return hasHeard;
+  }
+
+  boolean isRetiring(String site) {
+    return retiring.contains(site);
   }
 
   /** In a cut, two sites' charges of one ID may both count. */
@@ -58,6 +63,7 @@ final class SiteWatch implements Task {
               .getFencedList()
               .forEach(fenced -> tables.coverage().noteFence(fenced, System.currentTimeMillis()));
         });
+    retiring = status.getRetiringList();
     hasHeard = true;
     seesCut =
         status.getReachMap().entrySet().stream()

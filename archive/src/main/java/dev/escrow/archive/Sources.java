@@ -119,6 +119,16 @@ final class Sources implements Task, AutoCloseable {
                 .toList());
   }
 
+  /** The clients of the members that take new requests, as a retiring one does not. */
+  List<EscrowClient> serving() {
+    List<EscrowClient> members = members();
+    return sites.stream()
+        .filter(site -> !watch.isRetiring(site.site()))
+        .map(Source::client)
+        .filter(members::contains)
+        .toList();
+  }
+
   /**
    * Whether the archive knows the cluster's sites, and has committed every event from before that
    * moment.

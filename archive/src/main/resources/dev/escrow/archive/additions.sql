@@ -12,6 +12,15 @@ CREATE TABLE IF NOT EXISTS freezes (
   PRIMARY KEY (account, site)
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE IF NOT EXISTS captures (
+  position INTEGER PRIMARY KEY -- A redemption that ended a hold.
+) STRICT;
+
+CREATE TABLE IF NOT EXISTS postponements (
+  account TEXT PRIMARY KEY, -- Some of its expired units were in holds.
+  until_ms INTEGER NOT NULL -- It is looked at again at this time.
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS lows (
   account TEXT PRIMARY KEY,
   as_of_ms INTEGER NOT NULL -- Its last alert told of the events up to this time.

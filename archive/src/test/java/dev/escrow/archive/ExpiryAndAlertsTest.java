@@ -7,11 +7,8 @@ import static dev.escrow.api.Event.Type.THRESHOLD;
 import static dev.escrow.api.Event.Type.WITHDRAWAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.api.Call;
 import dev.escrow.api.ClockError;
-import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -21,11 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -146,30 +141,6 @@ class ExpiryAndAlertsTest {
   }
 
   @Test
-  void anExpiryTakesNoMoreThanIsAvailableAndIsRepeatedUntilItIsDecided() {
-    buy(1, "lot", 50, 100);
-    List<Long> asked = new ArrayList<>();
-
-    for (Code code : List.of(Code.UNAVAILABLE, Code.INSUFFICIENT, Code.ID_REUSED)) {
-      Expirer.expire(
-          call -> {
-            if (call.kind() == Call.Kind.BALANCE) {
-              return new Reply.Balance(50, 0, Map.of(), 8, 0, 0);
-            }
-            asked.add(call.units());
-            return new Reply.Problem(code, "");
-          },
-          archive,
-          ACME,
-          lotsDueAt(200),
-          50);
-    }
-
-    assertThat(asked).containsExactly(42L, 42L, 42L);
-    assertThat(dueAt(200)).isEmpty();
-  }
-
-  @Test
   void anExportDoesNotWalkThroughOtherAccountsMinutes() {
     for (int account = 0; account < 100; account++) {
       east.add(1, PURCHASE, "a" + account, "lot", 1, Instant.ofEpochSecond(9_000_000));
@@ -207,7 +178,7 @@ class ExpiryAndAlertsTest {
     west.add(4_000_000, REDEMPTION, ACME, "job", 20);
     west.add(8_000_000, PURCHASE, ACME, "lasting", 7);
     copyThrough(0);
-    for (String addition : List.of("TRIGGER fill_hours", "TABLE hours")) {
+    for (String addition : List.of("TRIGGER fill_hours", "TABLE hours", "TABLE captures")) {
       archive.change(tables -> tables.database().update("DROP " + addition));
     }
     archive.commit();
@@ -219,71 +190,6 @@ class ExpiryAndAlertsTest {
       assertThat(lines).extracting(Balances.Line::units).containsExactly(7L, 30L);
       new Archive(folder).close();
     }
-  }
-
-  /** What the expiry of a lot of 100 withdraws, if the cluster tells it that balance. */
-  private long withdrawnGiven(long purchasedBefore, Reply.Balance balance) {
-    buy(1, "lot", 100, 100);
-    var withdrawn = new AtomicLong();
-    Expirer.expire(
-        call ->
-            call.kind() == Call.Kind.BALANCE
-                ? balance
-                : new Reply.Yes(withdrawn.addAndGet(call.units()), "east", false),
-        archive,
-        ACME,
-        lotsDueAt(200),
-        purchasedBefore);
-    return withdrawn.get();
-  }
-
-  @Test
-  void aTopUpDoesNotHideSpendingThatTheArchiveLacks() {
-    assertThat(withdrawnGiven(100, new Reply.Balance(200, 10, Map.of()))).isEqualTo(90);
-  }
-
-  @Test
-  void aHoldComesOffLotsThatAreDueTogetherOnlyOnce() {
-    buy(1, "another lot", 100, 100);
-
-    assertThat(withdrawnGiven(1_200, new Reply.Balance(1_200, 0, Map.of(), 70, 0, 0)))
-        .isEqualTo(130);
-  }
-
-  @Test
-  void aTopUpIsNotTakenInPlaceOfExpiringUnitsThatAreHeld() {
-    assertThat(withdrawnGiven(200, new Reply.Balance(200, 0, Map.of(), 70, 0, 0))).isEqualTo(30);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void heldUnitsExpireOnceTheyAreReleased() {
-    assertThat(withdrawnGiven(100, new Reply.Balance(100, 0, Map.of(), 100, 0, 0))).isZero();
-
-    KnownBug.showsIf(dueAt(300).isEmpty(), "the lot is forgotten, though none of it was spent");
-    assertThat(dueAt(300)).containsExactly(100L);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void aDebitAndATopUpJustBeforeTheWithdrawalLeaveTheTopUpWhole() {
-    buy(1, "lot", 100, 100);
-    var remaining = new AtomicLong(100);
-    Expirer.expire(
-        call -> {
-          if (call.kind() == Call.Kind.BALANCE) {
-            return new Reply.Balance(100, 0, Map.of());
-          }
-          remaining.addAndGet(-10 + 100 - call.units());
-          return new Reply.Yes(call.units(), "east", false);
-        },
-        archive,
-        ACME,
-        lotsDueAt(200),
-        100);
-
-    KnownBug.showsIf(remaining.get() == 90, "the expiry took 10 units of the top-up");
-    assertThat(remaining.get()).isEqualTo(100);
   }
 
   private List<Long> alertsAt(long millis) {

@@ -58,6 +58,23 @@ final class FakeFeed implements Feed {
     throughMillis = millis + 1;
   }
 
+  void addCapture(long millis, String account, String id, long units) {
+    events.add(
+        new Event(
+            site,
+            events.size() + 1,
+            Instant.ofEpochMilli(millis),
+            Event.Type.REDEMPTION,
+            account,
+            id,
+            refOf(id),
+            units,
+            0,
+            null,
+            true));
+    throughMillis = millis + 1;
+  }
+
   static String refOf(String id) {
     return "%024x".formatted(id.hashCode());
   }

@@ -62,10 +62,7 @@ record AccountImport(
         batch, lines.getFirst().account(), units, units.size() < lines.size(), cluster, archived);
   }
 
-  /**
-   * A frozen account is frozen before it gets its units, and again afterwards, since a site records
-   * a freeze only once it has heard of the account.
-   */
+  /** A frozen account is frozen before it gets its units. */
   Outcome run() {
     if (!isFrozen) {
       return importUnits();
@@ -75,9 +72,7 @@ record AccountImport(
       return Outcome.failed(problem);
     }
     Outcome units = lines.isEmpty() ? new Outcome(0, 0, 0, null) : importUnits();
-    problem = units.problem != null ? units.problem : order(Call.freeze(account));
-    return new Outcome(
-        units.counted + (problem == null ? 1 : 0), units.replayed, units.owed, problem);
+    return new Outcome(units.counted + 1, units.replayed, units.owed, units.problem);
   }
 
   private Reply.@Nullable Problem order(Call freezeOrItsEnd) {

@@ -73,9 +73,8 @@ final class ArchiveAmidARetirementIT {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
   }
 
-  /** Each round of expiries goes to the next site, so one of these meets the retiring one. */
+  /** Each round of expiries goes to the next site, so one of these would meet the retiring one. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void purchasesExpireInTime() throws Exception {
     retire("--drain");
 
@@ -87,7 +86,7 @@ final class ArchiveAmidARetirementIT {
       SharedDemo.await(
           "it has expired",
           () -> iad.balance(account) instanceof Reply.Balance left && left.remaining() == 0);
-      KnownBug.showsIf(Instant.now().isAfter(expiry.plus(PROMISED)), "it expired late");
+      assertThat(Instant.now()).isBeforeOrEqualTo(expiry.plus(PROMISED));
     }
   }
 

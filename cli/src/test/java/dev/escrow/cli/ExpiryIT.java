@@ -133,6 +133,41 @@ class ExpiryIT {
         });
   }
 
+  private void awaitRemaining(long units) throws Exception {
+    SharedDemo.await(
+        units + " units remain",
+        () -> fra.get("/v1/accounts/acme").json().path("remaining").asLong(-1) == units);
+  }
+
+  @Test
+  void whatACaptureFreesOfAFrozenAccountsExpiredUnitsIsWithdrawn() throws Exception {
+    fra.buy("acme", "lasting", 100);
+    assertThat(Run.escrow("hold", "acme", 70, "--id=job", "--dir", folder).exit()).isZero();
+    assertThat(Run.escrow("freeze", "acme", "--dir", folder).exit()).isZero();
+    assertThat(
+            Run.escrow("buy", "acme", 100, "--expires-at", Instant.now(), "--dir", folder).exit())
+        .isZero();
+    awaitRemaining(170);
+
+    assertThat(Run.escrow("capture", "acme", "job", 20, "--dir", folder).exit()).isZero();
+
+    awaitRemaining(100);
+    assertThat(fra.get("/v1/accounts/acme").json().path("withdrawn").asLong()).isEqualTo(80);
+  }
+
+  @Test
+  void aFreezeFromBeforeAnyPurchaseIsExported() throws Exception {
+    assertThat(Run.escrow("freeze", "new", "--dir", folder).exit()).isZero();
+
+    Path backup = folder.resolve("backup");
+    SharedDemo.await(
+        "the export has the freeze",
+        () ->
+            Run.escrow("export", backup, "--from-archive", archive).exit() == 0
+                && Files.readAllLines(backup)
+                    .equals(List.of("{\"account\":\"new\",\"frozen\":true}")));
+  }
+
   private String signatureOf(Delivery delivery) throws Exception {
     String secret =
         Files.readString(archive.resolve("webhook-secret")).strip().substring("whsec_".length());

@@ -1,0 +1,220 @@
+package dev.escrow.archive;
+
+import static dev.escrow.api.Event.Type.PURCHASE;
+import static dev.escrow.api.Event.Type.REDEMPTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.api.Call;
+import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What is withdrawn of 100 units that have expired, while their account is in use. */
+class ExpiryTest {
+  private static final long EXPIRY_MILLIS = 100;
+  private static final List<String> ACCOUNTS = List.of(FakeAccount.NAME);
+
+  @AutoClose private final Archive archive;
+  private final FakeAccount acme = new FakeAccount();
+
+  ExpiryTest(@TempDir Path folder) throws IOException {
+    archive = new Archive(folder);
+    archive.change(tables -> tables.coverage().copyOnly(Set.of(acme.feed.site)));
+    acme.buyUntil(EXPIRY_MILLIS, "lot", 100);
+  }
+
+  private void catchUp() {
+    acme.feed.throughMillis += 5_000;
+    acme.feed.copyTo(archive);
+  }
+
+  private List<String> accountsDue() {
+    return archive.call(tables -> tables.lots().accountsDue(acme.feed.throughMillis, "", 1));
+  }
+
+  private List<Expiry> hold(Function<Call, Reply> cluster) {
+    catchUp();
+    return Expirer.hold(cluster, archive, accountsDue());
+  }
+
+  private void finish(List<Expiry> expiries) {
+    catchUp();
+    Expirer.finish(archive, expiries, Expirer.dueLots(archive, ACCOUNTS));
+  }
+
+  private void expire() {
+    finish(hold(acme::answer));
+  }
+
+  private void assertThatItEndsWith(long units) {
+    expire();
+    expire();
+    catchUp();
+    assertThat(acme.remaining()).isEqualTo(units);
+    assertThat(acme.available()).isEqualTo(units);
+    assertThat(accountsDue()).isEmpty();
+  }
+
+  /** One round, in which that happens just before the expirer's call with that number. */
+  private void expireAmid(int number, Runnable action) {
+    var calls = new AtomicInteger();
+    finish(
+        hold(
+            call -> {
+              if (calls.getAndIncrement() == number) {
+                action.run();
+              }
+              return acme.answer(call);
+            }));
+    assertThat(calls).hasValueGreaterThan(number);
+  }
+
+  @Test
+  void anIdleAccountsLotIsWithdrawnUnderItsOwnId() {
+    acme.add(PURCHASE, "lasting", 900);
+
+    assertThatItEndsWith(900);
+    assertThat(acme.feed.events.getLast().id()).isEqualTo("expiry:" + FakeFeed.refOf("lot"));
+  }
+
+  /** Once the lot is held, the debit is refused. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aDebitAndATopUpJustBeforeAnyCallLeaveTheTopUpWhole(int call) {
+    expireAmid(
+        call,
+        () -> {
+          if (acme.available() >= 10) {
+            acme.add(REDEMPTION, "job", 10);
+          }
+          acme.add(PURCHASE, "top-up", 100);
+        });
+
+    assertThatItEndsWith(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soDoAHoldAndATopUp(int call) {
+    expireAmid(
+        call,
+        () -> {
+          acme.reserved = 10;
+          acme.add(PURCHASE, "top-up", 100);
+        });
+    acme.capture(10);
+
+    assertThatItEndsWith(100);
+  }
+
+  @Test
+  void heldUnitsExpireOnceTheyAreReleased() {
+    acme.reserved = 100;
+    expire();
+    assertThat(acme.remaining()).isEqualTo(100);
+
+    acme.reserved = 0;
+
+    assertThatItEndsWith(0);
+  }
+
+  @Test
+  void aTopUpIsNotTakenInPlaceOfHeldUnitsAndWhatTheirCaptureFreesExpires() {
+    acme.reserved = 70;
+    acme.add(PURCHASE, "top-up", 100);
+    expire();
+    assertThat(acme.remaining()).isEqualTo(170);
+
+    acme.add(REDEMPTION, "paid by the top-up", 5);
+    acme.capture(20);
+
+    assertThatItEndsWith(95);
+  }
+
+  @Test
+  void aHoldThatIsCapturedBeforeTheExpirerLooksHasUsedTheLot() {
+    acme.add(PURCHASE, "top-up", 100);
+    catchUp();
+    acme.capture(70);
+
+    assertThatItEndsWith(100);
+  }
+
+  /** See journal/bug-held-units-never-expired.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aHoldFromAfterTheExpiryDoesNotUseWhatAnEarlierOneHasFreed() {
+    acme.reserved = 100;
+    acme.add(PURCHASE, "top-up", 100);
+    expire();
+    acme.feed.addCapture(acme.feed.throughMillis, FakeAccount.NAME, "later job", 30);
+    acme.reserved = 0;
+
+    expire();
+
+    assertThat(KnownBug.showsAs(100L, acme.remaining())).isEqualTo(70);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {EXPIRY_MILLIS, 12_000})
+  void aHoldComesOffSeveralLotsOnlyOnce(long expiresMillis) {
+    acme.buyUntil(expiresMillis, "another lot", 100);
+    acme.add(PURCHASE, "lasting", 1_000);
+    acme.reserved = 70;
+
+    expire();
+    expire();
+
+    assertThat(acme.remaining()).isEqualTo(1_070);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BALANCE", "HOLD_FOR_WITHDRAWAL"})
+  void anExpiryIsRepeatedUntilItIsDecided(Call.Kind failing) {
+    acme.add(PURCHASE, "lasting", 900);
+    finish(
+        hold(
+            call ->
+                call.kind() == failing
+                    ? new Reply.Problem(Code.UNAVAILABLE, "")
+                    : acme.answer(call)));
+    assertThat(acme.remaining()).isEqualTo(1_000);
+
+    assertThatItEndsWith(900);
+  }
+
+  @Test
+  void anArchiveThatCannotCatchUpFreesTheUnitsAndTakesThemLater() {
+    Expirer.finish(archive, hold(acme::answer), Map.of());
+    assertThat(acme.available()).isEqualTo(100);
+
+    assertThatItEndsWith(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void twoArchiversTakeAPartOfALotOnce(int call) {
+    acme.add(PURCHASE, "lasting", 900);
+    acme.reserved = 30;
+
+    expireAmid(call, this::expire);
+
+    assertThat(acme.remaining()).isEqualTo(930);
+    acme.reserved = 0;
+    assertThatItEndsWith(900);
+  }
+}
