@@ -69,7 +69,10 @@ public final class FeedMessages {
   }
 
   public static ListAccountsResponse toMessage(FeedReply.Accounts page) {
-    var response = ListAccountsResponse.newBuilder().addAllAccounts(page.accounts());
+    var response =
+        ListAccountsResponse.newBuilder()
+            .addAllAccounts(page.accounts())
+            .setNothingExpires(page.nothingExpires());
     page.next().ifPresent(response::setNext);
     return response.build();
   }
@@ -95,7 +98,8 @@ public final class FeedMessages {
   public static FeedReply toReply(ListAccountsResponse response) {
     return new FeedReply.Accounts(
         List.copyOf(response.getAccountsList()),
-        response.hasNext() ? OptionalLong.of(response.getNext()) : OptionalLong.empty());
+        response.hasNext() ? OptionalLong.of(response.getNext()) : OptionalLong.empty(),
+        response.getNothingExpires());
   }
 
   public static StatusRuntimeException toError(FeedReply.Failure failure) {

@@ -23,8 +23,15 @@ public sealed interface FeedReply {
    * A page of the accounts that a site has heard of.
    *
    * @param next where the next page starts, unless this is the last
+   * @param nothingExpires whether the site knows of no purchase that has ever had an expiry. It is
+   *     false at a node of release 1.0
    */
-  record Accounts(List<String> accounts, OptionalLong next) implements FeedReply {}
+  record Accounts(List<String> accounts, OptionalLong next, boolean nothingExpires)
+      implements FeedReply {
+    public Accounts(List<String> accounts, OptionalLong next) {
+      this(accounts, next, false);
+    }
+  }
 
   /**
    * A read that was refused or got no answer.

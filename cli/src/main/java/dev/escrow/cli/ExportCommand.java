@@ -44,7 +44,8 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--from-archive",
       paramLabel = "DIR",
-      description = "Read this archive, and ask no cluster.")
+      description =
+          "Read this archive, and ask no cluster. It is needed if any purchase has had an expiry.")
   @Nullable Path archive;
 
   @Mixin ClusterOptions cluster = new ClusterOptions();
@@ -65,12 +66,27 @@ final class ExportCommand implements Callable<Integer> {
       if (failure != null && listing.answered().isEmpty()) {
         return output.printFailure(failure);
       }
+      if (!nothingExpiresAt(listing.answered())) {
+        throw new IllegalArgumentException(
+            "this cluster may have purchases that expire, and only an archive knows their times; add --from-archive DIR. Nothing was written");
+      }
       complete = addBalances(listing, lines) && failure == null;
     }
     lines.sort(Comparator.comparing(Balances.Line::isFreeze));
     Files.write(file, lines.stream().map(BalanceLines::format).toList());
     report(lines, complete, sites);
     return complete ? Exit.YES : Exit.UNDECIDED;
+  }
+
+  private boolean nothingExpiresAt(List<String> sites) throws IOException {
+    for (String site : sites) {
+      try (EscrowClient client = cluster.connect(site)) {
+        if (!(client.accounts(0) instanceof FeedReply.Accounts page && page.nothingExpires())) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private void report(List<Balances.Line> lines, boolean complete, List<Balances.Progress> sites) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open bugs of expiry and export that take a real node. */
+/** The bugs of expiry and export that take a real node. */
 final class ArchiveBugsIT {
   private final Path folder =
       Files.createTempDirectory(Path.of("target").toAbsolutePath(), "archive-bugs-");
@@ -24,7 +24,7 @@ final class ArchiveBugsIT {
 
   ArchiveBugsIT() throws Exception {}
 
-  private Path sell(int accounts, String expiry) throws Exception {
+  private void sell(int accounts, String expiry) throws Exception {
     String line = "{\"account\":\"a%05d\",\"units\":100,\"expires_at\":\"" + expiry + "\"}";
     Path file =
         Files.write(
@@ -32,7 +32,6 @@ final class ArchiveBugsIT {
             IntStream.range(0, accounts).mapToObj(line::formatted).toList());
     Run run = Run.escrow("import", file, "--batch", "promotion", "--dir", folder, "--timeout", 60);
     assertThat(run.exit()).as(run.err()).isZero();
-    return file;
   }
 
   private long remaining(String account) throws Exception {
@@ -40,17 +39,15 @@ final class ArchiveBugsIT {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void anExportOfARunningClusterKeepsExpiryTimes() throws Exception {
-    Path sold = sell(1, "2999-01-01T00:00:00.000Z");
+  void anExportOfARunningClusterNeverDropsExpiryTimes() throws Exception {
+    sell(1, "2999-01-01T00:00:00.000Z");
     Path file = folder.resolve("balances.jsonl");
 
-    assertThat(Run.escrow("export", file, "--dir", folder).exit()).isZero();
+    Run run = Run.escrow("export", file, "--dir", folder);
 
-    KnownBug.showsIf(
-        Files.readAllLines(file).equals(List.of("{\"account\":\"a00000\",\"units\":100}")),
-        "the units would last for ever");
-    assertThat(file).hasSameTextualContentAs(sold);
+    assertThat(run.exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run.err()).contains("--from-archive");
+    assertThat(file).doesNotExist();
   }
 
   @Test

@@ -119,6 +119,7 @@ public final class FeedReader {
     long size = feed.get().names.size();
     long[] positions = LongStream.range(from, size).limit(ACCOUNTS_PER_PAGE).toArray();
     long end = from + positions.length;
+    boolean nothingExpires = feed.get().latestExpiryMillis() == 0;
     return read(
         Spools.NAMES,
         positions,
@@ -127,7 +128,7 @@ public final class FeedReader {
           List<String> names = records.stream().map(each -> Name.decode(each).text()).toList();
           answer.accept(
               new FeedReply.Accounts(
-                  names, end < size ? OptionalLong.of(end) : OptionalLong.empty()));
+                  names, end < size ? OptionalLong.of(end) : OptionalLong.empty(), nothingExpires));
           return ReadQueue::end;
         });
   }
