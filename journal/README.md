@@ -394,7 +394,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Late answers from six seeds and three real runs](bug-traced-late-answers.md) | Fixed in part |
 | Bug: [One start against another cluster spoilt the archive](bug-archive-of-another-cluster.md) | Fixed |
 | Bug: [A newer export under the same batch bought a line twice](bug-import-of-a-newer-export.md) | Fixed |
-| [A second import overlooks an emptied account](bug-import-overlooks-emptied-accounts.md) | Open |
+| [A second import overlooks an emptied account](bug-import-overlooks-emptied-accounts.md) | Fixed |
 | Bug: [A restore gave back spending that was archived](bug-export-dropped-debts.md) | Fixed |
 | Bug: [The archiver stopped or stalled, and no alert told](bug-archiver-stalls.md) | Fixed in part |
 | Bug: [Low-balance alerts were lost, false or doubled](bug-alerts-drifted.md) | Fixed |

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads many accounts' balances, from a cluster or from an archive. */
 public final class Balances {
-  /** One line of an export: units that remain in an account, or if negative, that it owes. */
+  /**
+   * One line of an export: units that remain in an account, or if negative, that it owes. An
+   * account that has spent everything has a line of 0, so that an import can tell that an older
+   * file gave it too much.
+   */
   public record Line(String account, long units, @Nullable Instant expiresAt, boolean isFreeze) {
     public Line(String account, long units, @Nullable Instant expiresAt) {
       this(account, units, expiresAt, false);
@@ -57,7 +61,7 @@ public final class Balances {
       tables
           .database()
           .forEach(
-              "SELECT account, remaining FROM balances WHERE remaining != 0 AND account != '' ORDER BY account",
+              "SELECT account, remaining FROM balances WHERE (remaining != 0 OR purchased != 0) AND account != '' ORDER BY account",
               row -> new Line(row.getString(1), row.getLong(2), null),
               whole -> split(whole, tables.lots().leftAt(whole.account, Long.MAX_VALUE), out));
       tables.freezes().accounts().stream().map(Line::freezing).forEach(out);
@@ -78,7 +82,7 @@ public final class Balances {
   }
 
   private static void split(Line whole, List<Lot> lots, Consumer<Line> out) {
-    if (whole.units < 0) {
+    if (whole.units <= 0) {
       out.accept(whole);
       return;
     }

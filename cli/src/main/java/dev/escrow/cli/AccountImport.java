@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * time. So the account never has more than one file gives it, however runs and files follow each
  * other.
  *
- * @param lines purchases, or else one debt
+ * @param lines purchases, or else one debt. A line of 0 units buys nothing
  * @param archived finds the event of the account's purchase with that ID
  */
 record AccountImport(
@@ -95,6 +95,7 @@ record AccountImport(
       }
     }
     List<Line> left = new ArrayList<>(lines);
+    left.removeIf(line -> line.units() == 0);
     for (var purchase : bought.entrySet()) {
       List<Line> alike = left.stream().filter(line -> line.units() == purchase.getValue()).toList();
       if (alike.isEmpty()) {
@@ -149,7 +150,7 @@ record AccountImport(
       }
       counted++;
     }
-    return new Outcome(counted, bought.size(), 0, null);
+    return new Outcome(counted, lines.size() - counted, 0, null);
   }
 
   /**

@@ -133,7 +133,8 @@ final class ExportCommand implements Callable<Integer> {
         for (var each : Balances.read(client, some).entrySet()) {
           complete &= each.getValue() instanceof Reply.Balance;
           long units = remainingIn(each.getValue());
-          if (units > 0) {
+          if (units > 0
+              || (each.getValue() instanceof Reply.Balance spent && spent.purchased() > 0)) {
             lines.add(new Balances.Line(each.getKey(), units, null));
           }
         }

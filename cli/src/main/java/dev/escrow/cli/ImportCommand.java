@@ -119,8 +119,8 @@ final class ImportCommand implements Callable<Integer> {
 
   private static void add(Balances.Line line, List<Balances.Line> ofItsAccount) {
     Call call =
-        line.isFreeze()
-            ? Call.freeze(line.account())
+        line.units() == 0
+            ? Call.balance(line.account())
             : line.units() < 0
                 ? Call.withdraw(line.account(), "import", -line.units())
                 : Call.purchase(line.account(), "import", line.units());

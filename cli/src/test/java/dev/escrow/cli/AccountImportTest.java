@@ -89,6 +89,16 @@ class AccountImportTest {
   }
 
   @Test
+  void aLineOfNothingBuysNothingAndExposesWhatAnOlderFileBought() {
+    var emptied = new Line("acme", 0, null);
+    assertThat(importing(emptied)).isEqualTo(new AccountImport.Outcome(0, 1, 0, null));
+    assertThat(bought).isEmpty();
+    importing(LASTING);
+
+    assertThat(importing(emptied).problem()).extracting("code").isEqualTo(Code.ID_REUSED);
+  }
+
+  @Test
   void aRunThatBrokeOffIsFinishedByTheSameLinesInAnotherOrder() {
     for (int done = 0; done < 3; done++) {
       bought.clear();

@@ -168,6 +168,27 @@ class ExpiryIT {
                     .equals(List.of("{\"account\":\"new\",\"frozen\":true}")));
   }
 
+  @Test
+  void anImportOfANewerExportNamesAnAccountThatHasBeenEmptied() throws Exception {
+    Path backup =
+        Files.writeString(folder.resolve("backup"), "{\"account\":\"acme\",\"units\":900}");
+    assertThat(Run.escrow("import", backup, "--batch=b", "--dir", folder).exit()).isZero();
+    assertThat(fra.redeem("acme", "job", 900).outcome()).isEqualTo("200");
+
+    for (String source : List.of("--dir=" + folder, "--from-archive=" + archive)) {
+      SharedDemo.await(
+          "the export has the emptied account",
+          () ->
+              Run.escrow("export", backup, source).exit() == 0
+                  && Files.readAllLines(backup)
+                      .equals(List.of("{\"account\":\"acme\",\"units\":0}")));
+    }
+    Run newer = Run.escrow("import", backup, "--batch=b", "--dir", folder);
+
+    assertThat(newer.exit()).isEqualTo(Exit.NO);
+    assertThat(newer.err()).contains("acme", "900");
+  }
+
   private String signatureOf(Delivery delivery) throws Exception {
     String secret =
         Files.readString(archive.resolve("webhook-secret")).strip().substring("whsec_".length());
