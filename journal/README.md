@@ -414,7 +414,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A woken node runs abandoned refunds, releases and thresholds](bug-woken-node-runs-abandoned-calls.md) | Open |
 | Bug: [A library's cancel spoils a paid ID](bug-cancel-spoils-a-paid-id.md) | Open |
 | Bug: [A new hold under a cancelled ID can never be captured](bug-hold-under-a-cancelled-id.md) | Open |
-| Bug: [A withdrawal of nothing counts again under its ID](bug-withdrawal-of-nothing.md) | Open |
+| Bug: [A withdrawal of nothing counts again under its ID](bug-withdrawal-of-nothing.md) | Fixed |
 | Bug: [The command for a whole refund is undecided in a cut](bug-refund-command-in-a-cut.md) | Open |
 | Bug: [A waiting read of the feed gets only one attempt](bug-waiting-read-gets-one-attempt.md) | Open |
 | Bug: [In a cut, a far site's refusals never come, or are out of date](bug-far-refusals-in-a-cut.md) | Open |

@@ -66,6 +66,7 @@ public record Call(
     /** Its units may be 0. */
     SET_THRESHOLD(Trait.WRITES),
     CANCEL(Trait.WRITES, Trait.ID),
+    CANCEL_WITHDRAWAL(Trait.WRITES, Trait.ID),
     HOLD_FOR_WITHDRAWAL(Trait.WRITES, Trait.ID, Trait.UNITS, Trait.TIMEOUT),
     /** Its units may be 0. */
     WITHDRAW_HELD(Trait.WRITES, Trait.ID, Trait.SITE);
@@ -187,6 +188,11 @@ public record Call(
   /** Withdraws some or none of the units of a {@link #holdForWithdrawal}, and frees the rest. */
   public static Call withdrawHeld(String account, String site, String id, long units) {
     return new Call(Kind.WITHDRAW_HELD, account, id, units, false, false, site, 0);
+  }
+
+  /** Rules out a withdrawal under that ID at one site, as {@link #cancel} does a redemption. */
+  public static Call cancelWithdrawal(String account, String id) {
+    return new Call(Kind.CANCEL_WITHDRAWAL, account, id, 0);
   }
 
   public static Call lookupWithdrawal(String account, String id) {

@@ -80,6 +80,7 @@ public final class CallBatches {
                     account, message.getId(), message.getUnits(), message.getHoldSeconds());
             case KIND_WITHDRAW_HELD ->
                 Call.withdrawHeld(account, message.getSite(), message.getId(), message.getUnits());
+            case KIND_CANCEL_WITHDRAWAL -> Call.cancelWithdrawal(account, message.getId());
             case KIND_LOOKUP_WITHDRAWAL -> Call.lookupWithdrawal(account, message.getId());
             case KIND_FREEZE -> Call.freeze(account);
             case KIND_UNFREEZE -> Call.unfreeze(account);
@@ -122,6 +123,7 @@ public final class CallBatches {
       case WITHDRAW -> TaggedCall.Kind.KIND_WITHDRAW;
       case HOLD_FOR_WITHDRAWAL -> TaggedCall.Kind.KIND_HOLD_FOR_WITHDRAWAL;
       case WITHDRAW_HELD -> TaggedCall.Kind.KIND_WITHDRAW_HELD;
+      case CANCEL_WITHDRAWAL -> TaggedCall.Kind.KIND_CANCEL_WITHDRAWAL;
       case LOOKUP_WITHDRAWAL -> TaggedCall.Kind.KIND_LOOKUP_WITHDRAWAL;
       case FREEZE -> TaggedCall.Kind.KIND_FREEZE;
       case SET_THRESHOLD -> TaggedCall.Kind.KIND_SET_THRESHOLD;

@@ -45,7 +45,7 @@ abstract class UnitsCommand implements Callable<Integer> {
     this.pastTense = pastTense;
   }
 
-  Reply send(EscrowClient client, String sentId, long sentUnits) {
+  Reply send(EscrowClient client, String sentId, long sentUnits) throws IOException {
     return client.call(new Call(kind, account, sentId, sentUnits).awaitingDecision());
   }
 

@@ -4,6 +4,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
+import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,7 +26,7 @@ final class WithdrawCommand extends UnitsCommand {
   }
 
   @Override
-  Reply send(EscrowClient client, String sentId, long sentUnits) {
+  Reply send(EscrowClient client, String sentId, long sentUnits) throws IOException {
     if (!upTo || Call.withdraw(account, sentId, sentUnits).problem() != null) {
       return super.send(client, sentId, sentUnits);
     }
@@ -36,7 +37,33 @@ final class WithdrawCommand extends UnitsCommand {
         return earlier;
       }
     }
-    return takeAvailable(client, cluster.site(), Call.withdraw(account, sentId, sentUnits));
+    Reply read = completeBalance(client, account);
+    if (!(read instanceof Reply.Balance balance)) {
+      return read;
+    }
+    Reply reply = take(client, cluster.site(), Call.withdraw(account, sentId, sentUnits), balance);
+    boolean isRerun = reply instanceof Reply.Problem problem && problem.code() == Code.CANCELLED;
+    return id != null && (isRerun || balance.available() == 0)
+        ? useUp(id, balance, isRerun)
+        : reply;
+  }
+
+  /** A run that takes nothing cancels its ID at every site, since a rerun may go to any. */
+  private Reply useUp(String usedId, Reply.Balance balance, boolean isRerun) throws IOException {
+    for (String site : cluster.sites().keySet()) {
+      if (balance.held().containsKey(site)) {
+        try (EscrowClient client = cluster.connect(site)) {
+          Reply reply = client.call(Call.cancelWithdrawal(account, usedId));
+          if (!(reply instanceof Reply.Cancellation cancellation)) {
+            return reply;
+          }
+          if (!cancellation.cancelled()) {
+            return new Reply.Yes(cancellation.units(), cancellation.site(), true);
+          }
+        }
+      }
+    }
+    return new Reply.Yes(0, cluster.site(), isRerun);
   }
 
   /**
@@ -44,9 +71,10 @@ final class WithdrawCommand extends UnitsCommand {
    */
   static Reply takeAvailable(EscrowClient client, String site, Call most) {
     Reply read = completeBalance(client, most.account());
-    if (!(read instanceof Reply.Balance balance)) {
-      return read;
-    }
+    return read instanceof Reply.Balance balance ? take(client, site, most, balance) : read;
+  }
+
+  private static Reply take(EscrowClient client, String site, Call most, Reply.Balance balance) {
     long units = Math.min(most.units(), balance.available());
     return units == 0
         ? new Reply.Yes(0, site, false)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Reply;
 import dev.escrow.bugs.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -19,7 +20,6 @@ class CommandBugsIT {
 
   /** See journal/bug-withdrawal-of-nothing.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aWithdrawalThatFoundNothingTakesNothingWhenItIsRunAgain() throws Exception {
     String account = demo.accountWith(5);
     assertThat(demo.client("iad").redeem(account, "job", 5)).isInstanceOf(Reply.Yes.class);
@@ -29,9 +29,11 @@ class CommandBugsIT {
     assertThat(demo.client("iad").purchase(account, "later", 300)).isInstanceOf(Reply.Yes.class);
     awaitCompleteBalance(account);
 
-    long taken = demo.command(Exit.YES, chargeback + " --json").json().path("units").asLong(-1);
+    for (String site : List.of("iad", "sin")) {
+      Run rerun = demo.command(Exit.YES, chargeback + " --json --site=" + site);
 
-    assertThat(KnownBug.showsAs(300L, taken)).isZero();
+      assertThat(rerun.json().path("units").asLong(-1)).isZero();
+    }
   }
 
   /** See journal/bug-refund-command-in-a-cut.md. */

@@ -132,7 +132,7 @@ public final class ScriptedNode implements Backend, AdminApi {
     return switch (call.kind()) {
       case PURCHASE, REDEEM, WITHDRAW -> new Reply.Yes(call.units(), "iad", false);
       case REFUND -> new Reply.Refund(call.units(), true, false);
-      case CANCEL -> new Reply.Cancellation(true, 0, "iad");
+      case CANCEL, CANCEL_WITHDRAWAL -> new Reply.Cancellation(true, 0, "iad");
       case SET_THRESHOLD -> new Reply.Yes(call.units(), "iad", false);
       case FREEZE, UNFREEZE -> new Reply.Freeze(List.of("iad"), false);
       case LOOKUP, LOOKUP_PURCHASE, LOOKUP_WITHDRAWAL -> new Reply.Yes(3, "fra", true);

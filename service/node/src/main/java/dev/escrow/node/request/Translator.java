@@ -140,7 +140,7 @@ public final class Translator {
           case EXTEND ->
               holdCall(account, call, minted, HoldCall.Action.EXTEND, call.timeoutSeconds());
           case GET_HOLD -> holdCall(account, call, minted, HoldCall.Action.READ, 0);
-          case CANCEL -> new Request.Cancel(account, id(account, call, minted));
+          case CANCEL, CANCEL_WITHDRAWAL -> new Request.Cancel(account, id(account, call, minted));
           case REFUND -> new Request.Refund(account, id(account, call, minted), call.units());
           case WITHDRAW ->
               Request.Redeem.ofWithdrawal(account, id(account, call, minted), call.units());
@@ -193,7 +193,7 @@ public final class Translator {
   public Key requestKey(Call.Kind kind, Key account, String id) {
     return switch (kind) {
       case PURCHASE, LOOKUP_PURCHASE -> fingerprints.purchase(account, id);
-      case WITHDRAW, LOOKUP_WITHDRAWAL, HOLD_FOR_WITHDRAWAL, WITHDRAW_HELD ->
+      case WITHDRAW, LOOKUP_WITHDRAWAL, CANCEL_WITHDRAWAL, HOLD_FOR_WITHDRAWAL, WITHDRAW_HELD ->
           fingerprints.withdrawal(account, id);
       default -> fingerprints.redemption(account, id);
     };

@@ -33,6 +33,7 @@ public enum Role {
       Kind.WITHDRAW,
       Kind.HOLD_FOR_WITHDRAWAL,
       Kind.WITHDRAW_HELD,
+      Kind.CANCEL_WITHDRAWAL,
       Kind.LOOKUP_WITHDRAWAL,
       Kind.FREEZE,
       Kind.UNFREEZE,
