@@ -48,7 +48,7 @@ paths:
               additionalProperties: false
               properties:
                 units: {type: integer, minimum: 1, maximum: 9007199254740991}
-                expires_at: {type: string, format: date-time, description: An archiver withdraws what is left of the purchase at this time. A retry's time is ignored.}
+                expires_at: {type: [string, "null"], format: date-time, description: An archiver withdraws what is left of the purchase at this time. A retry's time is ignored.}
       responses:
         "200": {$ref: "#/components/responses/Purchase"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -318,7 +318,7 @@ paths:
               additionalProperties: false
               properties:
                 units: {type: integer, minimum: 1, maximum: 9007199254740991}
-                timeout_s: {type: integer, minimum: 1, maximum: 604800, default: 3600}
+                timeout_s: {type: [integer, "null"], minimum: 1, maximum: 604800, default: 3600}
       responses:
         "200": {$ref: "#/components/responses/HoldReceipt"}
         "400": {$ref: "#/components/responses/Invalid"}

@@ -89,7 +89,7 @@ class ExpiryIT {
   void whatIsLeftOfAPurchaseExpiresOnceAndTheLowBalanceIsPostedWithASignature() throws Exception {
     String purchases = "/v1/accounts/acme/purchases";
     for (String time :
-        List.of("\"soon\"", "5", "null", "\"2027-01-01\"", "\"1969-01-01T00:00:00Z\"")) {
+        List.of("\"soon\"", "5", "\"null\"", "\"2027-01-01\"", "\"1969-01-01T00:00:00Z\"")) {
       assertThat(
               fra.post(purchases, "bad", "{\"units\": 1, \"expires_at\": " + time + "}").outcome())
           .as(time)

@@ -118,7 +118,7 @@ final class RequestBodies {
   }
 
   /**
-   * The members' values in order, with null for each that is absent.
+   * The members' values in order, with null for each that is absent or null.
    *
    * @param required how many of the members, from the first, must be present
    */
@@ -129,13 +129,16 @@ final class RequestBodies {
         throw mistake(in.hasCurrentToken() ? "is not a JSON object" : "is empty", members);
       }
       Object[] values = new Object[members.length];
+      var isSeen = new boolean[members.length];
       for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
         int place = placeOf(name, members);
-        if (values[place] != null) {
+        if (isSeen[place]) {
           throw mistake("has " + name + " twice", members);
         }
-        in.nextToken();
-        values[place] = members[place].reader.read(in);
+        isSeen[place] = true;
+        if (in.nextToken() != JsonToken.VALUE_NULL || place < required) {
+          values[place] = members[place].reader.read(in);
+        }
       }
       for (int place = 0; place < required; place++) {
         if (values[place] == null) {
