@@ -33,4 +33,7 @@ At the peak the promise of a second does not hold: a site that spends from a mil
 **Tests.** `SpendingReportsTest` has eight cases that fail without the fix, and two that are expected to fail, for the lag and for the site that wakes. See also `CreditCommandTest.nothingIsCreditedWithoutTheOperatorsWordThatTheMachinesAreStopped` and `LostSiteIT`.
 
 **A tester broke the fix** on real processes, in three runs of three. A steward spent 500 units in a cut of 4 s, and was lost 15 s after the heal. The credit paid for them as before, and the printed time now wrongly vouched for that spending.
-A steward's own queue moves in a cut, since it is never out of its own reach, and `TotalsSweep.onReported` drops the copy for a cut-off heir. Its queue should stand still until the heir is in reach. That has not been tried, and `norIsAStewardsSpendingFromACutThatHasHealed` is expected to fail.
+A steward's own queue moves in a cut, since it is never out of its own reach, and `TotalsSweep.onReported` drops the copy for a cut-off heir.
+A queue now moves only while its reports would reach another site, which for a steward is its heir (`SpendingReports.canLeave`). That alone would not do: a steward goes on reporting to itself for placement, so the account either was never queued or had no news left when its turn came.
+So such an account is queued in a cut too, and its turn sends the heir the totals even if the steward's own book has them. The marker now precedes a batch, since a steward's copies leave only at the end of the entry.
+That costs one more small message for each queued account of a steward's own that was reported meanwhile. Both cases of `norIsAStewardsSpendingFromACutThatHasHealed` fail without it.

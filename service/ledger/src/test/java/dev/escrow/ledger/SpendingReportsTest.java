@@ -23,16 +23,22 @@ class SpendingReportsTest extends LossStories {
   private static final long BOUGHT = 90_000;
 
   SpendingReportsTest() {
-    sites = new Sites(4, 50, new NeverWorthReporting());
+    sites = new Sites(4, 50, new NoPlacing(false));
   }
 
-  private static final class NeverWorthReporting extends EvenSplit {
+  private static final class NoPlacing extends EvenSplit {
+    private final boolean wantsReports;
+
+    NoPlacing(boolean wantsReports) {
+      this.wantsReports = wantsReports;
+    }
+
     @Override
     public void place(Book book) {}
 
     @Override
     public boolean worthReporting(long held, long spent, long requests) {
-      return false;
+      return wantsReports;
     }
   }
 
@@ -73,11 +79,10 @@ class SpendingReportsTest extends LossStories {
     assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "its heir's copy is dropped: see journal/bug-a-credit-paid-for-spent-units.md",
-      withExceptions = KnownBug.class)
-  void norIsAStewardsSpendingFromACutThatHasHealed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsAStewardsSpendingFromACutThatHasHealed(boolean isReportedForPlacement) {
+    sites = new Sites(4, 50, new NoPlacing(isReportedForPlacement));
     sites.settle(STEWARD, mintedOrder(STEWARD, BOUGHT));
     sites.isolate(STEWARD);
     spendTenAt(STEWARD);
@@ -86,7 +91,7 @@ class SpendingReportsTest extends LossStories {
     pass(1_000);
     fence(STEWARD);
 
-    assertThat(KnownBug.showsAs(BOUGHT, writtenOff())).isEqualTo(BOUGHT - 10);
+    assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
   }
 
   @Test

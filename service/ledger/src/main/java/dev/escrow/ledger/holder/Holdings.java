@@ -275,7 +275,8 @@ public final class Holdings implements Component {
     if (site.view.up(site.topology.stewardOf(account))
         && placement.worthReporting(row.get(HELD), row.get(SPENT_LATELY), row.get(REQUESTS))) {
       report(account, row);
-    } else if (!request.isHold()) {
+    }
+    if (!request.isHold() && (hasNews(row) || !reports.canLeave(site.topology.slotOf(account)))) {
       reportSoon(request, row);
     }
     return true;
@@ -303,6 +304,11 @@ public final class Holdings implements Component {
   private void reportQueued(Key account) {
     Row row = open(account);
     lower(row, QUEUED);
+    // A report that tells the steward's own book of no more spending does not go on to its heir.
+    if (site.topology.stewardOf(account) == site.self
+        && books.read(account).totals(site.self).spent() == row.get(SPENT)) {
+      books.copyOwnTotalsToHeir(account);
+    }
     report(account, row);
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * Has spending under minted IDs reported within a second, since a fence writes off as unspent what
  * only the lost site knew of. Own IDs need none of this, because their charge streams show them.
  *
- * <p>Each slot has a queue of accounts, which stands still while its steward is out of reach. An
+ * <p>Each slot has a queue of accounts, which stands still while its reports cannot leave. An
  * account is queued at most once, and the queues move at a bounded rate, so a site that spends from
  * very many accounts falls behind. {@link Reported} tells the other sites how far the reports have
  * come, so that an operator can see what a write-off may have missed.
@@ -88,7 +88,14 @@ public final class SpendingReports {
 
   private boolean isMoving(int slot) {
     LedgerStorage.Spool queue = queueOf(slot);
-    return queue.start() < queue.end() && site.view.up(site.topology.stewardOfSlot(slot));
+    return queue.start() < queue.end() && canLeave(slot);
+  }
+
+  /** Whether a report would reach another site: the slot's steward, or a steward's heir. */
+  boolean canLeave(int slot) {
+    int steward = site.topology.stewardOfSlot(slot);
+    int receivers = steward == site.self ? site.topology.heirsOf(1 << slot) : 1 << steward;
+    return (receivers & site.view.notUp()) == 0;
   }
 
   /**
@@ -109,15 +116,16 @@ public final class SpendingReports {
     for (int end = Math.max(0, earlierRows - EARLIER_ROWS); earlierRows > end; earlierRows--) {
       checker.accept(holdings.key(earlierRows - 1));
     }
-    for (int slot = 0; slot < site.topology.slots(); slot++) {
-      if (isMoving(slot)) {
-        reportDue(queueOf(slot), reporter);
-      }
-    }
+    // A steward's copies leave at the entry's end, so the marker must not count this batch.
     if (site.nowMillis - markedMillis >= (owesMarker ? MARKER_MILLIS : QUIET_MARKER_MILLIS)) {
       markedMillis = site.nowMillis;
       owesMarker = false;
       mark();
+    }
+    for (int slot = 0; slot < site.topology.slots(); slot++) {
+      if (isMoving(slot)) {
+        reportDue(queueOf(slot), reporter);
+      }
     }
   }
 

@@ -46,9 +46,8 @@ public final class TotalsSweep implements Component {
   public void onReported(Key account, int from) {
     Book book = books.open(account);
     noteChange(book);
-    if (from == site.self && book.totals(from).spent() > 0) {
-      int heir = site.topology.heirsOf(1 << site.topology.slotOf(account));
-      site.sendInBulk(heir & site.uncutSites(), BookCopy.of(book, 1 << from, ""));
+    if (from == site.self) {
+      books.copyOwnTotalsToHeir(account);
     }
   }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Message.BookCopy;
 import dev.escrow.ledger.model.Message.LostRefunds;
 import dev.escrow.ledger.model.Message.Offer;
 import dev.escrow.ledger.model.Message.Release;
@@ -104,6 +105,15 @@ public final class Books implements Component {
     }
     if (report.requests() > 0) {
       placement.demanded(book, from, report.requests(), spent);
+    }
+  }
+
+  /** Sends nothing in a cut, where each copy would add to a backlog. */
+  public void copyOwnTotalsToHeir(Key account) {
+    Book book = read(account);
+    if (book.totals(site.self).spent() > 0) {
+      int heir = site.topology.heirsOf(1 << site.topology.slotOf(account));
+      site.sendInBulk(heir & site.uncutSites(), BookCopy.of(book, 1 << site.self, ""));
     }
   }
 
