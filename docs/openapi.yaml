@@ -1226,6 +1226,7 @@ components:
           type: object
           additionalProperties: {type: string, enum: [up, silent, cut]}
         relayed: {type: array, items: {type: string}, description: The sites that are heard only through a third. Only the leader knows.}
+        reached_lately: {type: array, items: {type: string}, description: The sites that this leader has reached in the last hour. It vouches for no other.}
         fenced: {type: array, items: {type: string}, description: These are not in `reach`.}
         counting: {type: boolean, description: "A fence, a move or a new site is still being settled."}
         stewards: {type: array, items: {type: string}, description: The steward of each share of the accounts.}

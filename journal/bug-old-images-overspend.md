@@ -26,7 +26,7 @@ Overspending is worse, so the site waits. A design that trusted clocks could sho
 
 ## What remains
 
-An image that includes a machine's memory brings its mark back too. So does a `--runtime` folder that lies on a disk.
+An image that includes a machine's memory brings its mark back too.
 
 ## Tests
 
@@ -84,12 +84,11 @@ Without a lease a site still logs changes, and still tells old images that they 
 Of three sites, both others must. Of two, only the one that is first in the file can vouch. Otherwise it takes the operator's command. No design can spare that: the sites of a minority see the same
 whether the asker lost power as they were cut off, or lived on, fenced them, grew and went back to images. A large edit also waits for up to 4 s after a fence, and after a restart of the leader in a cluster that has a fenced site.
 
-**Open.** `--as-minority` is an operator's word that most sites are gone. If they run on, they see just what they see when the minority has lost power, and so do its old images.
+**A fenced majority.** `--as-minority` is an operator's word that most sites are gone. If they run on, they see just what they see when the minority has lost power, and so do its old images.
 So a design that refuses these images also refuses every site whose power was off for as long as a fence and a large edit take (`VouchingTest.oldImagesDoNotStartOnTheWordOfAMajorityThatAMinorityHasFenced`).
 
 **An attempt that failed.** We let a site vouch only if it had reached every other within its lease, the asker included. That test then passed, but three others in its class failed, since any outage of over 3 s needed an operator. We took it back.
-The cure that is left is to lengthen both times. A site would vouch only for one that it had reached in the last hour, say, and a large edit would wait that long after a fence with `--as-minority`.
-That is not built. Both the kind of fence and the time of the last contact would have to be in the log.
+[Lengthening both times](bug-fenced-majority-vouches.md) cured it.
 
 The lease trusts that a machine is not suspended with both of its clocks.
 

@@ -333,11 +333,12 @@ class Lab(Demo):
         return max(self.status(site, node).get("newest_entry", "") for node in nodes)
 
     def can_be_vouched_for(self, site):
-        """Whether the network is whole, and another site's leader reaches over half of the sites without this one."""
+        """Whether the network is whole, and another site's leader has lately reached this site, and reaches over half of the sites without it."""
         if self.filters:
             return False
         statuses = (self.status(other, node) for other in self.names if other != site for node in self.members(other))
-        reaches = (status["reach"] for status in statuses if status.get("leads") and status.get("ready"))
+        reaches = (status["reach"] for status in statuses
+                   if status.get("leads") and status.get("ready") and site in status.get("reached_lately", [site]))
         return any(site in reach and 2 * sum(how == "up" for name, how in reach.items() if name != site) > len(reach) for reach in reaches)
 
     # The processes.

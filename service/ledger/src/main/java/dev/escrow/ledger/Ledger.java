@@ -251,6 +251,11 @@ public final class Ledger {
     return parts.quorum.fencesAreAgreed();
   }
 
+  /** See {@link Quorum#fencedByAMinority}. */
+  public int fencedByAMinority() {
+    return parts.quorum.fencedByAMinority();
+  }
+
   /** See {@link Quorum#isMetBy}. */
   public boolean isQuorum(int sites) {
     return parts.quorum.isMetBy(sites);

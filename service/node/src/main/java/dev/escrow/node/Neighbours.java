@@ -54,6 +54,17 @@ final class Neighbours implements OtherSites {
         && node.ledger().isQuorum(leader.links().sitesReachedWithin(nanos) | 1 << ownSite);
   }
 
+  @Override
+  public boolean reachedWithin(int site, long nanos) {
+    Leader leader = node.leader();
+    return leader != null && (leader.links().sitesReachedWithin(nanos) >> site & 1) != 0;
+  }
+
+  @Override
+  public boolean wasFencedByAMinority(int site) {
+    return (node.ledger().fencedByAMinority() >> site & 1) != 0;
+  }
+
   /** The gateways, to which connections are open, and one other in turn in case those are down. */
   @Override
   public List<NodeId> someNodesOf(int site) {

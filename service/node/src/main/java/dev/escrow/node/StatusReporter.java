@@ -16,6 +16,7 @@ import dev.escrow.node.status.Readiness;
 import dev.escrow.node.wire.Packet.Hearing;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.raft.recovery.Vouching;
 import dev.escrow.store.Store;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -114,6 +115,10 @@ final class StatusReporter {
         progress,
         reach,
         relayed(roster),
+        names(
+            leader == null
+                ? 0
+                : leader.links().sitesReachedWithin(Vouching.ABSENCE_NANOS) & roster.members()),
         node.addedDelayNanos(),
         fenced,
         ledger.isCounting(),

@@ -27,6 +27,16 @@ final class NoOtherSites implements OtherSites {
   }
 
   @Override
+  public boolean reachedWithin(int site, long nanos) {
+    return false;
+  }
+
+  @Override
+  public boolean wasFencedByAMinority(int site) {
+    return false;
+  }
+
+  @Override
   public List<NodeId> someNodesOf(int site) {
     return List.of();
   }

@@ -77,7 +77,7 @@ record ObstacleAlarms(
       case Obstacle.Unannounced(List<Integer> sites) ->
           "this site's change of nodes waits until these sites have heard of it: "
               + sites.stream().map(this::nameOfSite).collect(joining(", "))
-              + "; give them the cluster file, and mend the network between this site and them";
+              + "; give them the cluster file, and mend the network between this site and them; a site that was fenced with --as-minority is waited for only until 61 minutes after its fence or this node's start";
     };
   }
 

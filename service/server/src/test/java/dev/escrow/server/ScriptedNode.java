@@ -303,6 +303,7 @@ public final class ScriptedNode implements Backend, AdminApi {
         progress,
         Map.of("fra", Reach.UP),
         List.of(),
+        List.of(),
         0,
         List.of(),
         false,

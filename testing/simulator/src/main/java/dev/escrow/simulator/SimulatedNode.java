@@ -178,6 +178,11 @@ final class SimulatedNode {
     int reached = roster.members() & ~ledger.view().notUp() & ~(1 << asker.site());
     boolean changing = ledger.isCounting() || cluster.topology().size() > roster.size();
     return roster.has(asker.site())
+        && running
+            .node()
+            .status()
+            .reachedLately()
+            .contains(cluster.topology().sites().get(asker.site()))
         && (changing ? ledger.isQuorum(reached) : roster.isMajority(reached));
   }
 

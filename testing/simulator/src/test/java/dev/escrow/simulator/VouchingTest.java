@@ -127,9 +127,9 @@ class VouchingTest {
     assertThat(serves(FRA)).isTrue();
   }
 
-  /** Each of them could be old images, so none vouches for another until most have started. */
+  /** The last may have run on alone, fenced the others, grown and gone back to old images. */
   @Test
-  void whenEverySiteLosesPowerConfirmingMostOfThemStartsThemAll() {
+  void whenEverySiteLosesPowerEachStartsOnceItIsConfirmed() {
     List.of(IAD, FRA, SJC).forEach(this::restartMachines);
     rig.pass(3000);
     assertThat(List.of(IAD, FRA, SJC)).noneMatch(this::serves);
@@ -138,6 +138,10 @@ class VouchingTest {
       assertThat(rig.node(IAD, node).orders().confirmMembers(Set.copyOf(FOUNDERS))).isEmpty();
       assertThat(rig.node(FRA, node).orders().confirmMembers(Set.copyOf(FOUNDERS))).isEmpty();
     }
+    rig.pass(2000);
+    assertThat(List.of(IAD, FRA, SJC)).filteredOn(this::serves).containsExactly(IAD, FRA);
+
+    confirmSanJose(5);
     rig.pass(2000);
 
     assertThat(List.of(IAD, FRA, SJC)).allMatch(this::serves);
@@ -425,23 +429,33 @@ class VouchingTest {
 
   /** They see just what they would if the site had lost power as the cut began. */
   @Test
-  @ExpectedToFail(
-      value =
-          "Most of the sites vouch for old images, if a minority has fenced them and they run on",
-      withExceptions = KnownBug.class)
   void oldImagesDoNotStartOnTheWordOfAMajorityThatAMinorityHasFenced() {
     List<MemoryDisk.Snapshot> images = rig.images(FRA);
-    Wires.Fault cut = cut(FRA);
+    Wires.Fault cut =
+        rig.world.wires().filter((from, to, _, _) -> (from.site() == FRA) != (to.site() == FRA));
     rig.pass(3000);
     fence(FRA, true, "iad", "sjc");
     growToSeven();
-    awaitSeven();
+    for (int second = 0; second < 4000 && !members().equals(Set.copyOf(SEVEN)); second++) {
+      rig.pass(1000);
+    }
+    assertThat(members()).containsExactlyElementsOf(SEVEN);
 
     goBackTo(images);
     cut.heal();
 
-    KnownBug.showsIf(
-        rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(3)), "the images lead");
+    assertThat(rig.world.runUntil(() -> hasLed(FRA), Duration.ofSeconds(10))).isFalse();
+  }
+
+  @Test
+  void aSiteThatHasHadNoPowerForMinutesStartsByItself() {
+    rig.site(FRA).forEach(Machine::losePower);
+    rig.pass(180_000);
+    rig.site(FRA).forEach(Machine::start);
+
+    rig.pass(2000);
+
+    assertThat(serves(FRA)).isTrue();
   }
 
   /** It cannot tell that from having been fenced by the two others. */

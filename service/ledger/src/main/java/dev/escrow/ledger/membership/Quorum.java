@@ -145,6 +145,11 @@ public final class Quorum implements Component {
     return isMajority(sites, site.listings.mostSitesPossible());
   }
 
+  /** The lost sites, a bit each, that may be a majority between them if they run on. */
+  public int fencedByAMinority() {
+    return consent.waived() & site.topology.configuration().lost();
+  }
+
   /** Whether fences that were given at once have left too few sites to agree to them. */
   public boolean isLacking() {
     Roster roster = site.topology.roster();

@@ -18,6 +18,7 @@ import java.util.Optional;
  * @param batchGapNanos see {@link Node#batchGapNanos}
  * @param reach how this site sees each member of the cluster, by name
  * @param relayed the sites that this one hears only through a third; only the leader knows
+ * @param reachedLately the sites that this leader has reached lately enough to vouch for them
  * @param addedDelayNanos see {@link Node#addedDelayNanos}
  * @param fenced the sites that are fenced
  * @param counting whether a fence or a new site is still being settled
@@ -36,6 +37,7 @@ public record NodeStatus(
     ReplicatedLog.Progress progress,
     Map<String, Reach> reach,
     List<String> relayed,
+    List<String> reachedLately,
     long addedDelayNanos,
     List<String> fenced,
     boolean counting,

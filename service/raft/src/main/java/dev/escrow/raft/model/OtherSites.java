@@ -21,6 +21,12 @@ public interface OtherSites {
    */
   boolean reachedMostWithin(long nanos);
 
+  /** Whether this node leads, and that site has heard from it as the leader within that time. */
+  boolean reachedWithin(int site, long nanos);
+
+  /** Whether a minority has fenced the site, so that fenced sites may keep up its lease. */
+  boolean wasFencedByAMinority(int site);
+
   /** A few of a site's nodes, which in time include each. Any of them passes a message on. */
   List<NodeId> someNodesOf(int site);
 

@@ -1,5 +1,6 @@
 package dev.escrow.raft.recovery;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.escrow.base.Decoder;
@@ -41,6 +42,10 @@ import org.slf4j.LoggerFactory;
  * may reach a site after its fence. A site that changes its members does without a fenced one only
  * when that lease has run out.
  *
+ * <p>Sites that a minority has fenced can renew each other's leases for ever. So a leader vouches
+ * only for a site that it has itself reached in the last hour, and such a fence is outwaited for
+ * that long.
+ *
  * <p>A question that stays unanswered is also sent by {@link Detours}.
  */
 public final class Vouching {
@@ -54,6 +59,11 @@ public final class Vouching {
 
   /** The rest is for clocks that drift. */
   private static final long OUTWAIT_LEASE_NANOS = LEASE_NANOS + 1_000_000_000L;
+
+  /** A site that has been out of touch for longer starts only on an operator's word. */
+  public static final long ABSENCE_NANOS = MINUTES.toNanos(60);
+
+  private static final long OUTWAIT_ABSENCE_NANOS = ABSENCE_NANOS + MINUTES.toNanos(1);
 
   /** What the other sites have said of a roll call's best log. */
   enum Verdict {
@@ -180,7 +190,8 @@ public final class Vouching {
 
   private boolean mayHoldLease(int fenced) {
     long now = host.loop().nanos();
-    return now - fencedNanos.getOrDefault(fenced, now) < OUTWAIT_LEASE_NANOS;
+    return now - fencedNanos.getOrDefault(fenced, now)
+        < (others.wasFencedByAMinority(fenced) ? OUTWAIT_ABSENCE_NANOS : OUTWAIT_LEASE_NANOS);
   }
 
   private void ask(List<Integer> sites, Position position) {
@@ -271,7 +282,10 @@ public final class Vouching {
     Note note = question.note();
     Position known =
         replica.committedMembership().heard().getOrDefault(note.asker().site(), Position.ORIGIN);
-    Kind kind = others.reachedMostWithin(LEASE_NANOS) ? Kind.WORD : Kind.DOUBT;
+    boolean isSure =
+        others.reachedMostWithin(LEASE_NANOS)
+            && others.reachedWithin(note.asker().site(), ABSENCE_NANOS);
+    Kind kind = isSure ? Kind.WORD : Kind.DOUBT;
     send(question.courier(), new Note(kind, note.asker(), note.number(), known));
   }
 

@@ -241,6 +241,7 @@ public final class Responses {
     }
     out.writeEndObject();
     out.writeObjectField("relayed", view.status().relayed());
+    out.writeObjectField("reached_lately", view.status().reachedLately());
     out.writeObjectField("fenced", view.status().fenced());
     out.writeBooleanField("counting", view.status().counting());
     var duties = view.status().duties();
