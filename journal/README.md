@@ -211,7 +211,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A site waited for a node that had left, for newcomers, or for a node that refused its leader](bug-waiting-for-retired-and-new-nodes.md) | Fixed |
 | Bug: [A restart made an emptied node pass for an old disk](bug-loss-forgotten-at-a-restart.md) | Fixed |
 | Bug: [No command started a site with one sound disk](bug-bereft-site-cannot-be-started.md) | Fixed |
-| Bug: [A runtime folder on a disk let old images start](bug-runtime-folder-on-a-disk.md) | Fixed in part |
+| Bug: [A runtime folder on a disk let old images start](bug-runtime-folder-on-a-disk.md) | Fixed |
+| Bug: [Sites that a minority had fenced vouched for old images](bug-fenced-majority-vouches.md) | Fixed |
 
 ### The store and its disks
 

@@ -6,12 +6,15 @@
 
 **Cause.** Only the manual said that the folder must be in memory.
 
-**Fix.** `RuntimeFile` stamps the file with the kernel's ID of the boot, and ignores one with another stamp. The stamp follows the mark, where release 1.0 does not look, and a file without one is believed. So neither an upgrade nor a rollback counts as a loss of power.
+**The first fix.** `RuntimeFile` stamps the file with the kernel's ID of the boot, and ignores one with another stamp. The stamp follows the mark, where release 1.0 does not look, and a file without one is believed. So neither an upgrade nor a rollback counts as a loss of power.
 
-**Why the folder is not refused.** The demo, the benchmark and the tests on real processes keep it beside their data, and macOS has no tmpfs. The stamp makes such a folder safe on Linux, and breaks none of them.
+We chose that because the demo, the benchmark and the tests kept the folder beside their data. But the stamp does not help with an image that release 1.0 wrote, a volume that is restored under a running kernel, or a system other than Linux.
 
-**What is left.** The stamp does not help with an image that release 1.0 wrote, a volume that is restored under a running kernel, or a system other than Linux. Refusing the folder would cover those.
+**The second fix.** `escrow node` refuses a folder whose file system is not in memory, before it touches its data. Programs that run many nodes on one machine give each a folder in `/dev/shm` (`MachineMemory`).
+The stamp stays, for a container whose tmpfs is saved and restored after a reboot.
 
-**Cost.** About 50 bytes.
+**A bug that the first fix bred.** By reading, a demo could not resume after its machine had restarted, since all of its sites then waited for an operator. Its memory now ends with every run, and it confirms its own nodes when it resumes (`DemoIT`).
 
-**Test.** `RuntimeFileTest.aFileThatOutlastsARestartOfTheMachineIsNotBelieved` fails without the comparison.
+**Cost.** A node whose `--runtime` is on a disk no longer starts. On macOS no file can be kept, so every restart counts as one of the machine.
+
+**Test.** `RuntimeFileTest.aFileThatOutlastsARestartOfTheMachineIsNotBelieved` fails without the comparison, and `FoundingIT.aRuntimeFolderOnADiskIsRefused` without the refusal.

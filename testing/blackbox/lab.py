@@ -17,6 +17,7 @@ import signal
 import struct
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from contextlib import contextmanager
@@ -133,6 +134,7 @@ class Lab(Demo):
         self.roster, self.daemons, self.filters = {s: list(range(self.sizes[s])) * (s != newcomer) for s in self.names}, [], set()
         self.asking, self.named, self.confirming = set(), set(), threading.Lock()
         folder.mkdir()
+        self.memory = Path(tempfile.mkdtemp(prefix="escrow-lab-", dir="/dev/shm"))
         wan = json.loads(WAN.read_text())
         rtt_ms = [[wan["rtt_ms"][wan["sites"].index(a)][wan["sites"].index(b)] for b in self.names] for a in self.names]
         try:
@@ -295,7 +297,7 @@ class Lab(Demo):
 
     def runtime(self, site, node):
         """It stands for the machine's memory, so no image holds it."""
-        return self.folder / "runtime" / f"{site}-{node}"
+        return self.memory / f"{site}-{node}"
 
     def reboot(self, site, node):
         shutil.rmtree(self.runtime(site, node), ignore_errors=True)
@@ -402,6 +404,7 @@ class Lab(Demo):
         for process in *self.processes.values(), *self.spaces.values():
             process.kill()
             process.wait()
+        shutil.rmtree(self.memory, ignore_errors=True)
         for image in self.folder.glob("*/disk.img"):
             subprocess.run(["umount", image.with_suffix("")])
             image.unlink()

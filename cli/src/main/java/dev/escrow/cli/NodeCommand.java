@@ -24,6 +24,7 @@ import dev.escrow.server.config.Release;
 import dev.escrow.server.machine.ClassInitializer;
 import dev.escrow.server.machine.DataFolder;
 import dev.escrow.server.machine.HeapPrefault;
+import dev.escrow.server.machine.RuntimeFile;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
 import java.lang.management.ManagementFactory;
@@ -160,6 +161,7 @@ final class NodeCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
 
     ClusterFile file = ClusterFile.read(config);
+    RuntimeFile.checkIsInMemory(runtime);
     boolean cached = hasStartupCache();
     initializeClasses();
     // A restart is urgent, and replaying the log warms the ledger's code anyway.

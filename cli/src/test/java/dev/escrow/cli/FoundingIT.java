@@ -9,6 +9,25 @@ import org.junit.jupiter.api.io.TempDir;
 /** The first start of a site, as the operators' guide describes it. */
 class FoundingIT {
   @Test
+  void aRuntimeFolderOnADiskIsRefused(@TempDir Path folder) throws Exception {
+    try (var lab = new Lab(folder, 1)) {
+      lab.list(1, 0);
+
+      Run node =
+          Run.escrow(
+              "node",
+              "--config=" + lab.file(0),
+              "--name=lab-0",
+              "--data=" + folder.resolve("data"),
+              "--runtime=" + System.getProperty("java.home"));
+
+      assertThat(node.exit()).isEqualTo(2);
+      assertThat(node.err()).contains("--runtime", "not in memory");
+      assertThat(folder.resolve("data")).doesNotExist();
+    }
+  }
+
+  @Test
   void aNewSiteWaitsForOneCommand(@TempDir Path folder) throws Exception {
     try (var lab = new Lab(folder, 2)) {
       lab.founding = false;

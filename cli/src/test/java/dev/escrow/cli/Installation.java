@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.local.MachineMemory;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.Tls;
@@ -84,7 +85,7 @@ final class Installation implements AutoCloseable {
             "--config=cluster.json",
             "--name=" + node,
             "--data=" + node,
-            "--runtime=runtime",
+            "--runtime=" + MachineMemory.of(dir),
             "--tls=tls",
             "--token-keys=token-keys.json");
     command.environment().put("ESCROW_JAVA_OPTS", JAVA_OPTIONS + " " + javaOptions);

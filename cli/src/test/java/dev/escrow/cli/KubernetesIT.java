@@ -2,6 +2,7 @@ package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.local.MachineMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,11 @@ final class KubernetesIT {
 
   private final String manifest = Files.readString(Run.HOME.resolve("deploy/kubernetes.yaml"));
   @AutoClose private final Installation cluster;
+  private final Path memory;
 
   KubernetesIT(@TempDir Path dir) throws IOException {
     cluster = new Installation(dir, PODS);
+    memory = MachineMemory.of(dir);
     try (var files = Files.newDirectoryStream(dir.resolve("tls"), "{*.pem,iad-?.key}")) {
       for (Path file : files) {
         Files.createSymbolicLink(dir.resolve(file.getFileName()), file); // As a Secret is mounted.
@@ -30,7 +33,8 @@ final class KubernetesIT {
   @Test
   void podsThatStartTogetherAreLiveAtOnceAndReadyOnceTheSiteIsFounded() throws Exception {
     assertThat(manifest)
-        .contains("podManagementPolicy: Parallel", "publishNotReadyAddresses: true");
+        .contains(
+            "podManagementPolicy: Parallel", "publishNotReadyAddresses: true", "medium: Memory");
     for (String pod : PODS) {
       ProcessBuilder command = Run.escrowCommand(argumentsOf(pod).toArray());
       command.environment().put("ESCROW_JAVA_OPTS", Installation.JAVA_OPTIONS);
@@ -56,7 +60,8 @@ final class KubernetesIT {
             .map(String::strip)
             .filter(line -> line.startsWith("- --"))
             .map(line -> line.substring(2).replace("$(POD_NAME)", pod))
-            .map(option -> option.replace("=/etc/escrow", "=.").replace("=/", "=" + pod + "/"));
+            .map(option -> option.replace("=/etc/escrow", "=.").replace("=/", "=" + pod + "/"))
+            .map(option -> option.replace(pod + "/run/escrow", memory.toString()));
     return Stream.concat(Stream.of("node"), options).toList();
   }
 }

@@ -3,6 +3,7 @@ package dev.escrow.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.escrow.local.Folders;
+import dev.escrow.local.MachineMemory;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
@@ -164,7 +165,7 @@ final class Lab implements AutoCloseable {
   }
 
   private Path runtime(int node) {
-    return folder.resolve("runtime-" + node);
+    return MachineMemory.of(home(node));
   }
 
   private Path image(int node) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.MintedId;
 import dev.escrow.local.DemoFile;
+import dev.escrow.local.MachineMemory;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
 import dev.escrow.server.config.Address;
@@ -428,7 +429,7 @@ class MigrationIT {
             "--config=cluster.json",
             "--name=" + node,
             "--data=" + dataOf(node),
-            "--runtime=" + Files.createDirectories(dir.resolve(node).resolve("runtime")));
+            "--runtime=" + Files.createDirectories(MachineMemory.of(dir.resolve(node))));
     command.environment().merge("ESCROW_JAVA_OPTS", " -Xmx256m", String::concat);
     return command;
   }

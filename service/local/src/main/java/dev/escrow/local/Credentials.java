@@ -78,7 +78,11 @@ public final class Credentials {
   }
 
   HttpResponse<String> get(URI uri) throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(uri).header("Authorization", BearerToken.header(token));
+    return send(HttpRequest.newBuilder(uri));
+  }
+
+  HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    request.header("Authorization", BearerToken.header(token));
     return http.send(request.timeout(PATIENCE).build(), BodyHandlers.ofString());
   }
 }

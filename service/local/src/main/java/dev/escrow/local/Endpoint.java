@@ -1,9 +1,13 @@
 package dev.escrow.local;
 
+import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.ClusterFile.Member;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +59,20 @@ public record Endpoint(String name, URI http, String grpc, Credentials credentia
       }
     }
     return metrics;
+  }
+
+  /**
+   * Gives an operator's word that these are its site's nodes, and that the site has not served
+   * since that time. The word lasts only seconds, so the caller repeats it until the node is ready.
+   */
+  public void confirm(ClusterFile.Site site, Instant newestEntry) throws InterruptedException {
+    String path = "/v1/sites/" + site.name() + "/nodes/" + String.join(",", site.nodeNames());
+    var body = BodyPublishers.ofString("{\"newest_entry\": \"" + newestEntry + "\"}");
+    try {
+      credentials.send(HttpRequest.newBuilder(http.resolve(path)).PUT(body));
+    } catch (IOException _) {
+      // It does not listen yet.
+    }
   }
 
   private Optional<String> get(String path) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.BootMemory;
 import dev.escrow.server.config.OwnerOnly;
@@ -15,19 +16,23 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file in a folder that the machine empties when it starts, such as one on a tmpfs. The folder
- * may be on a disk by mistake, so the file is stamped with the kernel's ID of this boot.
+ * A file in a folder that the machine empties when it starts, such as one on a tmpfs. A container's
+ * tmpfs may be saved and restored, so the file is stamped with the kernel's ID of this boot.
  */
 public final class RuntimeFile implements BootMemory {
   private static final Logger LOG = LoggerFactory.getLogger(RuntimeFile.class);
 
   /** It follows the bytes, where a release that writes no stamp does not look. */
   private static final String STAMP_PREFIX = "\nwritten in boot ";
+
+  /** The last two are those of {@code /dev}, on a system that has no {@code /dev/shm}. */
+  private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs", "devtmpfs", "devfs");
 
   private final String stamp;
   private final Path folder;
@@ -51,6 +56,26 @@ public final class RuntimeFile implements BootMemory {
     this.folder = folder;
     this.file = folder.resolve("escrow-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
     this.data = data;
+  }
+
+  /** Refuses a folder that an image of a disk could bring back. It need not exist yet. */
+  public static void checkIsInMemory(Path folder) {
+    Path nearest = folder.toAbsolutePath();
+    while (!Files.exists(nearest)) {
+      nearest = requireNonNull(nearest.getParent());
+    }
+    try {
+      String type = Files.getFileStore(nearest).type();
+      if (!IN_MEMORY.contains(type)) {
+        throw new SetupException(
+            folder
+                + " is on "
+                + type
+                + ", not in memory, so an old image of this machine could spend units again; give --runtime a folder on a tmpfs");
+      }
+    } catch (IOException e) {
+      throw new SetupException("cannot tell whether " + folder + " is in memory", e);
+    }
   }
 
   /** Other users may write to the folder, so only this user and the data's owner are believed. */

@@ -21,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,8 @@ public final class LocalCluster implements AutoCloseable {
     DEEP_FAULTS
   }
 
+  private static final Instant AFTER_EVERY_ENTRY = Instant.parse("9999-01-01T00:00:00Z");
+
   private final Layout layout;
   private final ClusterFile file;
   private final Credentials credentials;
@@ -87,6 +90,7 @@ public final class LocalCluster implements AutoCloseable {
     FileChannel lock = lock(folder);
     // One left by a demo that was killed would tell scripts that this cluster is ready already.
     Files.deleteIfExists(folder.resolve("demo.json"));
+    boolean resumes = Files.exists(folder.resolve("cluster.json"));
     String secret = resumeOrMakeSecret(folder.resolve("cluster.json"), layout);
     List<NodeId> ids = layout.nodes();
     var ports = new Ports(ids.size());
@@ -107,6 +111,9 @@ public final class LocalCluster implements AutoCloseable {
         new LocalCluster(folder, file, layout, credentials, Set.of(extras), List.of(ports, lock));
     try {
       cluster.launch(folder, ids, security, release);
+      if (resumes) {
+        cluster.confirmNodes();
+      }
       cluster.awaitReady();
       cluster.awaitLinks();
       return cluster;
@@ -243,6 +250,23 @@ public final class LocalCluster implements AutoCloseable {
     return nodes(site).stream()
         .filter(node -> node.isRunning() && node.endpoint().leads())
         .findFirst();
+  }
+
+  /**
+   * Its nodes' memory ended with the last run, as in a loss of power. The folder holds the whole
+   * cluster, so no site can have served since, whatever its clock showed.
+   */
+  private void confirmNodes() throws InterruptedException {
+    long limitNanos = System.nanoTime() + START_LIMIT.toNanos();
+    List<NodeProcess> waiting = new ArrayList<>(nodes);
+    while (!waiting.isEmpty() && System.nanoTime() - limitNanos < 0) {
+      for (NodeProcess node : waiting) {
+        requireAlive(node);
+        node.endpoint().confirm(file.sites().get(node.id().site()), AFTER_EVERY_ENTRY);
+      }
+      Thread.sleep(POLL);
+      waiting.removeIf(node -> node.endpoint().isReady() || node.endpoint().isFenced());
+    }
   }
 
   /** Waits until every node that has not been killed, paused or fenced says that it is ready. */

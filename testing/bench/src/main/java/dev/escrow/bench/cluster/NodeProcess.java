@@ -3,6 +3,7 @@ package dev.escrow.bench.cluster;
 import dev.escrow.host.NodeId;
 import dev.escrow.local.Endpoint;
 import dev.escrow.local.Folders;
+import dev.escrow.local.MachineMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -65,7 +66,7 @@ public final class NodeProcess {
 
   /** It stands for the machine's memory, so only {@link #cutPower} empties it. */
   private Path runtime() {
-    return folder.resolve("runtime");
+    return MachineMemory.of(folder);
   }
 
   public Path log() {
@@ -119,7 +120,7 @@ public final class NodeProcess {
       earlierCpu = cpu();
       process.destroyForcibly().onExit().join();
     }
-    if (powerless) {
+    if (powerless || !hasLived) {
       emptyRuntime();
     }
     process = null;
