@@ -422,3 +422,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [In a cut, a far site's refusals never come, or are out of date](bug-far-refusals-in-a-cut.md) | Open |
 | Bug: [A retiring site delays expiry, and its removal can leave a false gap](bug-archive-amid-a-retirement.md) | Open |
 | Bug: [A leader whose disk stalls keeps the lead after a recent change of leader](bug-stalling-leader-keeps-the-lead.md) | Open |
+| Bug: [By default, every node could sign tokens](bug-every-node-could-sign-tokens.md) | Fixed |
+| Bug: [An ordinary identity provider's keys and tokens were refused](bug-identity-providers-refused.md) | Fixed |
+| Bug: [`init` took host names that no command could reach](bug-hosts-that-no-command-reaches.md) | Fixed |

@@ -97,15 +97,16 @@ final class InitCommand implements Callable<Void> {
           "Take all power from machines that are retired, fenced or stolen: revoke their certificates, and replace the token keys that they hold and the tokens in DIR.")
   List<String> dismissed = new ArrayList<>();
 
-  // Keeps a stolen or retired machine from minting tokens. It is off because the previous release's
-  // documents let callers sign their own tokens with the secret that init writes. Turn it on unless
-  // yours do, or a proxy sends a different token with each request. See
-  // journal/public-token-keys.md.
+  // A shared secret lets callers sign their own tokens, and a node checks a new token in 4.5
+  // microseconds and not 57. It is not the default, because every node could then mint an admin's
+  // token. Choose it only if your callers sign. See journal/public-token-keys.md.
   @Option(
       names = "--public-key",
+      negatable = true,
       description =
-          "For a new cluster: sign tokens with a private key that goes to no node, so that no node can mint one.")
-  boolean publicKey;
+          "For a new cluster: sign tokens with a private key that goes to no node, which is the"
+              + " default. With --no-public-key, every node holds a secret that can mint any token.")
+  @Nullable Boolean publicKey;
 
   @Override
   public Void call() throws IOException {
@@ -116,7 +117,7 @@ final class InitCommand implements Callable<Void> {
               ? "name each site, as in --site iad=10.0.0.1,10.0.0.2,10.0.0.3"
               : clusterFile + " exists already; edit it, and run this again without --site");
     }
-    if (publicKey && hostsBySite.isEmpty()) {
+    if (publicKey != null && hostsBySite.isEmpty()) {
       throw new SetupException(
           "--public-key is for a new cluster; for this one, run: escrow token rotate --public-key");
     }
@@ -326,7 +327,7 @@ final class InitCommand implements Callable<Void> {
             new ClusterFile.Member(
                 site.getKey() + "-" + nodes.size(),
                 Address.parse(host + ":" + (PEER_PORT + offset)),
-                Address.parse(host + ":" + (HTTP_PORT + offset)),
+                Address.parse(host + ":" + (HTTP_PORT + offset)).forCallers(),
                 Address.parse(host + ":" + (GRPC_PORT + offset))));
       }
       sites.add(new ClusterFile.Site(site.getKey(), nodes));
@@ -341,7 +342,7 @@ final class InitCommand implements Callable<Void> {
       if (Files.exists(dir.resolve("tokens"))) {
         throw new SetupException("put " + keys + " back; every node has a copy");
       }
-      if (publicKey) {
+      if (publicKey == null || publicKey) {
         Signer.create(keys);
       } else {
         Keyring.fresh().write(keys);

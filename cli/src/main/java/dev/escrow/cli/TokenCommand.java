@@ -84,7 +84,8 @@ final class TokenCommand {
       footer = {"", "Example:", "  ./escrow token rotate prod/token-keys.json"})
   void rotate(
       @Parameters(paramLabel = "FILE", description = KEYS) Path keys,
-      // See InitCommand.publicKey for what it gains, why it is off and when to turn it on.
+      // Keeps nodes from minting tokens. It is off because this cluster's callers may sign with its
+      // secret. Turn it on unless they do. See journal/public-token-keys.md.
       @Option(
               names = "--public-key",
               description =

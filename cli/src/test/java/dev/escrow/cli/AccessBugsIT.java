@@ -10,6 +10,7 @@ import dev.escrow.client.EscrowClient;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
+import dev.escrow.server.security.Signer;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -105,8 +106,8 @@ final class AccessBugsIT {
   }
 
   private String issue(Role role) {
-    return Keyring.read(keys)
-        .issue(new Access.Granted(Set.of(role), null, Instant.now().plusSeconds(3600)));
+    return Signer.issue(
+        keys, new Access.Granted(Set.of(role), null, Instant.now().plusSeconds(3600)));
   }
 
   /**

@@ -54,6 +54,7 @@ class DismissalIT {
     run(
         "init",
         prod,
+        "--no-public-key",
         "--site=sin=127.0.0.1",
         "--site=iad=127.0.0.1,127.0.0.1",
         "--site=fra=127.0.0.1");

@@ -59,7 +59,7 @@ class PublicKeysTest {
 
   @Test
   void aSharedSecretsTokensWorkAfterTheChangeUntilItIsRetired() throws IOException {
-    run("init DIR --site=iad=127.0.0.1");
+    run("init DIR --site=iad=127.0.0.1 --no-public-key");
     String old = token();
     String secret = Keyring.read(keys).ownIds().getFirst();
 
@@ -74,7 +74,7 @@ class PublicKeysTest {
 
   @Test
   void aDismissalDuringTheChangeExposesTheSecretAndAddsNoOther() throws IOException {
-    run("init DIR --site=iad=127.0.0.1,127.0.0.1,127.0.0.1");
+    run("init DIR --site=iad=127.0.0.1,127.0.0.1,127.0.0.1 --no-public-key");
     String old = token();
     run("token rotate DIR/token-keys.json --public-key");
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.net.URI;
 
 /** A host and a port, written {@code host:port} or {@code [::1]:port}. */
 public record Address(String host, int port) {
@@ -24,6 +25,17 @@ public record Address(String host, int port) {
       throw new SetupException("'" + host + "' is not a host name or an IP address");
     }
     return new Address(host, port);
+  }
+
+  /** Returns this address, unless URLs or TLS have no way to name its host. */
+  public Address forCallers() {
+    if (host.endsWith(".") || URI.create("https://" + this).getHost() == null) {
+      throw new SetupException(
+          "'"
+              + host
+              + "' is not a host name that callers can use: it takes letters, digits and hyphens between dots, with no underscore and no final dot");
+    }
+    return this;
   }
 
   /** Whether the host is an IP address, and so needs no lookup. */

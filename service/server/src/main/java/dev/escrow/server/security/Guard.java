@@ -26,6 +26,9 @@ public final class Guard {
   private static final Access EXPIRED = new Access.Denied("this token has expired");
   private static final Access EARLY = new Access.Denied("this token is not valid yet: see its nbf");
 
+  /** Issuers set {@code nbf} to the moment of issue, by a clock that may be ahead of this one. */
+  private static final Duration START_LEEWAY = Duration.ofMinutes(1);
+
   private final @Nullable Path file;
   private final InstantSource clock;
   private final Expiries expiries = new Expiries();
@@ -158,7 +161,7 @@ public final class Guard {
     }
 
     private static Access at(Instant now, Access.Granted grant) {
-      if (now.isBefore(grant.start())) {
+      if (now.plus(START_LEEWAY).isBefore(grant.start())) {
         return EARLY;
       }
       return now.isBefore(grant.expiry()) ? grant : EXPIRED;

@@ -29,7 +29,7 @@ public record IssuerKey(
   static final int MIN_BITS = 2048;
 
   /** These two bound the time that a forged token can cost a node. */
-  private static final int MAX_BITS = 4096;
+  static final int MAX_BITS = 4096;
 
   private static final int MAX_EXPONENT_BITS = 32;
 
@@ -62,10 +62,15 @@ public record IssuerKey(
     return id;
   }
 
+  static boolean hasUsableSize(String n) {
+    int bits = decode(n).bitLength();
+    return MIN_BITS <= bits && bits <= MAX_BITS;
+  }
+
   private static RSAPublicKey toRsa(String n, String e) {
     BigInteger modulus = decode(n);
     BigInteger exponent = decode(e);
-    if (modulus.bitLength() < MIN_BITS || modulus.bitLength() > MAX_BITS) {
+    if (!hasUsableSize(n)) {
       throw new SetupException(
           "an RSA key has %d to %d bits, not %d"
               .formatted(MIN_BITS, MAX_BITS, modulus.bitLength()));

@@ -10,7 +10,9 @@ import java.util.List;
 public final class Jwks {
   private Jwks() {}
 
-  /** Returns its RS256 keys. Providers list keys for other uses too, which are passed over. */
+  /**
+   * Returns its RS256 keys. Providers list keys of other uses and sizes too, which are passed over.
+   */
   public static List<IssuerKey> read(Path file, String issuer, String audience) {
     List<JsonNode> listed =
         JsonFiles.read(file, JsonNode.class).path("keys").valueStream().toList();
@@ -20,10 +22,13 @@ public final class Jwks {
     List<IssuerKey> keys =
         listed.stream()
             .filter(Jwks::signsWithRs256)
+            .filter(key -> IssuerKey.hasUsableSize(key.path("n").asText()))
             .map(key -> pin(key, issuer, audience))
             .toList();
     if (keys.isEmpty()) {
-      throw new SetupException(file + " has no RS256 signing key with a kid in its member keys");
+      throw new SetupException(
+          "%s has no RS256 signing key of %d to %d bits with a kid in its member keys"
+              .formatted(file, IssuerKey.MIN_BITS, IssuerKey.MAX_BITS));
     }
     return keys;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.auth0.jwt.algorithms.Algorithm;
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.server.config.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens of an outside issuer, which a node knows only by its key set. */
 class IdentityProviderTest {
@@ -118,14 +116,8 @@ class IdentityProviderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aShortKeyBesideAGoodOneIsPassedOver() throws IOException {
-    try {
-      trust(ISSUER, jwk("legacy", newPair(1024)) + "," + jwk("two", NEXT_PAIR));
-    } catch (SetupException e) {
-      KnownBug.showsIf(e.toString().contains("2048 to 4096 bits"), "the whole set is refused");
-      throw e;
-    }
+    trust(ISSUER, jwk("legacy", newPair(1024)) + "," + jwk("two", NEXT_PAIR));
     assertThat(Keyring.read(file).publicKeys()).map(IssuerKey::id).containsExactly("two");
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.auth0.jwt.algorithms.Algorithm;
-import dev.escrow.bugs.KnownBug;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Base64;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens from other issuers, held against RFC 7515 and RFC 7519. */
 class TokenClaimsTest {
@@ -88,14 +86,9 @@ class TokenClaimsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aFreshTokenIsGoodThoughItsIssuersClockIsTwoSecondsFast() {
     Access access = check(HEADER, CLAIMS.replace("}", ", 'nbf': 1002}"));
 
-    KnownBug.showsIf(
-        access instanceof Access.Denied denied
-            && denied.problem().detail().contains("not valid yet"),
-        "nbf has no leeway");
     assertThat(access).isInstanceOf(Access.Granted.class);
   }
 
