@@ -5,6 +5,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.model.Accounts;
 import dev.escrow.workload.model.Workload;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +178,14 @@ public final class Checker {
   /** The violations so far. Some wrong refusals show only at {@link #finish}. */
   public long violations() {
     return verdicts.byGroup().stream().mapToLong(Findings::total).sum();
+  }
+
+  public Map<Check, Long> violationsByKind() {
+    Map<Check, Long> counts = new EnumMap<>(Check.class);
+    for (Findings group : verdicts.byGroup()) {
+      group.violations().forEach((check, count) -> counts.merge(check, count, Long::sum));
+    }
+    return counts;
   }
 
   /** The late attempts so far. */

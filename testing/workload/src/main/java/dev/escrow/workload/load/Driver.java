@@ -132,7 +132,7 @@ public final class Driver {
         meter.waitedOnWan(),
         meter.takeSlowestNanos() / 1e6,
         meter.takeSlowestLocalNanos() / 1e6,
-        run.checker().violations());
+        run.checker().violationsByKind());
   }
 
   public List<String> examplesOfViolations() {
