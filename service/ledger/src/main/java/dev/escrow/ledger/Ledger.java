@@ -44,6 +44,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -329,6 +330,11 @@ public final class Ledger {
   /** The ticket that the next request will get. */
   public long nextTicket() {
     return nextTicket;
+  }
+
+  /** See {@link dev.escrow.ledger.read.Reads#uncheckedBalances}. */
+  public Map<Long, Answer> uncheckedBalances(Set<Long> tickets) {
+    return parts.reads.uncheckedBalances(tickets);
   }
 
   /** Whether this write got that ticket, and has yet to be answered. */

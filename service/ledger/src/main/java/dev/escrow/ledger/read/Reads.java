@@ -39,6 +39,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -365,10 +366,7 @@ public final class Reads implements Component {
 
   private @Nullable Answer balance(Read read, boolean mayWait) {
     Book book = books.read(read.request.account());
-    boolean knowsFencedSites =
-        handover.isReceived(slotOf(read))
-            && (site.topology.roster().fenced() == 0
-                || site.reconfiguration.isComplete(slotOf(read)));
+    boolean knowsFencedSites = knowsFencedSites(read);
     if (read.reachesAll && !knowsFencedSites && mayWait) {
       return null; // A member may yet pass on a lost site's sale.
     }
@@ -376,7 +374,7 @@ public final class Reads implements Component {
       long here = rightsHere(book.account);
       return new Answer.Balance(book.purchased(), read.heldAsReported(book, here), false);
     }
-    long unchecked = uncomparedUnits(read, book) + book.promised();
+    long unchecked = unsettledUnits(read, book);
     if (unchecked == 0 || !mayWait) {
       unchecked += unvoidedUnits(read);
     }
@@ -389,6 +387,36 @@ public final class Reads implements Component {
       begin(read.ticket, read.request);
       return null;
     }
+    return totals(read, book, unchecked);
+  }
+
+  /**
+   * The totals of the balances that wait only for their duplicates, by ticket. It changes nothing,
+   * so a leader may give them to callers whose time is nearly up.
+   */
+  public Map<Long, Answer> uncheckedBalances(Set<Long> tickets) {
+    Map<Long, Answer> balances = new LinkedHashMap<>();
+    for (Read read : replied.values()) {
+      if (tickets.contains(read.ticket)
+          && read.request instanceof Request.Balance
+          && read.reachesAll
+          && knowsFencedSites(read)) {
+        Book book = books.read(read.request.account());
+        long unchecked = unsettledUnits(read, book) + unvoidedUnits(read);
+        if (unchecked > 0) {
+          balances.put(read.ticket, totals(read, book, unchecked));
+        }
+      }
+    }
+    return balances;
+  }
+
+  private boolean knowsFencedSites(Read read) {
+    return handover.isReceived(slotOf(read))
+        && (site.topology.roster().fenced() == 0 || site.reconfiguration.isComplete(slotOf(read)));
+  }
+
+  private Answer totals(Read read, Book book, long unchecked) {
     long remaining = read.remainder(book) + recentVoidsOf(read).returnedFor(read);
     long laterRefunds = read.riseSincePoll(book, Totals::refunded);
     return new Answer.Balance(
@@ -399,6 +427,10 @@ public final class Reads implements Component {
         Math.min(read.reserved(), Math.max(0, remaining)),
         book.refunded() - laterRefunds,
         book.withdrawn() - read.riseSincePoll(book, Totals::withdrawn));
+  }
+
+  private long unsettledUnits(Read read, Book book) {
+    return uncomparedUnits(read, book) + book.promised();
   }
 
   /** The spending in the read's replies that the index has yet to compare. */

@@ -391,6 +391,7 @@ public final class Leader {
     pendingReplies.settleEarlyRefusals(view().cut() != 0);
     pendingReplies.settleRepeatedRefusals();
     pendingReplies.forgetExpired();
+    pendingReplies.settleDueBalances(now);
     batcher.forgetExpired();
     long idleNanos = now - proposedNanos;
     if (pressing()

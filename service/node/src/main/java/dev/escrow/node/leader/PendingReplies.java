@@ -1,19 +1,24 @@
 package dev.escrow.node.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.node.config.Millis;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
@@ -23,6 +28,9 @@ import java.util.function.ObjIntConsumer;
  * request only by its ticket, and may park it to answer in a later entry, or a later term.
  */
 final class PendingReplies {
+  /** A tick and the hops within sites. A far call's deadline allows for its way back already. */
+  private static final long LAST_WORD_NANOS = Millis.toNanos(80);
+
   private final Loop loop;
   private final int self;
   private final Ledger ledger;
@@ -232,6 +240,23 @@ final class PendingReplies {
       refusedEarly.clear();
       due.forEach(attempt -> deliver(attempt, answer));
       attempts.flush();
+    }
+  }
+
+  /** Gives each balance whose time is nearly up its totals, if only duplicates are outstanding. */
+  void settleDueBalances(long nowNanos) {
+    Set<Long> due = new HashSet<>();
+    parked.forEach(
+        (ticket, attempt) -> {
+          if (attempt.deadlineNanos - nowNanos <= LAST_WORD_NANOS
+              && attempt.request instanceof Request.Balance) {
+            due.add(ticket);
+          }
+        });
+    if (!due.isEmpty()) {
+      ledger
+          .uncheckedBalances(due)
+          .forEach((ticket, totals) -> deliver(requireNonNull(parked.remove(ticket)), totals));
     }
   }
 
