@@ -425,3 +425,5 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [By default, every node could sign tokens](bug-every-node-could-sign-tokens.md) | Fixed |
 | Bug: [An ordinary identity provider's keys and tokens were refused](bug-identity-providers-refused.md) | Fixed |
 | Bug: [`init` took host names that no command could reach](bug-hosts-that-no-command-reaches.md) | Fixed |
+| Bug: [No balance behind a backlog of IDs](bug-no-balance-behind-a-backlog.md) | Fixed |
+| Bug: [A restart burns the machine on optional work](bug-restarts-burn-the-machine.md) | Partly fixed |

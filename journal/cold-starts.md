@@ -1,7 +1,7 @@
 # Cold starts
 
 **Decision.** A restart does only what it must before it serves, and no node waits for its memory.
-- A node that has the start-up cache and a log skips `Rehearsal`. Only machines with four or more cores compile everything that training found hot at once.
+- A node that has the start-up cache and a log skips `Rehearsal`. Machines with four or more cores compiled everything that training found hot at once, [until that proved harmful](bug-restarts-burn-the-machine.md).
 - A checkpoint comes after log of half the image's size (8 to 32 MiB, plus up to half as much again), which bounds the replay. Catching up fetches the next entries while it applies these.
 - The heap has its full size from the start, in huge pages, with a young generation of 64 MiB a core (at most 256). `HeapPrefault` touches it in the background, 64 MiB ahead of its use.
 

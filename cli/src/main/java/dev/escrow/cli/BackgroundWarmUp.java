@@ -19,25 +19,37 @@ final class BackgroundWarmUp {
 
   private static final String OPTIMISING_TIER = "4";
 
+  /**
+   * A restarted node's compilers are busy with the code that it really runs, its site has retries
+   * and backlogs to work off, and more restarts often follow. See
+   * journal/bug-restarts-burn-the-machine.md.
+   */
+  private static final Duration AFTER_A_RESTART = Duration.ofMinutes(5);
+
   private BackgroundWarmUp() {}
 
-  static void start(Server server, int siteNodes) {
+  static void start(Server server, int siteNodes, boolean isNew) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (jvm.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMISING_TIER)
         && Runtime.getRuntime().maxMemory() > LEAST_FREE_HEAP_BYTES) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(server, siteNodes));
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(server, siteNodes, isNew));
     }
   }
 
-  private static void run(Server server, int siteNodes) {
+  private static void run(Server server, int siteNodes, boolean isNew) {
     long startNanos = System.nanoTime();
     var spareTime = new SpareTime(() -> hasHeapToSpare() ? server.spareShare() : 0);
     try {
+      if (!isNew) {
+        LOG.info(
+            "This node has restarted, so its warm-up waits for {} s", AFTER_A_RESTART.toSeconds());
+        Thread.sleep(AFTER_A_RESTART);
+      }
       // Its imaginary elections would mislead a reader of the log.
       Logging.silently(() -> WarmUp.run(siteNodes, spareTime::await, _ -> {}));
       long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
       LOG.info("Warmed up for every role, {} s after the start", seconds);
-    } catch (RuntimeException failure) {
+    } catch (RuntimeException | InterruptedException failure) {
       LOG.info("The warm-up ended early", failure);
     }
   }

@@ -163,9 +163,10 @@ final class NodeCommand implements Callable<Void> {
     ClusterFile file = ClusterFile.read(config);
     RuntimeFile.checkIsInMemory(runtime);
     boolean cached = hasStartupCache();
+    boolean isNew = DataFolder.isNew(data);
     initializeClasses();
     // A restart is urgent, and replaying the log warms the ledger's code anyway.
-    if (!cached || DataFolder.isNew(data)) {
+    if (!cached || isNew) {
       rehearse();
     }
     var server =
@@ -178,7 +179,8 @@ final class NodeCommand implements Callable<Void> {
     HeapPrefault.start();
     LoggerFactory.getLogger(Server.class).info("Started {} on escrow {}", name, Release.VERSION);
     if (cached) {
-      BackgroundWarmUp.start(server, file.cluster().members().get(file.find(name).site()).size());
+      int siteNodes = file.cluster().members().get(file.find(name).site()).size();
+      BackgroundWarmUp.start(server, siteNodes, isNew);
     } else {
       LoggerFactory.getLogger(Server.class)
           .info("This node has no start-up cache, so it starts slowly; run: escrow train");
