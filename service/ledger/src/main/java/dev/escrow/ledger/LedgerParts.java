@@ -27,6 +27,7 @@ import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.LateRefusals;
 import dev.escrow.ledger.holder.RecentRefusals;
 import dev.escrow.ledger.holder.Redemptions;
+import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.ids.PurchaseIds;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Handover;
@@ -203,10 +204,12 @@ final class LedgerParts {
             "steward",
             new Steward(site, books, placement, claims, refusals, hints, unneededOffers));
     asks = components.add("asks", new Asks(site, holdings, barriers, hints));
-    reads =
-        components.add("reads", new Reads(site, holdings, books, claims, redemptionIds, handover));
-    lateRefusals = new LateRefusals(reads::heldHere);
     recentRefusals = new RecentRefusals();
+    var staleness = new Staleness(site, recentRefusals);
+    reads =
+        components.add(
+            "reads", new Reads(site, holdings, books, claims, redemptionIds, handover, staleness));
+    lateRefusals = new LateRefusals(reads::heldHere);
     givenLeases = new GivenLeases(site, lateRefusals, recentRefusals);
     heldLeases = new HeldLeases(site, lateRefusals);
     subscriptions = new Subscriptions(site, lateRefusals);
@@ -235,6 +238,7 @@ final class LedgerParts {
             reads::heldHere,
             lateRefusals,
             recentRefusals,
+            staleness,
             givenLeases);
     components.add("parked attempts", redemptions.parked);
     components.add("verdicts", redemptions.verdicts);
@@ -252,7 +256,15 @@ final class LedgerParts {
     components.add("comparisons", site.comparisons);
     unheardCloses = components.add("unheard closes", new UnheardCloses(site));
     holds =
-        new Holds(site, holdStore, unheardCloses, holdings, redemptionIds, redemptions, holdLimits);
+        new Holds(
+            site,
+            holdStore,
+            unheardCloses,
+            holdings,
+            redemptionIds,
+            redemptions,
+            staleness,
+            holdLimits);
     RefundDebts refundDebts =
         components.add(
             "refund debts", new RefundDebts(site, redemptionIds.refundRecords, refundBroadcast));
@@ -273,7 +285,7 @@ final class LedgerParts {
             "refunds",
             new Refunds(
                 site, redemptionIds, books, reads, refundPayer, refundDebts, refundPromises));
-    freezes = components.add("freezes", new Freezes(site));
+    freezes = components.add("freezes", new Freezes(site, staleness));
     feedClocks = components.add("feed clocks", new FeedClocks(site));
     var moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);
     retirement =
@@ -287,6 +299,7 @@ final class LedgerParts {
             holds,
             refunds,
             freezes,
+            staleness,
             components.add("frozen retries", new FrozenRetries(site, redemptions.parked)),
             purchases,
             heldLeases,

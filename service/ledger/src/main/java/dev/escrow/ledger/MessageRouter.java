@@ -163,7 +163,7 @@ record MessageRouter(
       case Message.PassedOn m -> handover.onPassedOn(from, m);
       case Message.Poll m -> {
         refundDebts.onPoll(from, m);
-        reads.onPoll(from, m, redemptions.onPoll(m) || holds.mayCapture(m.id()));
+        reads.onPoll(from, m, redemptions.onPoll(m, holds.mayCapture(m.id())));
       }
       case Message.Polled m -> reads.onPolled(from, m);
       case Message.Ping _ -> deferrals.onPing(from);

@@ -10,6 +10,7 @@ import dev.escrow.ledger.hold.Holds;
 import dev.escrow.ledger.holder.HeldLeases;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.Redemptions;
+import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Membership;
 import dev.escrow.ledger.membership.Moves;
@@ -35,6 +36,7 @@ record RequestRouter(
     Holds holds,
     Refunds refunds,
     Freezes freezes,
+    Staleness staleness,
     FrozenRetries frozenRetries,
     Purchases purchases,
     HeldLeases heldLeases,
@@ -81,19 +83,25 @@ record RequestRouter(
       case Request.Cancel cancel when ours ->
           site.answer(ticket, redemptions.cancel(cancel, disksFull));
       case Request.HoldCall call -> holds.decide(ticket, call);
+      case Request.Refund refund
+          when staleness.isStale(refund) && redemptions.knowsChargeOf(refund.id()) ->
+          site.answer(ticket, Answer.No.STALE);
       case Request.Refund refund when !refund.id().minted() -> refunds.refundOwn(ticket, refund);
       case Request.Refund _ when ours && retirement.hasOutlivedItsIds() ->
           site.answer(ticket, Answer.No.NOT_REFUNDABLE);
       case Request.Refund refund when ours ->
           refunds.refundMinted(
               ticket, refund, lookUpHere(new Request.Lookup(refund.account(), refund.id())));
+      case Request.Threshold threshold when staleness.isStale(threshold) ->
+          site.answer(ticket, Answer.No.STALE);
       case Request.Threshold threshold -> {
+        staleness.noteSet(threshold);
         site.feed.add(EventType.THRESHOLD, threshold.label(), threshold.units());
         site.answer(ticket, new Answer.Yes(threshold.units(), site.self, false));
       }
       case Request.Freeze freeze -> freezes.decide(ticket, freeze);
-      case Request.PurchaseLookup lookup when ours -> site.answer(ticket, purchases.lookUp(lookup));
-      case Request.Purchase purchase when ours -> headroom.purchase(ticket, purchase, disksFull);
+      case Request.PurchaseLookup lookup when ours -> site.answer(ticket, lookUp(lookup));
+      case Request.Purchase purchase when ours -> purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence ->
           site.answer(
@@ -161,6 +169,27 @@ record RequestRouter(
     redemptions.redeem(ticket, request, objection != null ? objection : shortage);
   }
 
+  private void purchase(long ticket, Request.Purchase request, boolean disksFull) {
+    var lookup = new Request.PurchaseLookup(request.account(), request.id());
+    if (staleness.isStale(request) && !(purchases.lookUp(lookup) instanceof Answer.Yes)) {
+      staleness.noteTurnedBack(request);
+      site.answer(ticket, Answer.No.STALE);
+    } else {
+      headroom.purchase(ticket, request.withAge(0, 0), disksFull);
+    }
+  }
+
+  private Answer lookUp(Request.PurchaseLookup lookup) {
+    Answer answer = purchases.lookUp(lookup);
+    if (answer != Answer.No.NO_SUCH_PURCHASE || !staleness.judgesEveryChange()) {
+      return answer;
+    }
+    boolean isFinal =
+        !headroom.holdsBack(lookup.id())
+            && redemptions.ruleOutEarlierAttempts(lookup.account(), lookup.id().key());
+    return isFinal ? answer : Answer.No.UNDECIDED;
+  }
+
   private Answer localBalance(Key account) {
     long announced = holds.announcedUnits(account);
     return new Answer.Held(
@@ -170,9 +199,12 @@ record RequestRouter(
   }
 
   private Answer lookUpHere(Request.Lookup lookup) {
-    Answer answer = redemptions.lookUp(lookup);
-    return answer instanceof Answer.No && holds.mayCapture(lookup.id().key())
-        ? Answer.No.UNDECIDED
-        : answer;
+    if (redemptions.knowsChargeOf(lookup.id()) || !holds.mayCapture(lookup.id().key())) {
+      return redemptions.lookUp(lookup);
+    }
+    if (!staleness.judgesEveryChange()) {
+      var _ = redemptions.lookUp(lookup); // Version 11 notes even this lookup.
+    }
+    return Answer.No.UNDECIDED;
   }
 }

@@ -6,6 +6,7 @@ import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Quota;
 import dev.escrow.ledger.feed.EventType;
+import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.FreezeState;
@@ -53,12 +54,14 @@ public final class Freezes implements Component {
   }
 
   private final LedgerContext site;
+  private final Staleness staleness;
   private final Table table = new Table();
   private final Map<Long, Call> byTicket = new LinkedHashMap<>();
   private final Quota quota = Quota.forReads();
 
-  public Freezes(LedgerContext site) {
+  public Freezes(LedgerContext site, Staleness staleness) {
     this.site = site;
+    this.staleness = staleness;
   }
 
   public boolean isFrozen(Key account) {
@@ -66,7 +69,9 @@ public final class Freezes implements Component {
   }
 
   public void decide(long ticket, Request.Freeze request) {
-    if (isStale(request)) {
+    Table.Row row = table.find(request.account());
+    boolean reverses = request.frozen() != isFrozen(request.account());
+    if (reverses && row != null && staleness.isStale(request, row.get(APPLIED_MILLIS))) {
       site.answer(ticket, Answer.No.STALE);
     } else if (site.disks == Entry.Disks.CRITICAL) {
       site.answer(ticket, Answer.No.DISKS_FULL);
@@ -81,17 +86,6 @@ public final class Freezes implements Component {
           site.uncutSites(),
           new SetFreeze(request.account(), ticket, request.frozen(), SetFreeze.NO_VERSION));
     }
-  }
-
-  /**
-   * Whether its caller may have given the call up, and made the opposite one, before it got here.
-   */
-  private boolean isStale(Request.Freeze request) {
-    Table.Row row = table.find(request.account());
-    return row != null
-        && request.ageMillis() > 0
-        && request.frozen() != isFrozen(request.account())
-        && row.get(APPLIED_MILLIS) >= site.nowMillis - request.ageMillis();
   }
 
   private void add(long ticket, Call call) {

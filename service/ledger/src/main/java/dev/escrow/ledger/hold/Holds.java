@@ -5,6 +5,7 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.Redemptions;
+import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.ids.IdUse;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.Answer;
@@ -38,6 +39,7 @@ public final class Holds {
   private final Holdings holdings;
   private final RequestIds ids;
   private final Redemptions redemptions;
+  private final Staleness staleness;
   private final HoldLimits limits;
 
   /** How many timers there were as this entry began. */
@@ -50,6 +52,7 @@ public final class Holds {
       Holdings holdings,
       RequestIds ids,
       Redemptions redemptions,
+      Staleness staleness,
       HoldLimits limits) {
     this.site = site;
     this.store = store;
@@ -57,6 +60,7 @@ public final class Holds {
     this.holdings = holdings;
     this.ids = ids;
     this.redemptions = redemptions;
+    this.staleness = staleness;
     this.limits = limits;
   }
 
@@ -197,6 +201,9 @@ public final class Holds {
     }
     if (!hold.status().isOpen()) {
       return answerWhenClosed(call, hold);
+    }
+    if (staleness.isStale(call)) {
+      return No.STALE;
     }
     return switch (call.action()) {
       case CAPTURE, WITHDRAW -> capture(call, hold);

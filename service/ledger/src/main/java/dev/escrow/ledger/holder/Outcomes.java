@@ -64,7 +64,7 @@ final class Outcomes {
   void answer(Attempt attempt, Answer answer) {
     long ticket = attempt.ticket();
     if (answer == No.STALE) {
-      recentRefusals.expect(attempt.request(), site.nowMillis);
+      recentRefusals.expect(attempt.id(), attempt.request().forwarded(), site.nowMillis);
     }
     if (answer != No.INSUFFICIENT && answer != No.CUT_OFF && answer != No.FROZEN) {
       site.answer(ticket, answer);

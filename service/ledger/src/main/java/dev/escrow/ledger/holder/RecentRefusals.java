@@ -11,9 +11,8 @@ import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * The IDs that this site has lately refused, or that a lookup has asked about. A redemption that
- * was on its way to the log at the time must not be charged, because its caller may have given up
- * on it and now relies on that answer.
+ * The IDs that this site has lately refused, or that a lookup has asked about, and the thresholds
+ * that have lately been set. {@link Staleness} judges attempts by them.
  *
  * <p>The memory is bounded in time and in size, and forgetting never permits a charge: a forgotten
  * refusal counts against every ID instead. One that is forgotten early, for lack of room, counts
@@ -75,10 +74,14 @@ public final class RecentRefusals implements Component {
     add(id, new Refusal(groupOf(account), ANY_UNITS, nowMillis, 0));
   }
 
-  /** Notes that the redemption has been turned back as stale. */
-  void expect(Redeem request, long nowMillis) {
-    long returnMillis = request.forwarded() ? FAR_RETURN_MILLIS : NEAR_RETURN_MILLIS;
-    expected.putLast(request.id().key(), nowMillis + returnMillis);
+  /** Notes that a setting was given a value, which may be 0. */
+  void addValue(Key account, Key setting, long value, long nowMillis) {
+    add(setting, new Refusal(groupOf(account), value + 1, nowMillis, 0));
+  }
+
+  /** Notes that an attempt under the ID has been turned back as stale. */
+  void expect(Key id, boolean forwarded, long nowMillis) {
+    expected.putLast(id, nowMillis + (forwarded ? FAR_RETURN_MILLIS : NEAR_RETURN_MILLIS));
   }
 
   boolean expects(Key id, long nowMillis) {
@@ -109,11 +112,7 @@ public final class RecentRefusals implements Component {
 
   /** Whether a call that covers this redemption may have been sent since then, and refused. */
   boolean anySince(Redeem request, long millis) {
-    long evictedMillis =
-        evictedBeforeMillis.isEmpty()
-            ? 0
-            : evictedBeforeMillis.getOrDefault(groupOf(request.account()), 0L);
-    if (Math.max(0, millis) < Math.max(expiredBeforeMillis, evictedMillis)) {
+    if (hasForgottenSince(request.account(), millis)) {
       return true;
     }
     Refusal refusal = millis > latestMillis ? null : byId.get(request.id().key());
@@ -121,6 +120,25 @@ public final class RecentRefusals implements Component {
         && refusal.millis >= millis
         && !request.replaces(refusal.copy)
         && (refusal.units == ANY_UNITS || refusal.units == request.units());
+  }
+
+  /** Whether anything may have been noted under the key since then. */
+  boolean anySince(Key account, Key key, long millis) {
+    Refusal refusal = millis > latestMillis ? null : byId.get(key);
+    return hasForgottenSince(account, millis) || (refusal != null && refusal.millis >= millis);
+  }
+
+  /** Whether the setting may have been given another value than this since then. */
+  boolean anyOtherValueSince(Key account, Key setting, long value, long millis) {
+    Refusal noted = byId.get(setting);
+    return hasForgottenSince(account, millis)
+        || (noted != null && noted.millis >= millis && noted.units != value + 1);
+  }
+
+  private boolean hasForgottenSince(Key account, long millis) {
+    long evictedMillis =
+        evictedBeforeMillis.isEmpty() ? 0 : evictedBeforeMillis.getOrDefault(groupOf(account), 0L);
+    return Math.max(0, millis) < Math.max(expiredBeforeMillis, evictedMillis);
   }
 
   void expire(long nowMillis) {

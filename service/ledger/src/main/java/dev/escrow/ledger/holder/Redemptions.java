@@ -35,11 +35,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal, or a lookup's "not charged", is final for the attempts that their callers had given
  * up on by then. Such an attempt can reach the log after the call that was refused, so one that may
- * have been overtaken is <em>stale</em>. It is refused or replayed like any other, but not charged.
- * If it is parked, a {@link Confirmation} that its caller still waits can renew it, and its grant
- * is {@linkplain HeldVerdicts held} for that. Otherwise it is turned back with {@link No#STALE}.
- * Two copies of one attempt are treated like two attempts, so the refusal of either is final for
- * the other, unless that one {@linkplain Redeem#replaces replaces} it.
+ * have been overtaken is {@linkplain Staleness stale}. It is refused or replayed like any other,
+ * but not charged. If it is parked, a {@link Confirmation} that its caller still waits can renew
+ * it, and its grant is {@linkplain HeldVerdicts held} for that. Otherwise it is turned back with
+ * {@link No#STALE}. Two copies of one attempt are treated like two attempts, so the refusal of
+ * either is final for the other, unless that one {@linkplain Redeem#replaces replaces} it.
  */
 public final class Redemptions {
   public final ParkedAttempts parked = new ParkedAttempts();
@@ -52,6 +52,7 @@ public final class Redemptions {
   private final Asks asks;
   private final LateRefusals lateRefusals;
   private final RecentRefusals recentRefusals;
+  private final Staleness staleness;
   private final GivenLeases leases;
   private final Outcomes outcomes;
 
@@ -69,6 +70,7 @@ public final class Redemptions {
       ToLongFunction<Key> localRights,
       LateRefusals lateRefusals,
       RecentRefusals recentRefusals,
+      Staleness staleness,
       GivenLeases leases) {
     this.site = site;
     this.holdings = holdings;
@@ -76,6 +78,7 @@ public final class Redemptions {
     this.asks = asks;
     this.lateRefusals = lateRefusals;
     this.recentRefusals = recentRefusals;
+    this.staleness = staleness;
     this.leases = leases;
     outcomes =
         new Outcomes(site, holdings, ids, asks, parked, lateRefusals, recentRefusals, leases);
@@ -92,7 +95,8 @@ public final class Redemptions {
       return;
     }
     boolean stale =
-        request.ageMillis() > 0 && isStale(ticket, request, site.nowMillis - request.ageMillis());
+        request.ageMillis() > 0
+            && staleness.isStale(ticket, request, site.nowMillis - request.ageMillis(), parked);
     long toppedUp = lateRefusals.toppedUp(request.account());
     Attempt attempt = new Attempt(ticket, request, site.nowMillis, toppedUp, 0, stale);
     No reason = objection != null ? objection : site.objectionToNew(request.id());
@@ -115,22 +119,6 @@ public final class Redemptions {
     }
   }
 
-  /**
-   * Whether a call that was sent after the caller gave up on this one may be ahead of it in the
-   * log, and has been refused or may yet be.
-   */
-  private boolean isStale(long ticket, Redeem request, long awaitedMillis) {
-    return recentRefusals.anySince(request, awaitedMillis)
-        || (parked.hasId(request.id().key())
-            && parked.twinOf(
-                    request,
-                    a ->
-                        a.ticket() < ticket
-                            && a.sinceMillis() >= awaitedMillis
-                            && !request.replaces(a.request().copy()))
-                != null);
-  }
-
   public void onConfirmation(Confirmation news) {
     Attempt attempt = parked.find(news.ticket());
     if (attempt == null || !attempt.stale()) {
@@ -150,7 +138,7 @@ public final class Redemptions {
   }
 
   private void renewUnlessStale(Attempt attempt, long awaitedMillis) {
-    if (!isStale(attempt.ticket(), attempt.request(), awaitedMillis)) {
+    if (!staleness.isStale(attempt.ticket(), attempt.request(), awaitedMillis, parked)) {
       parked.replace(attempt.renewed());
       if (parked.isAsking(attempt)) {
         asks.renew(attempt);
@@ -288,6 +276,10 @@ public final class Redemptions {
     return true;
   }
 
+  public boolean knowsChargeOf(RequestId id) {
+    return ids.find(id) != null;
+  }
+
   /** Whether another site may be counting on a grant or a refusal for this ID. */
   public boolean isBeingDecided(Key id) {
     return parked.hasId(id) || leases.covers(id);
@@ -301,17 +293,22 @@ public final class Redemptions {
   /**
    * The steward's poll may be for a lookup, and what that calls uncharged must stay so.
    *
+   * @param isHeld whether a hold under the ID is open here
    * @return whether the lookup must not say that, because an attempt here may yet be charged
    */
-  public boolean onPoll(Poll poll) {
+  public boolean onPoll(Poll poll, boolean isHeld) {
     Key id = poll.id();
     boolean mayBeRenewed = id != null && awaitsItsCaller(id);
     borrower.abandonAll(poll.account());
     if (id == null || mayBeRenewed || parked.hasId(id)) {
       return id != null;
     }
-    recentRefusals.addLookup(poll.account(), id, site.nowMillis);
-    return false;
+    // A note of a lookup that cannot end in a 404 would make captures and refunds stale for
+    // nothing.
+    if (!staleness.judgesEveryChange() || !(isHeld || ids.find(RequestId.own(id)) != null)) {
+      recentRefusals.addLookup(poll.account(), id, site.nowMillis);
+    }
+    return isHeld;
   }
 
   private boolean awaitsItsCaller(Key id) {

@@ -47,8 +47,8 @@ public sealed interface Answer {
     BLOCKED,
     NOT_SUSPENDED,
     /**
-     * The redemption was not charged, because a refusal or a lookup of its ID overtook it on its
-     * way to the log. The leader enters it again if its caller is still waiting.
+     * The request changed nothing, because a call whose answer it would make untrue overtook it on
+     * its way to the log. The leader enters it again if its caller is still waiting.
      */
     STALE,
     /** Nothing is known yet, and the caller should ask again. */

@@ -18,8 +18,6 @@ public sealed interface Request {
    * wait for rights and are refused in the same way.
    *
    * @param forwarded whether the caller asked another site
-   * @param ageMillis at most how long before its entry the caller may have given up on it, or 0 if
-   *     the caller is surely still waiting
    * @param copy the number that the copies of one try share: positive in the first copy of a call,
    *     and negative in any other. It is 0 if the refusal of one copy may be told to the caller
    *     after another has been sent
@@ -100,8 +98,17 @@ public sealed interface Request {
    * @param madeAt the site that the caller asked. If another site decides the purchase, this one is
    *     its witness: see {@link Purchases}
    */
-  record Purchase(Key account, String name, RequestId id, long units, int madeAt)
-      implements Request {}
+  record Purchase(Key account, String name, RequestId id, long units, int madeAt, long ageMillis)
+      implements Request {
+    public Purchase(Key account, String name, RequestId id, long units, int madeAt) {
+      this(account, name, id, units, madeAt, 0);
+    }
+
+    @Override
+    public Purchase withAge(long millis, long copy) {
+      return new Purchase(account, name, id, units, madeAt, millis);
+    }
+  }
 
   /**
    * A call about a hold, which only the hold's site can decide.
@@ -109,8 +116,18 @@ public sealed interface Request {
    * @param redemption the ID that the hold was made under, and that its capture is charged to
    * @param amount the units of a capture, the seconds of an extension, and otherwise 0
    */
-  record HoldCall(Key account, RequestId redemption, int site, Action action, long amount)
+  record HoldCall(
+      Key account, RequestId redemption, int site, Action action, long amount, long ageMillis)
       implements Request {
+    public HoldCall(Key account, RequestId redemption, int site, Action action, long amount) {
+      this(account, redemption, site, action, amount, 0);
+    }
+
+    @Override
+    public HoldCall withAge(long millis, long copy) {
+      return new HoldCall(account, redemption, site, action, amount, millis);
+    }
+
     /** The order is part of the log's format. */
     public enum Action {
       CAPTURE,
@@ -137,13 +154,21 @@ public sealed interface Request {
   record Cancel(Key account, RequestId id) implements Request {}
 
   /** Gives back units of a redemption, until so many have been in all. */
-  record Refund(Key account, RequestId id, long totalUnits) implements Request {}
+  record Refund(Key account, RequestId id, long totalUnits, long ageMillis) implements Request {
+    public Refund(Key account, RequestId id, long totalUnits) {
+      this(account, id, totalUnits, 0);
+    }
+
+    @Override
+    public Refund withAge(long millis, long copy) {
+      return new Refund(account, id, totalUnits, millis);
+    }
+  }
 
   /**
    * Tells every site in reach to refuse the account's new redemptions and holds, or to stop doing
    * so.
    *
-   * @param ageMillis see {@link Redeem#ageMillis}
    * @param label names the account, of which no site may have heard yet
    */
   record Freeze(Key account, boolean frozen, long ageMillis, Label label) implements Request {
@@ -171,7 +196,16 @@ public sealed interface Request {
   record LocalBalance(Key account) implements Request {}
 
   /** The ledger only notes a threshold in its feed, for the archiver to act on. */
-  record Threshold(Key account, Label label, long units) implements Request {}
+  record Threshold(Key account, Label label, long units, long ageMillis) implements Request {
+    public Threshold(Key account, Label label, long units) {
+      this(account, label, units, 0);
+    }
+
+    @Override
+    public Threshold withAge(long millis, long copy) {
+      return new Threshold(account, label, units, millis);
+    }
+  }
 
   /** An operator's order that concerns no one account. The site that receives it decides it. */
   sealed interface SiteOrder extends Request {
@@ -247,8 +281,21 @@ public sealed interface Request {
   }
 
   /**
-   * The same request with another {@link Redeem#ageMillis} and {@link Redeem#copy}, as far as it
-   * has those.
+   * At most how long before its entry the caller may have given up on it, or 0 if that cannot have
+   * happened or does not matter.
+   */
+  default long ageMillis() {
+    return 0;
+  }
+
+  /** Whether an entry of that version of the protocol has room for its age. */
+  default boolean takesAgeIn(int version) {
+    return this instanceof Redeem || this instanceof Freeze || version >= ProtocolVersion.SECOND;
+  }
+
+  /**
+   * The same request with another {@link #ageMillis} and {@link Redeem#copy}, as far as it has
+   * those.
    */
   default Request withAge(long millis, long copy) {
     return this;
@@ -295,6 +342,9 @@ public sealed interface Request {
   }
 
   default void encodeWithoutAccount(Encoder out) {
+    if (!takesAgeIn(ProtocolVersion.FIRST) && ageMillis() > 0) {
+      out.tag(30).count(ageMillis());
+    }
     switch (this) {
       case Redeem r when r.isHold() ->
           r.id.encode(
@@ -342,6 +392,14 @@ public sealed interface Request {
   /** Reads what {@link #encodeWithoutAccount} wrote. */
   static Request decodeFor(Key account, Decoder in) {
     int kind = in.tag();
+    if (kind != 30) {
+      return decodeKind(kind, account, in);
+    }
+    long ageMillis = in.count();
+    return decodeKind(in.tag(), account, in).withAge(ageMillis, 0);
+  }
+
+  private static Request decodeKind(int kind, Key account, Decoder in) {
     return switch (kind) {
       case 0, 5, 10, 12, 24 -> {
         long units = Units.decodePositive(in);

@@ -20,6 +20,7 @@ import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.Credit;
 import dev.escrow.ledger.model.Request.Purchase;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.HeadroomState;
@@ -309,6 +310,13 @@ public final class Headroom implements Component {
         release(entry.getKey(), entry.getValue());
       }
     }
+  }
+
+  /** Whether a purchase under the ID waits here, and may yet be credited. */
+  public boolean holdsBack(RequestId id) {
+    return waiting.values().stream()
+        .anyMatch(
+            each -> each.request instanceof Purchase other && other.id().key().equals(id.key()));
   }
 
   public boolean isParked(long ticket, Purchase request) {

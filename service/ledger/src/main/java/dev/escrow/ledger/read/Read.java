@@ -45,6 +45,9 @@ final class Read {
 
   long lastReplyMillis;
 
+  /** When the request had the age that it states, if it states one. */
+  long agedMillis;
+
   /** The position of the ask by which a lookup searches the duplicate index, if it does. */
   long ask = Position.START;
 
@@ -57,6 +60,12 @@ final class Read {
     this.request = request;
     this.awaitedSites = awaitedSites;
     this.reachesAll = reachesAll;
+  }
+
+  /** The request, with the age that it has by then. */
+  Request requestAt(long nowMillis) {
+    long ageMillis = request.ageMillis();
+    return ageMillis == 0 ? request : request.withAge(ageMillis + nowMillis - agedMillis, 0);
   }
 
   /** Whether the charge came before its site's poll. An imported one or a fenced site's did. */
@@ -204,6 +213,7 @@ final class Read {
             .setAwaitedSites(awaitedSites)
             .setReachesAll(reachesAll)
             .setLastReplyMillis(lastReplyMillis)
+            .setAgedMillis(agedMillis)
             .setAsk(ask)
             .setIndexedUnits(indexed.units())
             .setIndexedPayer(indexed.site())
@@ -230,6 +240,7 @@ final class Read {
             state.getAwaitedSites(),
             state.getReachesAll());
     read.lastReplyMillis = state.getLastReplyMillis();
+    read.agedMillis = state.getAgedMillis();
     read.ask = state.getAsk();
     read.indexed =
         new Cost(

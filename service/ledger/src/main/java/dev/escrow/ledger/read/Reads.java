@@ -9,6 +9,7 @@ import dev.escrow.ledger.context.Quota;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.IndexReport.Match;
 import dev.escrow.ledger.holder.Holdings;
+import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.model.Answer;
@@ -75,6 +76,7 @@ public final class Reads implements Component {
   private final Claims claims;
   private final RequestIds ids;
   private final Handover handover;
+  private final Staleness staleness;
   private final Quota quota = Quota.forReads();
 
   /** By number. */
@@ -101,13 +103,15 @@ public final class Reads implements Component {
       Books books,
       Claims claims,
       RequestIds ids,
-      Handover handover) {
+      Handover handover,
+      Staleness staleness) {
     this.site = site;
     this.holdings = holdings;
     this.books = books;
     this.claims = claims;
     this.ids = ids;
     this.handover = handover;
+    this.staleness = staleness;
   }
 
   /** The rights that this site can spend: its holding, and the pool if it is the steward. */
@@ -138,6 +142,7 @@ public final class Reads implements Component {
 
   private void begin(long ticket, Request request) {
     var read = new Read(++lastNumber, ticket, request, site.uncutSites(), !site.partitioned());
+    read.agedMillis = request.ageMillis() > 0 ? site.nowMillis : 0;
     Key id = request.id() == null ? null : request.id().key();
     add(read);
     site.sendToAll(read.awaitedSites, new Poll(request.account(), read.number, id));
@@ -185,7 +190,7 @@ public final class Reads implements Component {
     for (Read read : List.copyOf(open.values())) {
       remove(read);
       if (site.topology.stewardOfSlot(slotOf(read)) == site.self) {
-        begin(read.ticket, read.request);
+        begin(read.ticket, read.requestAt(site.nowMillis));
       } else {
         site.answer(read.ticket, No.UNDECIDED);
       }
@@ -309,11 +314,17 @@ public final class Reads implements Component {
   }
 
   private void conclude(Read read, Answer answer, RefundTaker refunds) {
-    if (read.request instanceof Request.Refund refund && answer instanceof Answer.Yes) {
+    Request request = read.requestAt(site.nowMillis);
+    if (answer == No.NOT_CHARGED) {
+      staleness.noteChargedNowhere(request.account(), requireNonNull(request.id()).key());
+    }
+    if (!(request instanceof Request.Refund refund && answer instanceof Answer.Yes)) {
+      site.answer(read.ticket, answer);
+    } else if (staleness.isStaleAfterPoll(refund)) {
+      site.answer(read.ticket, No.STALE);
+    } else {
       Roster roster = site.topology.roster();
       refunds.onFound(read.ticket, refund, read.largestCharge(roster), read.charges(roster));
-    } else {
-      site.answer(read.ticket, answer);
     }
   }
 

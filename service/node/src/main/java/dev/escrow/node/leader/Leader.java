@@ -482,7 +482,7 @@ public final class Leader {
       } else if (!attempt.done) {
         attempt.passedOn = true;
         batch.add(attempt);
-        requests.add(attempt.entering(ageMillis(attempt, now)));
+        requests.add(attempt.entering(ageMillis(attempt, now), ledger.activeVersion()));
       }
     }
 

@@ -2,7 +2,7 @@ package dev.escrow.node.leader;
 
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.Ledger;
-import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.model.Confirmation;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.request.Attempt;
@@ -15,8 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 
 /**
- * The attempts that this leader's ledger will not charge, because their callers may have given up
- * and then been refused: see {@link Answer.No#STALE}.
+ * The attempts that this leader's ledger has judged stale: see {@link Staleness}.
  *
  * <p>The leader asks whether such a caller still waits, by the way that the attempt came. A yes
  * dates the attempt by that question. One that is parked is then renewed in its place, and one that

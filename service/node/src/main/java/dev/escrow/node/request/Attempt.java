@@ -195,7 +195,10 @@ public final class Attempt {
   }
 
   /** The request as it enters the log now. */
-  public Request entering(long ageMillis) {
+  public Request entering(long ageMillis, int version) {
+    if (!request.takesAgeIn(version)) {
+      return request;
+    }
     boolean replaceable = source == Source.OTHER_SITE || awaitsDecision;
     return request.withAge(ageMillis, !replaceable ? 0 : isResent() ? -number : number);
   }

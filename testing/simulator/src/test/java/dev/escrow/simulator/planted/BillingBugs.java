@@ -197,8 +197,8 @@ final class BillingBugs {
               "freeze-ignores-its-age",
               "A call that has waited at a paused node undoes a later one",
               "ledger/billing/Freezes",
-              "if (isStale(request))",
-              "if (false)",
+              "if (reverses &&",
+              "if (false &&",
               FREEZES),
           new Bug(
               "open-freeze-outlives-rival",
