@@ -6,6 +6,7 @@ import os
 import socket
 import ssl
 import struct
+import time
 from dataclasses import dataclass, fields
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -17,6 +18,9 @@ T = TypeVar("T")
 
 _RESET_ON_CLOSE = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 """After a plain close the kernel goes on sending an attempt that was given up, which could then act."""
+
+_FRESH_S = 0.2
+"""An older stamp would cost an attempt too much of its time, and make it seem older than recent refusals."""
 
 
 def build(result: type[T], members: Members) -> T:
@@ -51,31 +55,54 @@ class Node:
         self._address = (parts.hostname, parts.port or (443 if self._tls else 80))
         self._idle: list[http.client.HTTPConnection] = []
         self._pid = os.getpid()
+        self._stamp: tuple[str | None, float] | None = None  # With the time when it came. Release 1.0 gives none.
 
     def send(self, request: Request, token: str, timeout_s: float) -> Members | Problem | OSError:
         """Returns an error if the node gave no answer of its own. The attempt may then have counted."""
-        headers = {"Prefer": f"wait={request.wait_s}", "Content-Type": "application/json"}
+        headers = {"Prefer": f"wait={request.wait_s}", "Content-Type": "application/json", "Escrow-Stamp": "none"}
         if token:
             headers["Authorization"] = f"Bearer {token}"
         if request.id is not None:
             headers["Idempotency-Key"] = json.dumps(request.id)  # Quoted, so that an ID may have quotes itself.
         body = None if request.body is None else json.dumps(request.body).encode()
+        deadline = time.monotonic() + timeout_s
         connection = self._connection()
         try:
-            if not connection.sock:
-                connection.timeout = timeout_s
-                connection.connect()
-                connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-            connection.sock.settimeout(timeout_s)
+            _open(connection, deadline)
+            stamp = None if request.method == "GET" else self._fresh_stamp(connection, timeout_s)
+            left_s = _open(connection, deadline)
+            if stamp:
+                headers["Escrow-Stamp"] = f"{stamp}; within={int(1000 * left_s)}"
             connection.request(request.method, request.path, body, headers)
             response = connection.getresponse()
             answer = _parse(response.status, response.read())
+            self._keep_stamp(response)
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             self.close()  # The node may have restarted, which breaks them all.
             return OSError(f"{self._url}: {error}")
         self._idle.append(connection)
         return answer
+
+    def forget_stamp(self) -> None:
+        self._stamp = None
+
+    def _fresh_stamp(self, connection: http.client.HTTPConnection, timeout_s: float) -> str | None:
+        """The node dates a call by its stamp, so an attempt that is given up cannot act when it arrives late."""
+        kept = self._stamp
+        if kept and time.monotonic() - kept[1] < min(_FRESH_S, timeout_s / 4):
+            return kept[0]
+        connection.request("GET", "/livez", headers={"Escrow-Stamp": "none"})
+        response = connection.getresponse()
+        response.read()
+        if response.status >= 500:
+            raise http.client.HTTPException(f"status {response.status}, when asked for a stamp")
+        return self._keep_stamp(response)
+
+    def _keep_stamp(self, response: http.client.HTTPResponse) -> str | None:
+        stamp = response.getheader("Escrow-Stamp")
+        self._stamp = stamp, time.monotonic()
+        return stamp
 
     def close(self) -> None:
         while connection := self._take_idle():
@@ -97,6 +124,17 @@ class Node:
         if self._tls:
             return http.client.HTTPSConnection(*self._address, context=self._tls)
         return http.client.HTTPConnection(*self._address)
+
+
+def _open(connection: http.client.HTTPConnection, deadline: float) -> float:
+    """Makes it ready for a request, and returns the time that is left for that."""
+    if not connection.sock:
+        connection.timeout = max(0.001, deadline - time.monotonic())
+        connection.connect()
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+    left_s = max(0.001, deadline - time.monotonic())
+    connection.sock.settimeout(left_s)
+    return left_s
 
 
 def _is_open(idle: socket.socket) -> bool:

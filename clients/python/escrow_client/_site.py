@@ -88,6 +88,9 @@ class Site:
         if isinstance(answer, OSError):
             self._silent_until[node] = time.monotonic() + _AVOID_S
             answer = Problem("unavailable", str(answer))
+        if isinstance(answer, Problem) or request.method in ("PUT", "DELETE"):
+            for other in self._avoided_until.keys() - {node}:
+                other.forget_stamp()  # By it, the next call would seem to have been overtaken by this one.
         if isinstance(answer, Problem):
             if answer.undecided:
                 self._avoided_until[node] = time.monotonic() + _AVOID_S

@@ -8,6 +8,7 @@ from escrow_client import AccountPage, Client, Problem
 
 PAGE = b'HTTP/1.1 200 OK\r\nContent-Length: 16\r\n\r\n{"accounts": []}'
 
+STAMPED = b'HTTP/1.1 200 OK\r\nEscrow-Stamp: %b\r\nContent-Length: 12\r\n\r\n{"units": 5}'
 
 class Connections(unittest.TestCase):
     def setUp(self) -> None:
@@ -30,6 +31,15 @@ class Connections(unittest.TestCase):
         connection = self.take_request()
         self.assertIsInstance(call.result(), Problem)
         self.assertRaises(ConnectionResetError, connection.recv, 1)
+
+    def test_a_write_carries_a_stamp_of_its_node_and_its_own_time_limit(self) -> None:
+        with Client(self.sites) as escrow:
+            call = self.caller.submit(escrow.set_threshold, "acme", 5)
+            connection = self.take_request()
+            connection.sendall(STAMPED % b"first")
+            self.assertRegex(connection.recv(10_000), rb"(?s)^PUT .*Escrow-Stamp: first; within=\d{1,4}\r")
+            connection.sendall(STAMPED % b"second")
+            self.assertTrue(call.result())
 
     def test_a_connection_that_the_node_has_closed_costs_no_retry(self) -> None:
         with Client(self.sites) as escrow:

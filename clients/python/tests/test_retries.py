@@ -23,6 +23,10 @@ class ScriptedNode(HTTPServer):
 class Handler(BaseHTTPRequestHandler):
     server: ScriptedNode
 
+    def do_GET(self) -> None:
+        self.send_response_only(200)  # As a node of release 1.0, it gives no stamp.
+        self.end_headers()
+
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
         self.server.ids.append(json.loads(self.headers["Idempotency-Key"]))

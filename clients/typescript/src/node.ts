@@ -6,6 +6,7 @@ import https from "node:https";
 import net from "node:net";
 import type { Duplex } from "node:stream";
 import { text } from "node:stream/consumers";
+import { TLSSocket } from "node:tls";
 import { type Problem, type Result, problem } from "./results.js";
 
 export interface Request {
@@ -23,8 +24,16 @@ export interface Request {
   isCancel?: boolean;
 }
 
+interface Answer {
+  status: number;
+  body: string;
+}
+
 /** Further calls wait for a connection, so that a burst does not use up the node's. */
 const MAX_CONNECTIONS = 256;
+
+/** An older stamp would cost an attempt too much of its time, and make it seem older than recent refusals. */
+const FRESH_MS = 200;
 
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
@@ -48,9 +57,26 @@ function abandon(request: http.ClientRequest): void {
   request.destroy();
 }
 
+function whenOpen(socket: net.Socket, task: () => void): void {
+  if (socket instanceof TLSSocket && !socket.getPeerFinished()) socket.once("secureConnect", task);
+  else if (socket.connecting) socket.once("connect", task);
+  else task();
+}
+
+async function until<T>(deadline: number, work: Promise<T>): Promise<T> {
+  let timer: NodeJS.Timeout | undefined;
+  const timeUp = new Promise<never>((_, reject) => {
+    timer = setTimeout(() => reject(new Error("timed out")), Math.min(Math.max(1, deadline - performance.now()), LONGEST_TIMER_MS));
+  });
+  return Promise.race([work, timeUp]).finally(() => clearTimeout(timer));
+}
+
 export class Node {
   readonly #url: URL;
   readonly #agent: http.Agent;
+  #stamp: string | undefined;
+  #stampedAt = -Infinity;
+  #asking: Promise<Answer> | undefined;
 
   constructor(url: string, ca: string | Buffer | undefined) {
     if (!/^https?:\/\/[^/]+\/?$/.test(url)) throw new TypeError(`a node's address is like https://10.0.0.1:8100, not '${url}'`);
@@ -60,31 +86,63 @@ export class Node {
   }
 
   /** Resolves to an error if the node gave no answer of its own. The attempt may then have counted. */
-  async send({ method, path, id, body, waitS = 1, slackMs = 500 }: Request, token: string, leftMs: number): Promise<Result<object> | Error> {
-    const headers: http.OutgoingHttpHeaders = { Prefer: `wait=${waitS}`, "Content-Type": "application/json" };
-    if (token) headers.Authorization = `Bearer ${token}`;
-    if (id !== undefined) headers["Idempotency-Key"] = JSON.stringify(id); // Quoted, so that an ID may have quotes itself.
-    let deadline: NodeJS.Timeout | undefined;
+  async send(request: Request, token: string, leftMs: number): Promise<Result<object> | Error> {
+    const deadline = performance.now() + leftMs;
     try {
-      return await new Promise<Result<object>>((resolve, reject) => {
-        // The timeout counts only a connection's silence: neither the wait for one, nor a long download.
-        const request = http.request(this.#url, { agent: this.#agent, method, path, headers, timeout: 1000 * waitS + slackMs });
-        const giveUp = () => {
-          reject(new Error("timed out"));
-          abandon(request);
-        };
-        deadline = setTimeout(giveUp, Math.min(Math.max(1, leftMs), LONGEST_TIMER_MS));
-        request
-          .on("response", (response) => void text(response).then((answer) => parse(response.statusCode, answer)).then(resolve, reject))
-          .on("timeout", giveUp)
-          .on("error", reject)
-          .end(body && JSON.stringify(body));
-      });
+      if (request.method !== "GET") await this.#freshenStamp(deadline);
+      const { status, body } = await this.#exchange(request, token, deadline);
+      return parse(status, body);
     } catch (error) {
       return new Error(`${this.#url.origin}: ${String(error)}`);
-    } finally {
-      clearTimeout(deadline);
     }
+  }
+
+  forgetStamp(): void {
+    this.#stampedAt = -Infinity;
+  }
+
+  /** The node dates a call by its stamp, so an attempt that is given up cannot act when it arrives late. */
+  async #freshenStamp(deadline: number): Promise<void> {
+    const now = performance.now();
+    if (now - this.#stampedAt < Math.min(FRESH_MS, (deadline - now) / 4)) return;
+    this.#asking ??= this.#exchange({ method: "GET", path: "/livez" }, "", Infinity).finally(() => (this.#asking = undefined));
+    const { status } = await until(deadline, this.#asking);
+    if (status >= 500) throw new Error(`status ${status}, when asked for a stamp`);
+  }
+
+  async #exchange({ method, path, id, body, waitS = 1, slackMs = 500 }: Request, token: string, deadline: number): Promise<Answer> {
+    const headers: http.OutgoingHttpHeaders = { Prefer: `wait=${waitS}`, "Content-Type": "application/json", "Escrow-Stamp": "none" };
+    if (token) headers.Authorization = `Bearer ${token}`;
+    if (id !== undefined) headers["Idempotency-Key"] = JSON.stringify(id); // Quoted, so that an ID may have quotes itself.
+    // The timeout counts only a connection's silence: neither the wait for one, nor a long download.
+    const timeout = 1000 * waitS + slackMs;
+    const request = http.request(this.#url, { agent: this.#agent, method, path, headers, timeout });
+    // It is dated only once it has its connection, since a stamp would grow old in the wait for one.
+    const dateAndSend = () => {
+      const withinMs = Math.floor(Math.max(0, Math.min(timeout, deadline - performance.now())));
+      if (method !== "GET" && this.#stamp) request.setHeader("Escrow-Stamp", `${this.#stamp}; within=${withinMs}`);
+      request.end(body && JSON.stringify(body));
+    };
+    const answer = new Promise<Answer>((resolve, reject) => {
+      request
+        .on("socket", (socket) => whenOpen(socket, dateAndSend))
+        .on("response", (response) => void this.#read(response).then(resolve, reject))
+        .on("timeout", () => reject(new Error("timed out")))
+        .on("error", reject);
+    });
+    try {
+      return await until(deadline, answer);
+    } catch (error) {
+      abandon(request);
+      throw error;
+    }
+  }
+
+  async #read(response: http.IncomingMessage): Promise<Answer> {
+    const [status, stamp] = [response.statusCode ?? 0, response.headers["escrow-stamp"]?.toString()];
+    // Release 1.0 gives no stamps. Nor does a proxy with its error, which says nothing about the node.
+    if (stamp !== undefined || status === 200) [this.#stamp, this.#stampedAt] = [stamp, performance.now()];
+    return { status, body: await text(response) };
   }
 
   close(): void {
@@ -92,7 +150,7 @@ export class Node {
   }
 }
 
-function parse(status: number | undefined, body: string): Result<object> {
+function parse(status: number, body: string): Result<object> {
   if (body.startsWith("{")) {
     const members = JSON.parse(body) as Problem & { type?: string };
     if (status === 200) return { ...members, ok: true };

@@ -83,6 +83,10 @@ export class Site {
     const sent = await picked.node.send(request, await token, deadline - performance.now());
     if (sent instanceof Error) picked.silentUntil = performance.now() + AVOID_MS;
     const answer = sent instanceof Error ? problem("unavailable", sent.message) : sent;
+    if (!answer.ok || request.method === "PUT" || request.method === "DELETE") {
+      // By their stamps, the next call would seem to have been overtaken by this one.
+      for (const other of this.#nodes) if (other !== picked) other.node.forgetStamp();
+    }
     if (answer.ok) return answer;
     if (answer.undecided) picked.avoidedUntil = performance.now() + AVOID_MS;
     const renewed = refusesToken(answer) && mayRenew && (await this.tokens.renew(token));

@@ -31,6 +31,18 @@ for (const scheme of ["http", "https"]) {
   });
 }
 
+test("a write carries a stamp of its node and its own time limit", async () => {
+  const stamps: string[] = [];
+  const server = http.createServer((request, response) => {
+    if (request.method !== "GET") stamps.push(String(request.headers["escrow-stamp"]));
+    response.setHeader("Escrow-Stamp", "issued").end("{}");
+  });
+  const escrow = new Client({ sites: await sitesAt(server) });
+  assert.ok((await escrow.unfreeze("acme")).ok);
+  escrow.close();
+  assert.match(stamps[0] ?? "", /^issued; within=\d{1,4}$/);
+});
+
 test("a far site's page is awaited for as long as it keeps coming", async () => {
   const server = http.createServer((_, response) => {
     void sleep(2_000).then(() => response.write("{")).then(() => sleep(2_000)).then(() => response.end('"events": []}'));

@@ -11,6 +11,7 @@ import { Client, type Settings } from "escrow-client";
 async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids: string[]; answers: string[] }> {
   const ids: string[] = [];
   const server = createServer((request, response) => {
+    if (request.method === "GET") return void response.end(); // As a node of release 1.0, it gives no stamp.
     ids.push(JSON.parse(String(request.headers["idempotency-key"])) as string);
     const code = answers.slice(0, ids.length).at(-1) ?? "";
     const bodies: Record<string, object> = { yes: { units: 1, replayed: false }, proxy: { code: "gateway" } };

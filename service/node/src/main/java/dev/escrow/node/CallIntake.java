@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.IdsInPaths;
 import dev.escrow.api.Priority;
@@ -16,6 +17,7 @@ import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SeenEntries;
 import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
 import java.util.ArrayList;
@@ -28,17 +30,27 @@ final class CallIntake {
   private final Node node;
   private final Loop loop;
   private final int site;
+  private final long startedNanos;
   private final Translator translator;
   private final Attempts attempts;
   private final CallRouter router;
+  private final SeenEntries seen;
   private final ClientPace pace;
 
-  CallIntake(Node node, Host host, Translator translator, Attempts attempts, CallRouter router) {
+  CallIntake(
+      Node node,
+      Host host,
+      Translator translator,
+      Attempts attempts,
+      CallRouter router,
+      SeenEntries seen) {
     this.node = node;
     this.translator = translator;
     this.attempts = attempts;
     this.router = router;
+    this.seen = seen;
     loop = host.loop();
+    startedNanos = loop.nanos();
     pace = new ClientPace(loop);
     site = host.self().site();
   }
@@ -80,7 +92,13 @@ final class CallIntake {
       }
       case Submission.Replay(Submission.Valid lookup, long units) ->
           submit(
-              new Offer(lookup, offer.earliestNanos, offer.dated, offer.deadlineNanos, offer.tag),
+              new Offer(
+                  lookup,
+                  offer.earliestNanos,
+                  offer.dated,
+                  offer.seenEntries,
+                  offer.deadlineNanos,
+                  offer.tag),
               new Replying(origin.caller, this, found -> replay(found, units)),
               nowNanos,
               wallMillis);
@@ -104,7 +122,7 @@ final class CallIntake {
                 Attempt.Source.CALLER,
                 origin,
                 offer.tag);
-        attempt.awaitedNanos = offer.earliestNanos;
+        attempt.awaitedNanos = dateOf(offer, nowNanos);
         attempt.datedByCaller = offer.dated;
         attempt.revivable = origin.caller.answersQuestions();
         attempt.awaitsDecision = awaitsDecision;
@@ -117,6 +135,14 @@ final class CallIntake {
         router.admit(attempt);
       }
     }
+  }
+
+  private long dateOf(Offer offer, long nowNanos) {
+    if (offer.seenEntries == Attempt.DATED_HERE) {
+      return offer.earliestNanos;
+    }
+    long seenNanos = seen.nanosAt(offer.seenEntries, startedNanos - CallBatches.MAX_TIMEOUT_NANOS);
+    return nowNanos - Math.max(nowNanos - seenNanos, nowNanos - offer.earliestNanos);
   }
 
   private Reply reply(Attempt attempt, Answer answer) {
@@ -139,7 +165,16 @@ final class CallIntake {
   }
 
   private record Offer(
-      Submission submission, long earliestNanos, boolean dated, long deadlineNanos, long tag) {}
+      Submission submission,
+      long earliestNanos,
+      boolean dated,
+      long seenEntries,
+      long deadlineNanos,
+      long tag) {
+    Offer(Submission submission, long earliestNanos, boolean dated, long deadlineNanos, long tag) {
+      this(submission, earliestNanos, dated, Attempt.DATED_HERE, deadlineNanos, tag);
+    }
+  }
 
   private final class Batch implements Intake {
     private final Replying origin;
@@ -157,6 +192,13 @@ final class CallIntake {
     @Override
     public void addDated(Call call, long earliestNanos, long deadlineNanos, long tag) {
       offers.add(new Offer(translator.prepare(call), earliestNanos, true, deadlineNanos, tag));
+    }
+
+    @Override
+    public void addAfter(
+        long entries, Call call, long earliestNanos, long deadlineNanos, long tag) {
+      offers.add(
+          new Offer(translator.prepare(call), earliestNanos, false, entries, deadlineNanos, tag));
     }
 
     @Override

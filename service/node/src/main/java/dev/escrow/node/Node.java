@@ -174,7 +174,7 @@ public final class Node {
     router =
         new CallRouter(
             this, host, log, attempts, forwarding, ledgerClock, interregnum, ticker, counters);
-    intake = new CallIntake(this, host, translator, attempts, router);
+    intake = new CallIntake(this, host, translator, attempts, router, seen);
     reporter =
         new StatusReporter(this, host, log, store, translator, packetRouter, clockAlarm, counters);
     indexes =
@@ -289,6 +289,11 @@ public final class Node {
   /** For any thread. */
   public Intake intake(Caller caller) {
     return intake.open(caller);
+  }
+
+  /** How many entries of its log it has applied. For any thread. */
+  public long appliedEntries() {
+    return seen.latest();
   }
 
   /** An {@link Intake} of one call, which has just been made. */

@@ -34,6 +34,11 @@ public record NodeBackend(Node node) implements Backend {
   }
 
   @Override
+  public long appliedEntries() {
+    return node.appliedEntries();
+  }
+
+  @Override
   public AdminApi orders() {
     return node.orders();
   }

@@ -49,6 +49,7 @@ public final class ScriptedNode implements Backend, AdminApi {
 
   final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
   final Queue<String> ordered = new ConcurrentLinkedQueue<>();
+  final Queue<Long> stampedEntries = new ConcurrentLinkedQueue<>();
   volatile boolean ready = true;
   volatile int leader = 0;
   volatile @Nullable Instant newestEntry;
@@ -86,12 +87,24 @@ public final class ScriptedNode implements Backend, AdminApi {
   }
 
   @Override
+  public long appliedEntries() {
+    return 7;
+  }
+
+  @Override
   public Intake intake(Caller caller) {
     List<Runnable> calls = new ArrayList<>();
     return new Intake() {
       @Override
       public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
         calls.add(prepare(call, earliestNanos, deadlineNanos, caller, tag));
+      }
+
+      @Override
+      public void addAfter(
+          long entries, Call call, long earliestNanos, long deadlineNanos, long tag) {
+        stampedEntries.add(entries);
+        add(call, earliestNanos, deadlineNanos, tag);
       }
 
       @Override

@@ -207,6 +207,17 @@ final class Story {
     return asked;
   }
 
+  /** The call has the stamp of a node that had applied so many entries. */
+  Asked askWithStamp(NodeRef at, Call call, long entries) {
+    var running = requireNonNull(cluster.site(at.site()).get(at.node()).running());
+    var asked = new Asked();
+    long nowNanos = running.loop().nanos();
+    Intake intake = running.node().intake(asked);
+    intake.addAfter(entries, call, nowNanos, nowNanos + Duration.ofSeconds(2).toNanos(), 0);
+    running.loop().execute(intake::submit);
+    return asked;
+  }
+
   List<Asked> everyMilli(int millis, IntFunction<Asked> call) {
     List<Asked> asked = new ArrayList<>();
     for (int i = 0; i < millis; i++) {

@@ -21,6 +21,14 @@ public interface Intake {
   }
 
   /**
+   * Likewise, where the call may have been made as soon as the site had applied so many entries,
+   * though it has come only now.
+   */
+  default void addAfter(long entries, Call call, long earliestNanos, long deadlineNanos, long tag) {
+    add(call, earliestNanos, deadlineNanos, tag);
+  }
+
+  /**
    * On the loop. Each call gets exactly one reply, and does not enter the log after its deadline.
    */
   void submit();

@@ -40,8 +40,13 @@ public final class Marks<T> {
     return last(mark -> nanos - mark.nanos > 0);
   }
 
-  /** The test must hold for every mark up to some point, and for none after it. */
   @Nullable T last(Predicate<Mark<T>> early) {
+    Mark<T> mark = lastMark(early);
+    return mark == null ? null : mark.known;
+  }
+
+  /** The test must hold for every mark up to some point, and for none after it. */
+  @Nullable Mark<T> lastMark(Predicate<Mark<T>> early) {
     // Every call asks, and nearly always about the last few marks, so the search starts there.
     int high = marks.size();
     int low = high;
@@ -57,6 +62,6 @@ public final class Marks<T> {
         high = middle;
       }
     }
-    return low == 0 ? null : marks.get(low - 1).known;
+    return low == 0 ? null : marks.get(low - 1);
   }
 }

@@ -21,8 +21,10 @@ public final class SeenEntries {
   private static final Seen BEGINNING = new Seen(NONE, 0);
 
   private final Marks<Seen> marks = new Marks<>();
+  private volatile long latestEntries = NONE;
 
   public void note(long nowNanos, long entries, long millis) {
+    latestEntries = entries;
     Seen latest = marks.latest();
     if (latest != null && entries <= latest.entries) {
       if (entries == latest.entries) {
@@ -36,6 +38,17 @@ public final class SeenEntries {
   /** How many entries were known before that moment, or fewer. */
   public long before(long nanos) {
     return requireNonNullElse(marks.before(nanos), BEGINNING).entries;
+  }
+
+  /** For any thread. */
+  public long latest() {
+    return latestEntries;
+  }
+
+  /** A moment before which no more than so many entries were known, or else that one. */
+  public long nanosAt(long entries, long longAgoNanos) {
+    Marks.Mark<Seen> mark = marks.lastMark(each -> each.known().entries <= entries);
+    return mark == null ? longAgoNanos : mark.nanos() + 1;
   }
 
   /** The least that the ledger's clock showed in the entry that followed so many. */

@@ -26,6 +26,10 @@ final class HeaderChecks {
     if (headers.getAll(HttpHeaderNames.AUTHORIZATION).size() > 1) {
       return invalid("send only one Authorization header");
     }
+    if (!RequestHeaders.areValidStamps(headers.getAll(RequestHeaders.STAMP))) {
+      return invalid(
+          "send one Escrow-Stamp: none, or a node's stamp and \"; within=MILLISECONDS\"");
+    }
     if (writes && headers.contains(HttpHeaderNames.CONTENT_RANGE)) {
       return invalid("send the whole body, with no Content-Range");
     }

@@ -81,6 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     HttpVersion version = HttpVersion.HTTP_1_1;
     boolean keepAlive;
     boolean headOnly;
+    boolean wantsStamp;
     Call.Kind kind = Call.Kind.REDEEM;
     int answerBytes;
     @Nullable String reader;
@@ -203,6 +204,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     turn.version = head.protocolVersion();
     turn.keepAlive = HttpUtil.isKeepAlive(head);
     turn.headOnly = head.method().equals(HttpMethod.HEAD);
+    String stamp = head.headers().get(RequestHeaders.STAMP);
+    turn.wantsStamp = stamp != null;
     turn.reader = Console.reader(head, ingress);
     enqueue(turn);
     String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
@@ -230,14 +233,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         earliestNanos = age.earliestOfTaken(earliestNanos, now);
         session.noteArrival(earliestNanos - Math.clamp(earliestNanos - openedNanos, 0, heldNanos));
         long waitNanos = RequestHeaders.waitNanos(head.headers().getAll(PREFER));
+        long deadlineNanos = now + (waitNanos > 0 ? waitNanos : CallBatches.DEFAULT_TIMEOUT_NANOS);
+        RequestHeaders.Dated dated = RequestHeaders.dated(stamp);
+        if (dated != null) {
+          deadlineNanos = session.noteStamp(dated.stamp(), dated.withinNanos(), deadlineNanos);
+        }
         if (waitNanos > 0) {
           if (place != null && access instanceof Access.Granted) {
             place.owesReplyWithin(waitNanos);
           }
-          session.offerAwaiting(
-              tag, call, () -> checker.check(authorization), now, now + waitNanos);
+          session.offerAwaiting(tag, call, () -> checker.check(authorization), now, deadlineNanos);
         } else {
-          session.offer(tag, call, access, now, now + CallBatches.DEFAULT_TIMEOUT_NANOS);
+          session.offer(tag, call, access, now, deadlineNanos);
         }
       }
     }
@@ -329,6 +336,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     HttpUtil.setKeepAlive(response.headers(), turn.version, turn.keepAlive);
     if (turn.reader != null) {
       response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, turn.reader);
+    }
+    if (turn.wantsStamp) {
+      response.headers().set(RequestHeaders.STAMP, ingress.stamp().text());
     }
     if (turn.headOnly) {
       response.content().clear();

@@ -1,17 +1,48 @@
 package dev.escrow.server.http;
 
 import dev.escrow.api.CallBatches;
+import dev.escrow.server.ingress.Stamp;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the values of the headers that shape a call. */
 public final class RequestHeaders {
   private static final Pattern WAIT =
       Pattern.compile("\\s*wait\\s*=\\s*(\"?)([0-9]{1,18})\\1\\s*(;.*)?", Pattern.CASE_INSENSITIVE);
 
+  static final AsciiString STAMP = AsciiString.cached("escrow-stamp");
+
+  /** It only asks for a stamp. */
+  private static final String NO_STAMP = "none";
+
+  private static final Pattern DATE = Pattern.compile("([^; ]+); ?within=([0-9]{1,9})");
+
+  /** The call was made after the stamp, and is given up so long after it at the soonest. */
+  record Dated(Stamp stamp, long withinNanos) {}
+
   private RequestHeaders() {}
+
+  /** What an {@code Escrow-Stamp} header says, or null if it has no stamp. */
+  static @Nullable Dated dated(@Nullable String value) {
+    if (value == null) {
+      return null;
+    }
+    Matcher parts = DATE.matcher(value);
+    Stamp stamp = parts.matches() ? Stamp.parse(parts.group(1)) : null;
+    return stamp == null
+        ? null
+        : new Dated(stamp, TimeUnit.MILLISECONDS.toNanos(Long.parseLong(parts.group(2))));
+  }
+
+  static boolean areValidStamps(List<String> values) {
+    return values.isEmpty()
+        || (values.size() == 1
+            && (values.getFirst().equals(NO_STAMP) || dated(values.getFirst()) != null));
+  }
 
   /**
    * How long the {@code Prefer} headers (RFC 7240) ask the node to keep trying, or 0 if they do

@@ -11,7 +11,10 @@ import java.time.Instant;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** What a server needs of the node inside it. All but {@link #intake} runs on the node's loop. */
+/**
+ * What a server needs of the node inside it. All but {@link #intake} and {@link #appliedEntries}
+ * runs on the node's loop.
+ */
 public interface Backend {
   /** The task is to run soon after each change of the site's leader. */
   void start(Runnable onNewLeader);
@@ -20,6 +23,8 @@ public interface Backend {
   void onVersion(IntConsumer listener);
 
   Intake intake(Caller caller);
+
+  long appliedEntries();
 
   AdminApi orders();
 

@@ -16,10 +16,12 @@ import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
 import io.netty.channel.Channel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -69,6 +71,7 @@ public final class Ingress {
   private final HotAccounts hotAccounts;
   private final Shares openCalls = new Shares(MAX_OPEN_CALLS);
   private final Map<ScheduledExecutorService, Laps> lapsByThread = new ConcurrentHashMap<>();
+  private final long process = new SecureRandom().nextLong();
   private volatile boolean draining;
   private volatile boolean closed;
 
@@ -116,6 +119,10 @@ public final class Ingress {
 
   public long nanos() {
     return loop.nanos();
+  }
+
+  public Stamp stamp() {
+    return new Stamp(view().site(), backend.appliedEntries(), process, loop.nanos());
   }
 
   public Guard guard() {
@@ -176,6 +183,7 @@ public final class Ingress {
     private long waitedNanos;
     private long earliestNanos;
     private boolean datedByCaller;
+    private OptionalLong stampedEntries = OptionalLong.empty();
 
     // Written on the loop.
     private volatile long crossingNanos;
@@ -199,6 +207,24 @@ public final class Ingress {
     public void noteArrival(long earliestNanos) {
       this.earliestNanos = earliestNanos;
       datedByCaller = false;
+      stampedEntries = OptionalLong.empty();
+    }
+
+    /**
+     * Adds that those calls may be as old as the stamp, and returns their deadline. Only the
+     * process that issued a stamp can tell when its time is up.
+     */
+    public long noteStamp(Stamp stamp, long withinNanos, long deadlineNanos) {
+      if (stamp.process() != process) {
+        if (stamp.site().equals(view().site())) {
+          stampedEntries = OptionalLong.of(stamp.entries());
+        }
+        return deadlineNanos;
+      }
+      long nowNanos = loop.nanos();
+      long ageNanos = Math.clamp(nowNanos - stamp.nanos(), 0, withinNanos);
+      earliestNanos = nowNanos - Math.max(ageNanos, nowNanos - earliestNanos);
+      return nowNanos + Math.min(withinNanos - ageNanos, deadlineNanos - nowNanos);
     }
 
     /** The same for calls in the bytes that are being read. */
@@ -235,6 +261,8 @@ public final class Ingress {
       int ticket = tickets.issue(tag, call.kind(), arrivedNanos);
       if (datedByCaller) {
         intake.addDated(call, earliestNanos, deadlineNanos, ticket);
+      } else if (stampedEntries.isPresent()) {
+        intake.addAfter(stampedEntries.getAsLong(), call, earliestNanos, deadlineNanos, ticket);
       } else {
         intake.add(call, earliestNanos, deadlineNanos, ticket);
       }
@@ -367,8 +395,8 @@ public final class Ingress {
      * The ledger dates a refusal by when its call entered the log, so a slow one is old already.
      */
     private boolean wouldOvertakeARetry(int ticket, Reply reply) {
-      if (reply instanceof Reply.Freeze) {
-        return true; // The opposite call may follow at once.
+      if (reply instanceof Reply.Freeze || tickets.kind(ticket) == Call.Kind.SET_THRESHOLD) {
+        return true; // A call for another value may follow at once.
       }
       return reply instanceof Reply.Problem problem
           && switch (problem.code()) {
