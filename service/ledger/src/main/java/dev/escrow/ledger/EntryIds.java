@@ -101,8 +101,8 @@ public final class EntryIds {
   }
 
   private void addIdOfHold(RequestId id) {
-    if (id.minted() && version >= ProtocolVersion.SECOND) {
-      minted.add(id.key());
+    if (version >= ProtocolVersion.SECOND) {
+      (id.minted() ? minted : own).add(id.key());
     }
   }
 

@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
@@ -109,7 +110,16 @@ public final class RequestIds implements Component {
       return settled(request.id(), request.units());
     }
     Answer replay = holds.replay(request);
-    return replay != null ? replay : held.objectionToHold(request.id().ofRedemption());
+    RequestId id = request.id().ofRedemption();
+    Answer settled = replay != null ? replay : held.objectionToHold(id);
+    return settled == null && site.upgrade.active() >= ProtocolVersion.SECOND && isCancelled(id)
+        ? Answer.No.CANCELLED
+        : settled;
+  }
+
+  private boolean isCancelled(RequestId id) {
+    Charge record = recordOf(id);
+    return record != null && record.isTombstone();
   }
 
   @Nullable Answer settled(RequestId id, long units) {
