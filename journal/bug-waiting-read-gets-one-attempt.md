@@ -6,6 +6,8 @@
 
 **Cause.** `FeedCalls.call` gives an attempt 5 s plus the wait, but does not add the wait to the call's 10 s. So by default any Java read that waits for 5 s or more gets one attempt.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The time that failed attempts have spent is given back to the call, up to one wait in all. Adding the wait at the start would have been simpler, but a read of a site that is down would then fail up to a minute later.
 
-**Test.** `WaitingFeedReadTest.aReadThatWaitsFiveSecondsMovesOnFromASilentNode` is expected to fail.
+**Cost.** A read that meets only silent nodes ends one wait later than it did.
+
+**Test.** `WaitingFeedReadTest.aReadThatWaitsFiveSecondsMovesOnFromASilentNode`.

@@ -40,15 +40,16 @@ final class FeedCalls {
    * Blocks until there is an answer, the time is up or the thread is interrupted.
    *
    * @param waitSeconds how long the node has been asked to wait, which each attempt gets in
-   *     addition
+   *     addition. One such wait does not count against the timeout
    */
   FeedReply call(
       Function<FeedGrpc.FeedBlockingStub, FeedReply> read, long timeoutNanos, int waitSeconds) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
+    long waitNanos = TimeUnit.SECONDS.toNanos(waitSeconds);
+    long unusedWaitNanos = waitNanos;
     for (ManagedChannel used; (used = channel()) != null; ) {
-      long attemptNanos =
-          Math.min(ATTEMPT_NANOS, deadlineNanos - System.nanoTime())
-              + TimeUnit.SECONDS.toNanos(waitSeconds);
+      long startNanos = System.nanoTime();
+      long attemptNanos = Math.min(ATTEMPT_NANOS, deadlineNanos - startNanos) + waitNanos;
       try {
         return read.apply(
             FeedGrpc.newBlockingStub(used)
@@ -63,6 +64,9 @@ final class FeedCalls {
           return failure;
         }
         leave(used);
+        long waitedNanos = Math.min(unusedWaitNanos, System.nanoTime() - startNanos);
+        unusedWaitNanos -= waitedNanos;
+        deadlineNanos += waitedNanos;
         if (deadlineNanos - System.nanoTime() <= 2 * PAUSE_NANOS) {
           return failure;
         }

@@ -2,13 +2,11 @@ package dev.escrow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.v1.FeedGrpc;
 import dev.escrow.api.v1.ListEventsRequest;
 import dev.escrow.api.v1.ListEventsResponse;
-import dev.escrow.bugs.KnownBug;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -22,7 +20,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** See journal/bug-waiting-read-gets-one-attempt.md. */
 @Tag("long")
@@ -36,17 +33,12 @@ class WaitingFeedReadTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aReadThatWaitsFiveSecondsMovesOnFromASilentNode() throws IOException {
     try (EscrowClient client =
         EscrowClient.builder("iad", List.of(startNode(), startNode())).build()) {
       FeedReply reply = client.events(EventQuery.fromOldest().withPatience(Duration.ofSeconds(5)));
 
       assertThat(silent.get()).as("the node that was asked").isNotNull();
-      KnownBug.showsIf(
-          reply instanceof FeedReply.Failure failure
-              && failure.problem().code() == Code.UNAVAILABLE,
-          "it gives up without asking the other node");
       assertThat(reply).isInstanceOf(FeedReply.Events.class);
     }
   }
