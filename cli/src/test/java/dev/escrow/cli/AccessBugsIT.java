@@ -82,7 +82,6 @@ final class AccessBugsIT {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void theJavaLibraryTakesANewTokenAfterForbidden() throws Exception {
     Path file = Files.writeString(cluster.dir.resolve("token"), issue(Role.READ));
     try (EscrowClient client =
@@ -93,11 +92,8 @@ final class AccessBugsIT {
             .build()) {
       assertThat(isForbidden(client.redeem("acme", "job", 1))).isTrue();
       Files.writeString(file, issue(Role.REDEEM));
-      var _ = client.redeem("acme", "job", 1); // This refusal should make it read the file again.
 
-      Reply reply = client.redeem("acme", "job", 1);
-      KnownBug.showsIf(isForbidden(reply), "it keeps the old token");
-      assertThat(reply).isInstanceOf(Reply.Yes.class);
+      assertThat(client.redeem("acme", "job", 1)).isInstanceOf(Reply.Yes.class);
     }
   }
 

@@ -22,11 +22,14 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Streams over gRPC. Each has a channel to itself, so that only the core decides when to redial.
@@ -35,10 +38,16 @@ final class GrpcConnector implements Connector {
   private static final int CONGESTED_BYTES = 4 << 20;
   private static final int BATCHES_ASKED_FOR = 1 << 20;
 
+  /** A supplier may give a new token every time, and forbidden calls must not end every stream. */
+  private static final long RENEWAL_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final String REPLACED = "its token has been replaced";
+
   private final NodeAddresses addresses;
   private final ChannelCredentials credentials;
   private final TokenSource tokens;
   private final ClientThread clientThread;
+  private long renewedNanos = System.nanoTime() - RENEWAL_GAP_NANOS;
 
   GrpcConnector(
       NodeAddresses addresses,
@@ -68,23 +77,41 @@ final class GrpcConnector implements Connector {
                 .withExecutor(clientThread::executeEvenIfStopped)
                 .withOnReadyThreshold(CONGESTED_BYTES));
     String authorization = tokens.header();
+    long openedNanos = System.nanoTime();
     start(
         call,
         headers(authorization),
-        () -> !tokens.header().equals(authorization),
+        refusal -> isReplaced(authorization, openedNanos, refusal),
         clientThread::isCurrent,
         listener);
     return new Outbound(channel, call);
+  }
+
+  /**
+   * Whether a stream whose token has met that refusal should give way to one with a newer token.
+   */
+  private boolean isReplaced(String authorization, long openedNanos, Code refusal) {
+    if (refusal == Code.UNAUTHENTICATED) {
+      return !tokens.header().equals(authorization);
+    }
+    long nowNanos = System.nanoTime();
+    boolean isSuccessor = openedNanos - renewedNanos >= 0;
+    if ((isSuccessor && nowNanos - renewedNanos < RENEWAL_GAP_NANOS)
+        || tokens.header().equals(authorization)) {
+      return false;
+    }
+    renewedNanos = isSuccessor ? nowNanos : renewedNanos;
+    return true;
   }
 
   /** Each reply that is taken is asked for anew, since any number asked for once would run out. */
   static void start(
       ClientCall<CallBatch, ReplyBatch> call,
       Metadata headers,
-      BooleanSupplier hasNewerToken,
+      Predicate<Code> isReplaced,
       BooleanSupplier isOnClientThread,
       Listener listener) {
-    call.start(new Inbound(call, hasNewerToken, isOnClientThread, listener), headers);
+    call.start(new Inbound(call, isReplaced, isOnClientThread, listener), headers);
     call.request(BATCHES_ASKED_FOR);
   }
 
@@ -189,20 +216,21 @@ final class GrpcConnector implements Connector {
 
   private static final class Inbound extends ClientCall.Listener<ReplyBatch> {
     private final ClientCall<CallBatch, ReplyBatch> call;
-    private final BooleanSupplier hasNewerToken;
+    private final Predicate<Code> isReplaced;
 
     /** False for what comes after the client has closed, which is dropped. */
     private final BooleanSupplier isOnClientThread;
 
     private final Listener listener;
+    private final Map<Long, Reply> forbidden = new LinkedHashMap<>();
     private boolean accepted;
 
     Inbound(
         ClientCall<CallBatch, ReplyBatch> call,
-        BooleanSupplier hasNewerToken,
+        Predicate<Code> isReplaced,
         BooleanSupplier isOnClientThread,
         Listener listener) {
-      this.hasNewerToken = hasNewerToken;
+      this.isReplaced = isReplaced;
       this.isOnClientThread = isOnClientThread;
       this.call = call;
       this.listener = listener;
@@ -219,8 +247,32 @@ final class GrpcConnector implements Connector {
       for (int i = 0; i < batch.getWanTagsCount(); i++) {
         listener.waitedOnWan(batch.getWanTags(i));
       }
-      ReplyBatches.read(batch, listener::reply);
+      ReplyBatches.read(batch, this::reply);
       batch.getQuestionsList().forEach(listener::question);
+      if (!forbidden.isEmpty()) {
+        answerForbidden();
+      }
+    }
+
+    private void reply(long tag, Reply reply) {
+      if (reply instanceof Reply.Problem problem && problem.code() == Code.FORBIDDEN) {
+        forbidden.put(tag, reply);
+      } else {
+        listener.reply(tag, reply);
+      }
+    }
+
+    /**
+     * If there is a newer token, the calls count as turned away, and are retried on a new stream.
+     */
+    private void answerForbidden() {
+      boolean renews = isReplaced.test(Code.FORBIDDEN);
+      var turnedAway = new Reply.Problem(Code.OVERLOADED, REPLACED);
+      forbidden.forEach((tag, reply) -> listener.reply(tag, renews ? turnedAway : reply));
+      forbidden.clear();
+      if (renews) {
+        listener.closed(new Reply.Problem(Code.UNAVAILABLE, REPLACED));
+      }
     }
 
     @Override
@@ -230,8 +282,8 @@ final class GrpcConnector implements Connector {
       }
       if (accepted
           && status.getCode() == Status.Code.UNAUTHENTICATED
-          && hasNewerToken.getAsBoolean()) {
-        listener.closed(new Reply.Problem(Code.UNAVAILABLE, "its token has been replaced"));
+          && isReplaced.test(Code.UNAUTHENTICATED)) {
+        listener.closed(new Reply.Problem(Code.UNAVAILABLE, REPLACED));
         return;
       }
       listener.closed(
