@@ -6,6 +6,9 @@
 
 **Cause.** `SiteRouter.cancelAt` and Python's `Router._cancel_everywhere` cancel for good at each site in turn, so the home site has cancelled before a later site tells of its yes. A redemption then stops at the home site's `cancelled`.
 
-**Fix.** No fix has been tried yet.
+**Fix.** One site's `cancelled` says nothing about the others. So when the home site says it to an own ID, a library with several sites finishes the cancel at all of them. If one has a yes, the call is sent there and replays.
+That needs no memory, so it also works for a client other than the one that cancelled. We rejected a lookup before the cancel: a yes can fall between the two, and a lookup is undecided in a partition.
 
-**Test.** `CallsAfterAFailoverTest.itsRetryGetsTheYesAfterACancelThatCameTooLate` is expected to fail.
+**Cost.** Such a client's `cancelled` takes a round trip to each site, and is `unavailable` while it cannot reach one.
+
+**Test.** `CallsAfterAFailoverTest.itsRetryGetsTheYesAfterACancelThatCameTooLate`, and the last three scenes of `clients/scenes.txt` in all three libraries.

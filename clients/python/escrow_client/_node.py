@@ -43,6 +43,8 @@ class Request:
     slack_s: float = 0.5
     """For how much longer the node may be silent."""
     is_cancel: bool = False
+    cancel: "Request | None" = None
+    """The request that cancels this one's ID."""
 
 
 class Node:

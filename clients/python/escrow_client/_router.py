@@ -1,12 +1,40 @@
 """Chooses the sites that a request goes to. docs/libraries.md states the rules for every language."""
 
+import threading
 import time
-from dataclasses import dataclass
+from collections import OrderedDict
+from dataclasses import dataclass, field
 from itertools import cycle
 
 from ._node import Members, Request
 from ._site import Site
 from .results import Problem
+
+_REFUSALS = ("insufficient", "cut_off", "frozen")
+"""Each rules out only the attempts at its own site."""
+
+
+class MovedJobs:
+    """The latest writes that went to another site than the home, and were not refused there."""
+
+    _MOST_KEPT = 100_000
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._oldest_first: OrderedDict[tuple[Site, str, str | None], None] = OrderedDict()
+
+    def add(self, site: Site, request: Request) -> None:
+        with self._lock:
+            self._oldest_first[site, request.path, request.id] = None
+            if len(self._oldest_first) > self._MOST_KEPT:
+                self._oldest_first.popitem(last=False)
+
+    def remove(self, site: Site, request: Request) -> None:
+        with self._lock:
+            self._oldest_first.pop((site, request.path, request.id), None)
+
+    def has(self, site: Site, request: Request) -> bool:
+        return (site, request.path, request.id) in self._oldest_first
 
 
 @dataclass(frozen=True)
@@ -14,6 +42,7 @@ class Router:
     sites: dict[str, Site]
     timeout_s: float
     failover_after_s: float
+    _moved: MovedJobs = field(default_factory=MovedJobs)
 
     def call(self, request: Request) -> Members | Problem:
         deadline = time.monotonic() + self.timeout_s
@@ -21,26 +50,71 @@ class Router:
         if request.site is not None or not others:
             return self.sites.get(request.site or "", home).call(request, deadline)
         if request.is_cancel:
-            return self._cancel_everywhere(request, deadline)
-        for turn, site in enumerate(cycle(self.sites.values())):
-            answer = site.call(request, min(deadline, time.monotonic() + self.failover_after_s))
+            return self._cancel_everywhere(request, deadline)[0]
+        turns = enumerate(cycle(self.sites.values()))
+        while True:
+            turn, site = next(turns)
+            answer = self._ask(site, request, deadline) if site is home else self._ask_away(site, request, deadline)
             if not isinstance(answer, Problem):
                 return answer
-            if not answer.undecided and turn > 0 and request.method != "GET":
-                # A refusal covers only its own site's attempts, and an earlier site may have charged the ID.
-                return Problem("unavailable", f"one site gave no decision, and another said {answer.code}")
             if not answer.undecided or time.monotonic() >= deadline:
                 break
+        if turn > 0 and request.method != "GET":
+            return _still_undecided(answer)
+        if answer.code == "cancelled" and request.cancel:
+            return self._confirm_cancel(answer, request, request.cancel, deadline)
+        return self._confirm_refusal(answer, request, deadline) if answer.code in _REFUSALS else answer
+
+    def _ask(self, site: Site, request: Request, deadline: float) -> Members | Problem:
+        return site.call(request, min(deadline, time.monotonic() + self.failover_after_s))
+
+    def _ask_away(self, site: Site, request: Request, deadline: float) -> Members | Problem:
+        if request.method != "GET":
+            self._moved.add(site, request)
+        answer = self._ask(site, request, deadline)
+        if isinstance(answer, Problem) and answer.code in _REFUSALS:
+            self._moved.remove(site, request)
+        elif request.method != "GET":
+            self._moved.add(site, request)  # Another call of the job may have been refused meanwhile.
         return answer
 
-    def _cancel_everywhere(self, request: Request, deadline: float) -> Members | Problem:
-        """An own ID is cancelled only once every site has said so. Any site's yes ends the call."""
+    def _confirm_refusal(self, refusal: Problem, request: Request, deadline: float) -> Members | Problem:
+        """The home site's refusal stands once every site that the job was moved to has refused it too."""
+        for site in self.sites.values():
+            if self._moved.has(site, request):
+                answer = self._ask_away(site, request, deadline)
+                if not isinstance(answer, Problem) or answer.code == "id_reused":
+                    return answer
+                if answer.code not in _REFUSALS:
+                    return _still_undecided(refusal)
+        return refusal
+
+    def _confirm_cancel(
+        self, refusal: Problem, request: Request, cancel: Request, deadline: float
+    ) -> Members | Problem:
+        """The cancel may have come too late at another site, whose yes then stands."""
+        answer, site = self._cancel_everywhere(cancel, deadline)
+        if isinstance(answer, Problem):
+            return _still_undecided(refusal)
+        return refusal if answer["cancelled"] else site.call(request, deadline)
+
+    def _cancel_everywhere(self, request: Request, deadline: float) -> tuple[Members | Problem, Site]:
+        """An own ID is cancelled only once every site has said so. Any site's yes ends the call.
+
+        Returns the last site that was asked too.
+        """
         left = list(self.sites.values())
-        while time.monotonic() < deadline:
+        while True:
             site = left.pop(0)
-            answer = site.call(request, min(deadline, time.monotonic() + self.failover_after_s))
+            answer = self._ask(site, request, deadline)
             if isinstance(answer, Problem) and answer.undecided:
                 left.append(site)
             elif isinstance(answer, Problem) or not answer["cancelled"] or not left:
-                return answer
-        return Problem("unavailable", "some site has yet to cancel this ID; send the cancel again")
+                return answer, site
+            if time.monotonic() >= deadline:
+                return Problem("unavailable", "some site has yet to cancel this ID; send the cancel again"), site
+
+
+def _still_undecided(last: Problem) -> Problem:
+    """A refusal covers only its own site's attempts, and another site may have charged the ID."""
+    return Problem("unavailable", f"one site gave no decision, and another said {last.code}: {last.detail}")

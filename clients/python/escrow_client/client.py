@@ -75,7 +75,7 @@ class Client:
 
     def redeem(self, account: str, id: str, units: int) -> Yes | Problem:
         """Spends all of the units or none."""
-        return self._call(Yes, _keyed("POST", _path(account, "redemptions"), id, {"units": units}))
+        return self._call(Yes, _cancellable(account, "redemptions", id, {"units": units}))
 
     def lookup(self, account: str, id: str) -> Yes | Problem:
         """Finds a redemption's charge, or says `not_found`."""
@@ -83,12 +83,11 @@ class Client:
 
     def cancel(self, account: str, id: str) -> Cancellation | Problem:
         """Ends an undecided redemption, unless it has had a yes. An own ID is cancelled at every listed site."""
-        path = _path(account, "redemptions", id, "cancel")
-        return self._call(Cancellation, Request("POST", path, id, site=_ids.site_of(id), is_cancel=True))
+        return self._call(Cancellation, _cancel(account, id))
 
     def hold(self, account: str, id: str, units: int, timeout_s: int = 3600) -> Hold | Problem:
         """Reserves units for a job whose cost is not yet known. Start the job only if the state is `open`."""
-        return self._call(Hold, _keyed("POST", _path(account, "holds"), id, {"units": units, "timeout_s": timeout_s}))
+        return self._call(Hold, _cancellable(account, "holds", id, {"units": units, "timeout_s": timeout_s}))
 
     def capture(self, account: str, site: str, id: str, units: int) -> Hold | Problem:
         """Redeems some of a hold's units under its ID, and frees the rest."""
@@ -182,6 +181,14 @@ class Client:
 
 def _keyed(method: str, path: str, id: str, body: Members | None = None) -> Request:
     return Request(method, path, id, body, _ids.site_of(id))
+
+
+def _cancellable(account: str, kind: str, id: str, body: Members) -> Request:
+    return Request("POST", _path(account, kind), id, body, _ids.site_of(id), cancel=_cancel(account, id))
+
+
+def _cancel(account: str, id: str) -> Request:
+    return Request("POST", _path(account, "redemptions", id, "cancel"), id, site=_ids.site_of(id), is_cancel=True)
 
 
 def _path(account: str, *rest: str) -> str:

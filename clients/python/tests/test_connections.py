@@ -10,6 +10,7 @@ PAGE = b'HTTP/1.1 200 OK\r\nContent-Length: 16\r\n\r\n{"accounts": []}'
 
 STAMPED = b'HTTP/1.1 200 OK\r\nEscrow-Stamp: %b\r\nContent-Length: 12\r\n\r\n{"units": 5}'
 
+
 class Connections(unittest.TestCase):
     def setUp(self) -> None:
         self.node = socket.create_server(("127.0.0.1", 0))
@@ -29,6 +30,8 @@ class Connections(unittest.TestCase):
     def test_an_attempt_that_is_given_up_is_reset_so_that_it_is_not_resent(self) -> None:
         call = self.caller.submit(Client(self.sites, timeout_s=2).unfreeze, "acme")
         connection = self.take_request()
+        connection.sendall(STAMPED % b"first")
+        self.assertRegex(connection.recv(10_000), b"^DELETE ")
         self.assertIsInstance(call.result(), Problem)
         self.assertRaises(ConnectionResetError, connection.recv, 1)
 

@@ -3,14 +3,16 @@
 import json
 import threading
 import unittest
+import uuid
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 from escrow_client import Client, Problem
 from escrow_client._site import RetryBudget
 
 
 class ScriptedNode(HTTPServer):
-    """Gives the answers in turn, and then repeats the last. Each is `yes`, `proxy` or a problem's code."""
+    """Gives the answers in turn, and then repeats the last. Each is `proxy`, or as in scenes.txt."""
 
     def __init__(self, answers: list[str]) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
@@ -31,9 +33,16 @@ class Handler(BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers["Content-Length"]))
         self.server.ids.append(json.loads(self.headers["Idempotency-Key"]))
         code = self.server.answers[:len(self.server.ids)][-1]
-        bodies: dict[str, object] = {"yes": {"units": 1, "replayed": False, "novelty": 1}, "proxy": {"code": "gateway"}}
+        if code == "lost":
+            return
+        bodies: dict[str, object] = {
+            "yes": {"units": 1, "replayed": False, "novelty": 1},
+            "ended": {"cancelled": True},
+            "paid": {"cancelled": False},
+            "proxy": {"code": "gateway"},
+        }
         problem = {"type": f"urn:escrow:problem:{code}", "code": code, "detail": ""}
-        self.send_response_only(200 if code == "yes" else 503)
+        self.send_response_only(200 if code in ("yes", "ended", "paid") else 503)
         self.end_headers()
         self.wfile.write(json.dumps(bodies.get(code, problem)).encode())
 
@@ -48,6 +57,18 @@ class Retries(unittest.TestCase):
         self.addCleanup(node.server_close)
         self.addCleanup(node.shutdown)
         return node
+
+    def test_the_scenes_that_every_library_must_get_right(self) -> None:
+        lines = (Path(__file__).parents[2] / "scenes.txt").read_text().splitlines()
+        for scene, *columns in (line.split("|") for line in lines if not line.startswith("#")):
+            iad, fra = self.node(), self.node()
+            sites = {"iad": iad.urls, "fra": fra.urls}
+            escrow = Client(sites, token=lambda: uuid.uuid4().hex, timeout_s=4, failover_after_s=2)
+            with self.subTest(scene), escrow:
+                for home, away, told in zip(*(column.split("/") for column in columns), strict=True):
+                    iad.answers, iad.ids, fra.answers, fra.ids = home.split(), [], away.split(), []
+                    self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), told.strip())
+                    self.assertFalse(fra.answers == ["-"] and fra.ids)
 
     def test_retries_keep_the_id_and_a_proxys_error_is_no_refusal(self) -> None:
         node = self.node("unavailable", "proxy", "yes")

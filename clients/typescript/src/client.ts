@@ -59,7 +59,7 @@ export class Client {
 
   /** Spends all of the units or none. */
   redeem(account: string, id: string, units: number): Promise<Result<Yes>> {
-    return this.#call(keyed("POST", path(account, "redemptions"), id, { units }));
+    return this.#call(cancellable(account, "redemptions", id, { units }));
   }
 
   /** Finds a redemption's charge, or says `not_found`. */
@@ -69,7 +69,7 @@ export class Client {
 
   /** Reserves units for a job whose cost is not yet known. Start the job only if the state is `open`. */
   hold(account: string, id: string, units: number, timeoutS = 3600): Promise<Result<Hold>> {
-    return this.#call(keyed("POST", path(account, "holds"), id, { units, timeout_s: timeoutS }));
+    return this.#call(cancellable(account, "holds", id, { units, timeout_s: timeoutS }));
   }
 
   /** Redeems some of a hold's units under its ID, and frees the rest. */
@@ -93,7 +93,7 @@ export class Client {
 
   /** Ends an undecided redemption, unless it has had a yes. An own ID is cancelled at all of this client's sites. */
   cancel(account: string, id: string): Promise<Result<Cancellation>> {
-    return this.#call({ ...keyed("POST", path(account, "redemptions", id, "cancel"), id), isCancel: true });
+    return this.#call(cancelOf(account, id));
   }
 
   /** Gives back units of a redemption or a capture, until so many have been in all. */
@@ -170,6 +170,14 @@ export class Client {
 
 function keyed(method: Request["method"], path: string, id: string, body?: object): Request {
   return { method, path, id, body, site: siteOf(id) };
+}
+
+function cancellable(account: string, kind: string, id: string, body: object): Request {
+  return { ...keyed("POST", path(account, kind), id, body), cancel: () => cancelOf(account, id) };
+}
+
+function cancelOf(account: string, id: string): Request {
+  return { ...keyed("POST", path(account, "redemptions", id, "cancel"), id), isCancel: true };
 }
 
 function path(account: string, ...rest: string[]): string {

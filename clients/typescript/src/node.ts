@@ -22,6 +22,8 @@ export interface Request {
   /** For how much longer the node may be silent; 500 ms by default. */
   slackMs?: number;
   isCancel?: boolean;
+  /** Makes the request that cancels this one's ID. */
+  cancel?: () => Request;
 }
 
 interface Answer {

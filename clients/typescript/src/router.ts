@@ -1,44 +1,102 @@
 // Chooses the sites that a request goes to. docs/libraries.md states the rules for every language.
 
 import type { Request } from "./node.js";
-import { type Result, problem } from "./results.js";
+import { type Problem, type Result, problem } from "./results.js";
 import type { Site } from "./site.js";
 
+/** Each rules out only the attempts at its own site. */
+const REFUSALS = ["insufficient", "cut_off", "frozen"];
+
+const MOST_MOVED_JOBS = 100_000;
+
 export class Router {
+  readonly #order: Site[];
+
+  /** The latest writes that went to another site than the home, and were not refused there. */
+  readonly #moved = new Set<string>();
+
   constructor(
     readonly sites: Map<string, Site>,
     private readonly home: Site,
     private readonly timeoutMs: number,
     private readonly failoverAfterMs: number,
-  ) {}
+  ) {
+    this.#order = [...sites.values()];
+  }
 
   async call(request: Request): Promise<Result<object>> {
     const deadline = performance.now() + this.timeoutMs;
     if (request.site !== undefined || this.sites.size === 1) {
       return (this.sites.get(request.site ?? "") ?? this.home).call(request, deadline);
     }
-    if (request.isCancel) return this.#cancelEverywhere(request, deadline);
-    const order = [...this.sites.values()];
+    if (request.isCancel) return (await this.#cancelEverywhere(request, deadline)).answer;
     for (let turn = 0; ; turn++) {
-      const site = order[turn % order.length] ?? this.home;
-      const answer = await site.call(request, Math.min(deadline, performance.now() + this.failoverAfterMs));
+      const site = this.#order[turn % this.#order.length] ?? this.home;
+      const answer = await (site === this.home ? this.#ask(site, request, deadline) : this.#askAway(site, request, deadline));
       if (answer.ok) return answer;
-      if (!answer.undecided && turn > 0 && request.method !== "GET") {
-        // A refusal covers only its own site's attempts, and an earlier site may have charged the ID.
-        return problem("unavailable", `one site gave no decision, and another said ${answer.code}`);
-      }
-      if (!answer.undecided || performance.now() >= deadline) return answer;
+      if (answer.undecided && performance.now() < deadline) continue;
+      if (turn > 0 && request.method !== "GET") return stillUndecided(answer);
+      if (answer.code === "cancelled" && request.cancel) return this.#confirmCancel(answer, request, request.cancel(), deadline);
+      return REFUSALS.includes(answer.code) ? this.#confirmRefusal(answer, request, deadline) : answer;
     }
   }
 
-  /** An own ID is cancelled only once every site has said so. Any site's yes ends the call. */
-  async #cancelEverywhere(request: Request, deadline: number): Promise<Result<object>> {
-    const left = [...this.sites.values()];
-    for (let site = left.shift(); site !== undefined && performance.now() < deadline; site = left.shift()) {
-      const answer = await site.call(request, Math.min(deadline, performance.now() + this.failoverAfterMs));
-      if (!answer.ok && answer.undecided) left.push(site);
-      else if (!("cancelled" in answer && answer.cancelled === true) || left.length === 0) return answer;
-    }
-    return problem("unavailable", "some site has yet to cancel this ID; send the cancel again");
+  #ask(site: Site, request: Request, deadline: number): Promise<Result<object>> {
+    return site.call(request, Math.min(deadline, performance.now() + this.failoverAfterMs));
   }
+
+  async #askAway(site: Site, request: Request, deadline: number): Promise<Result<object>> {
+    this.#noteMoved(site, request);
+    const answer = await this.#ask(site, request, deadline);
+    if (!answer.ok && REFUSALS.includes(answer.code)) this.#moved.delete(this.#visit(site, request));
+    else this.#noteMoved(site, request); // Another call of the job may have been refused meanwhile.
+    return answer;
+  }
+
+  #noteMoved(site: Site, request: Request): void {
+    if (request.method !== "GET") this.#moved.add(this.#visit(site, request));
+    if (this.#moved.size > MOST_MOVED_JOBS) this.#moved.delete(this.#moved.values().next().value ?? "");
+  }
+
+  #visit(site: Site, { path, id }: Request): string {
+    return `${this.#order.indexOf(site)} ${path} ${id}`;
+  }
+
+  /** The home site's refusal stands once every site that the job was moved to has refused it too. */
+  async #confirmRefusal(refusal: Problem, request: Request, deadline: number): Promise<Result<object>> {
+    for (const site of this.#order) {
+      if (!this.#moved.has(this.#visit(site, request))) continue;
+      const answer = await this.#askAway(site, request, deadline);
+      if (answer.ok || answer.code === "id_reused") return answer;
+      if (!REFUSALS.includes(answer.code)) return stillUndecided(refusal);
+    }
+    return refusal;
+  }
+
+  /** The cancel may have come too late at another site, whose yes then stands. */
+  async #confirmCancel(refusal: Problem, request: Request, cancel: Request, deadline: number): Promise<Result<object>> {
+    const { answer, site } = await this.#cancelEverywhere(cancel, deadline);
+    if (!answer.ok) return stillUndecided(refusal);
+    return isCancelled(answer) ? refusal : site.call(request, deadline);
+  }
+
+  /** An own ID is cancelled only once every site has said so. Any site's yes ends the call, and comes with that site. */
+  async #cancelEverywhere(request: Request, deadline: number): Promise<{ answer: Result<object>; site: Site }> {
+    const left = [...this.#order];
+    for (let site = left.shift(); site !== undefined && performance.now() < deadline; site = left.shift()) {
+      const answer = await this.#ask(site, request, deadline);
+      if (!answer.ok && answer.undecided) left.push(site);
+      else if (!isCancelled(answer) || left.length === 0) return { answer, site };
+    }
+    return { answer: problem("unavailable", "some site has yet to cancel this ID; send the cancel again"), site: this.home };
+  }
+}
+
+function isCancelled(answer: Result<object>): boolean {
+  return "cancelled" in answer && answer.cancelled === true;
+}
+
+/** A refusal covers only its own site's attempts, and another site may have charged the ID. */
+function stillUndecided({ code, detail }: Problem): Problem {
+  return problem("unavailable", `one site gave no decision, and another said ${code}: ${detail}`);
 }

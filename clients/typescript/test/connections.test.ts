@@ -22,8 +22,9 @@ for (const scheme of ["http", "https"]) {
     const pem = execFileSync("openssl", words.split(" "), { stdio: "pipe" });
     const server = scheme === "https" ? tls.createServer({ key: pem, cert: pem }) : net.createServer();
     const end = new Promise((resolve) => {
-      server.once(scheme === "https" ? "secureConnection" : "connection", (socket: net.Socket) => {
-        socket.resume().on("end", () => resolve("closed")).on("error", ({ code }: NodeJS.ErrnoException) => resolve(code));
+      server.on(scheme === "https" ? "secureConnection" : "connection", (socket: net.Socket) => {
+        socket.once("data", () => socket.write("HTTP/1.1 200 OK\r\nEscrow-Stamp: issued\r\nContent-Length: 0\r\n\r\n"));
+        socket.on("end", () => resolve("closed")).on("error", ({ code }: NodeJS.ErrnoException) => resolve(code));
       });
     });
     await new Client({ sites: await sitesAt(server, scheme), ca: pem, timeoutMs: 2_000 }).unfreeze("acme");

@@ -1,21 +1,29 @@
 // Retries and failover, against stand-ins for nodes that answer from a script.
 
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { Client, type Settings } from "escrow-client";
 
-/** It gives the answers in turn, and then repeats the last. Each is `yes`, `proxy` or a problem's code. */
+/** It gives the answers in turn, and then repeats the last. Each is `proxy`, or as in scenes.txt. */
 async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids: string[]; answers: string[] }> {
   const ids: string[] = [];
   const server = createServer((request, response) => {
     if (request.method === "GET") return void response.end(); // As a node of release 1.0, it gives no stamp.
     ids.push(JSON.parse(String(request.headers["idempotency-key"])) as string);
     const code = answers.slice(0, ids.length).at(-1) ?? "";
-    const bodies: Record<string, object> = { yes: { units: 1, replayed: false }, proxy: { code: "gateway" } };
-    response.writeHead(code === "yes" ? 200 : 503, { Connection: "close" });
+    if (code === "lost") return void response.destroy();
+    const bodies: Record<string, object> = {
+      yes: { units: 1, replayed: false },
+      ended: { cancelled: true },
+      paid: { cancelled: false },
+      proxy: { code: "gateway" },
+    };
+    response.writeHead(["yes", "ended", "paid"].includes(code) ? 200 : 503, { Connection: "close" });
     response.end(JSON.stringify(bodies[code] ?? { type: `urn:escrow:problem:${code}`, code, detail: "" }));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -26,6 +34,24 @@ async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids
 async function outcome(settings: Settings, id = "job"): Promise<string> {
   const result = await new Client(settings).redeem("acme", id, 1);
   return result.ok ? "yes" : result.code;
+}
+
+for (const line of readFileSync(process.env.ESCROW_SCENES ?? "../scenes.txt", "utf8").match(/^[^#\n].*/gm) ?? []) {
+  const [[scene] = [], home = [], away = [], outcomes = []] = line.split("|").map((column) => column.trim().split(" / "));
+  test(`the scene of ${scene}`, async () => {
+    const [iad, fra] = [await scriptedNode(), await scriptedNode()];
+    const escrow = new Client({ sites: { iad: iad.urls, fra: fra.urls }, token: () => randomUUID(), timeoutMs: 4000, failoverAfterMs: 2000 });
+    for (const [call, told] of outcomes.entries()) {
+      for (const [node, script = ""] of [[iad, home[call]], [fra, away[call]]] as const) {
+        node.ids.length = 0;
+        node.answers.splice(0, Infinity, ...script.split(" "));
+      }
+      const result = await escrow.redeem("acme", "job", 1);
+      assert.equal(result.ok ? "yes" : result.code, told);
+      assert.ok(away[call] !== "-" || fra.ids.length === 0);
+    }
+    escrow.close();
+  });
 }
 
 test("retries keep the ID, and a proxy's error is no refusal", async () => {

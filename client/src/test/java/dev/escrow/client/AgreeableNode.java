@@ -9,9 +9,27 @@ import dev.escrow.api.v1.CallBatch;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.ReplyBatch;
 import io.grpc.stub.StreamObserver;
+import org.jspecify.annotations.Nullable;
 
-/** A gRPC node that says yes to everything at once. */
+/** A gRPC node that answers at once, and unless it is given a script says yes to everything. */
 final class AgreeableNode extends EscrowGrpc.EscrowImplBase {
+  /** Gives a call's reply, or null to end the stream instead. */
+  interface Script {
+    @Nullable Reply replyTo(Call call);
+  }
+
+  private final String site;
+  private final Script script;
+
+  AgreeableNode() {
+    this("iad", call -> new Reply.Yes(call.units(), "iad", false));
+  }
+
+  AgreeableNode(String site, Script script) {
+    this.site = site;
+    this.script = script;
+  }
+
   @Override
   public StreamObserver<CallBatch> exchange(StreamObserver<ReplyBatch> out) {
     var stream = new Stream(out);
@@ -19,9 +37,10 @@ final class AgreeableNode extends EscrowGrpc.EscrowImplBase {
     return stream;
   }
 
-  private static final class Stream implements StreamObserver<CallBatch>, CallBatches.Receiver {
-    private final ReplyBatches.Writer replies = new ReplyBatches.Writer("iad", 0);
+  private final class Stream implements StreamObserver<CallBatch>, CallBatches.Receiver {
+    private final ReplyBatches.Writer replies = new ReplyBatches.Writer(site, 0);
     private final StreamObserver<ReplyBatch> out;
+    private boolean ended;
 
     Stream(StreamObserver<ReplyBatch> out) {
       this.out = out;
@@ -29,13 +48,25 @@ final class AgreeableNode extends EscrowGrpc.EscrowImplBase {
 
     @Override
     public void onNext(CallBatch batch) {
+      if (ended) {
+        return;
+      }
       CallBatches.read(batch, System.nanoTime(), this);
-      out.onNext(replies.take(0, 0, 0, true, System.nanoTime(), Behind.NONE, 0));
+      if (ended) {
+        out.onCompleted();
+      } else {
+        out.onNext(replies.take(0, 0, 0, true, System.nanoTime(), Behind.NONE, 0));
+      }
     }
 
     @Override
     public void call(long tag, Call call, long deadlineNanos) {
-      replies.add(tag, new Reply.Yes(call.units(), "iad", false));
+      Reply reply = script.replyTo(call);
+      if (reply == null) {
+        ended = true;
+      } else {
+        replies.add(tag, reply);
+      }
     }
 
     @Override
@@ -48,7 +79,9 @@ final class AgreeableNode extends EscrowGrpc.EscrowImplBase {
 
     @Override
     public void onCompleted() {
-      out.onCompleted();
+      if (!ended) {
+        out.onCompleted();
+      }
     }
   }
 }

@@ -6,8 +6,11 @@ import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,11 @@ public final class SiteRouter {
       new Reply.Problem(
           Code.UNAVAILABLE, "some site has yet to cancel this ID; send the cancel again");
 
+  /** Each rules out only the attempts at its own site. */
+  private static final Set<Code> REFUSALS =
+      EnumSet.of(Code.INSUFFICIENT, Code.CUT_OFF, Code.FROZEN);
+
+  private final MovedJobs moved = new MovedJobs();
   private final Map<String, Retrier> byName;
   private final List<Retrier> inOrder;
   private final String homeName;
@@ -58,7 +66,7 @@ public final class SiteRouter {
     if (isOverItsShare(call.account())) {
       done.accept(TOO_MANY_FAILING);
     } else if (decider == null && call.kind() == Call.Kind.CANCEL) {
-      cancelAt(new ArrayDeque<>(inOrder), call, deadlineNanos, done);
+      cancelAt(new ArrayDeque<>(inOrder), call, deadlineNanos, (reply, site) -> done.accept(reply));
     } else if (decider == null) {
       takeTurn(0, call, deadlineNanos, done);
     } else {
@@ -100,8 +108,12 @@ public final class SiteRouter {
     return minted == null ? null : minted.site();
   }
 
-  /** An own ID is cancelled only once every site has said so. Any site's yes ends the call. */
-  private void cancelAt(Deque<Retrier> left, Call call, long deadlineNanos, Consumer<Reply> done) {
+  /**
+   * An own ID is cancelled only once every site has said so. Any site's yes ends the call, and
+   * comes with that site.
+   */
+  private void cancelAt(
+      Deque<Retrier> left, Call call, long deadlineNanos, BiConsumer<Reply, Retrier> done) {
     Retrier site = left.removeFirst();
     Consumer<Reply> judge =
         reply -> {
@@ -112,11 +124,11 @@ public final class SiteRouter {
             left.addLast(site);
           }
           if (left.isEmpty() || !(isCancelled || isUndecided)) {
-            done.accept(reply);
+            done.accept(reply, site);
           } else if (hasTimeUntil(deadlineNanos)) {
             cancelAt(left, call, deadlineNanos, done);
           } else {
-            done.accept(NOT_CANCELLED_EVERYWHERE);
+            done.accept(NOT_CANCELLED_EVERYWHERE, site);
           }
         };
     site.call(call, endOfTurnNanos(deadlineNanos), judge);
@@ -138,14 +150,91 @@ public final class SiteRouter {
             done.accept(reply);
           } else if (problem.code().unresolved() && hasTimeUntil(deadlineNanos)) {
             takeTurn(turn + 1, call, deadlineNanos, done);
+          } else if (turn > 0 && call.writes()) {
+            done.accept(stillUndecided(problem));
+          } else if (problem.code() == Code.CANCELLED) {
+            confirmCancel(problem, call, deadlineNanos, done);
+          } else if (isRefusal(problem)) {
+            confirmRefusal(1, problem, call, deadlineNanos, done);
           } else {
-            done.accept(turn > 0 && call.writes() ? stillUndecided(problem) : problem);
+            done.accept(problem);
           }
         };
-    inOrder.get(turn % inOrder.size()).call(call, endOfTurnNanos(deadlineNanos), judge);
+    int place = turn % inOrder.size();
+    if (place == 0 || !call.writes()) {
+      inOrder.get(place).call(call, endOfTurnNanos(deadlineNanos), judge);
+    } else {
+      writeAway(inOrder.get(place), call, deadlineNanos, judge);
+    }
   }
 
-  /** A refusal covers only its own site's attempts, and an earlier site may have charged the ID. */
+  private void writeAway(Retrier site, Call call, long deadlineNanos, Consumer<Reply> done) {
+    moved.add(site, call);
+    Consumer<Reply> note =
+        reply -> {
+          if (isRefusal(reply)) {
+            moved.remove(site, call);
+          } else {
+            moved.add(site, call); // Another call of the job may have been refused meanwhile.
+          }
+          done.accept(reply);
+        };
+    site.call(call, endOfTurnNanos(deadlineNanos), note);
+  }
+
+  /**
+   * The home site's refusal stands once every site that the job was moved to, from that place on,
+   * has refused it too.
+   */
+  private void confirmRefusal(
+      int place, Reply.Problem refusal, Call call, long deadlineNanos, Consumer<Reply> done) {
+    if (place == inOrder.size()) {
+      done.accept(refusal);
+    } else if (!moved.contains(inOrder.get(place), call)) {
+      confirmRefusal(place + 1, refusal, call, deadlineNanos, done);
+    } else if (!hasTimeUntil(deadlineNanos)) {
+      done.accept(stillUndecided(refusal));
+    } else {
+      Consumer<Reply> judge =
+          reply -> {
+            if (isRefusal(reply)) {
+              confirmRefusal(place + 1, refusal, call, deadlineNanos, done);
+            } else if (reply instanceof Reply.Problem other && other.code() != Code.ID_REUSED) {
+              done.accept(stillUndecided(refusal));
+            } else {
+              done.accept(reply);
+            }
+          };
+      writeAway(inOrder.get(place), call, deadlineNanos, judge);
+    }
+  }
+
+  /** The cancel may have come too late at another site, whose yes then stands. */
+  private void confirmCancel(
+      Reply.Problem refusal, Call call, long deadlineNanos, Consumer<Reply> done) {
+    if (!hasTimeUntil(deadlineNanos)) {
+      done.accept(stillUndecided(refusal));
+      return;
+    }
+    BiConsumer<Reply, Retrier> judge =
+        (reply, site) -> {
+          if (reply instanceof Reply.Cancellation outcome && outcome.cancelled()) {
+            done.accept(refusal);
+          } else if (reply instanceof Reply.Cancellation && hasTimeUntil(deadlineNanos)) {
+            site.call(call, deadlineNanos, done);
+          } else {
+            done.accept(stillUndecided(refusal));
+          }
+        };
+    cancelAt(
+        new ArrayDeque<>(inOrder), Call.cancel(call.account(), call.id()), deadlineNanos, judge);
+  }
+
+  private static boolean isRefusal(Reply reply) {
+    return reply instanceof Reply.Problem problem && REFUSALS.contains(problem.code());
+  }
+
+  /** A refusal covers only its own site's attempts, and another site may have charged the ID. */
   private static Reply stillUndecided(Reply.Problem last) {
     return new Reply.Problem(
         Code.UNAVAILABLE,

@@ -25,31 +25,50 @@ class CallsAfterAFailoverTest {
   private static final Call JOB = Call.redeem(ACCOUNT, "job", 7);
 
   private final Story story = new Story(3, "iad", "fra");
-  private final SiteRouter client;
+  private SiteRouter client;
 
   CallsAfterAFailoverTest() {
     story.buy("fra", "order", 100).gets("yes", 1000);
     story.pass(2000);
+    client = newClient();
+  }
+
+  private SiteRouter newClient() {
     Map<String, Retrier> sites = new LinkedHashMap<>();
     List.of("iad", "fra").forEach(site -> sites.put(site, story.library(site)));
-    client = new SiteRouter(sites, story.timers(), TURN.toNanos(), 100);
+    return new SiteRouter(sites, story.timers(), TURN.toNanos(), 100);
   }
 
   /** See journal/bug-cancel-spoils-a-paid-id.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void itsRetryGetsTheYesAfterACancelThatCameTooLate() {
     story.ask(story.leader("fra"), JOB).gets("yes", 1000);
     story.pass(1000);
     assertThat(call(Call.cancel(ACCOUNT, JOB.id()), PATIENCE))
         .isEqualTo(new Reply.Cancellation(false, 7, "fra"));
 
-    assertThat(KnownBug.showsAs("cancelled", Rig.text(call(JOB, PATIENCE)))).isEqualTo("replayed");
+    assertThat(Rig.text(call(JOB, PATIENCE))).isEqualTo("replayed");
+  }
+
+  /** See journal/bug-refused-after-a-failover.md. */
+  @Test
+  void itsRetryIsNotRefusedAtHomeAfterTheYesCameTooLate() {
+    chargeAtFraInACut();
+
+    assertThat(Rig.text(call(JOB, PATIENCE))).isEqualTo("replayed");
   }
 
   @Test
   @ExpectedToFail(withExceptions = KnownBug.class)
-  void itsRetryIsNotRefusedAtHomeAfterTheYesCameTooLate() {
+  void norIsARetryThroughAnotherClient() {
+    chargeAtFraInACut();
+    client = newClient();
+
+    assertThat(KnownBug.showsAs("cut_off", Rig.text(call(JOB, PATIENCE))))
+        .isIn("replayed", "unavailable");
+  }
+
+  private void chargeAtFraInACut() {
     assertThat(Rig.text(call(Call.getHold(ACCOUNT, "fra", "none"), PATIENCE)))
         .as("a call that connects to fra")
         .isEqualTo("not_found");
@@ -62,9 +81,6 @@ class CallsAfterAFailoverTest {
     }
     failOverAndMissTheAnswer();
     assertThat(story.ask(story.leader("fra"), JOB).replayed()).as("fra has charged it").isTrue();
-
-    assertThat(KnownBug.showsAs("cut_off", Rig.text(call(JOB, PATIENCE))))
-        .isIn("replayed", "unavailable");
   }
 
   /** Home is silent for its turn, and the call's time ends while fra is committing it. */

@@ -1,0 +1,16 @@
+# A job that another site had charged was refused at home
+
+**Who found it.** A tester, on real processes of release 1.0.
+
+**How it showed.** A library moved a job from iad to fra, which charged it, and the yes was lost. Sent again in a partition, the job got iad's `cut_off`, which means that it was not charged.
+
+**Cause.** A library knew that a job had moved only until that call ended. Python and TypeScript also passed on a later site's `overloaded`, which says that nothing counted.
+
+**Fix.** A client remembers the last 100,000 writes that it sent away from home, until that site refuses them. A yes is remembered too, since a job can be delivered twice. Before it reports the home site's refusal, it asks those sites.
+
+**Cost.** Some tens of megabytes after a long failover, by estimate, and a round trip for such a job's refusal.
+
+**What remains.** Another client, or the same one after a restart or 100,000 more moves, does not know of the move, and the cut-off home site cannot. The only cure is to ask every site before any `cut_off` of an own ID.
+A client that is cut off with its site would then never get an answer, against the promise of one within 200 ms, so we did not build it. Minted IDs never move.
+
+**Test.** `CallsAfterAFailoverTest.itsRetryIsNotRefusedAtHomeAfterTheYesCameTooLate`, and the scenes of retries in `clients/scenes.txt`. `CallsAfterAFailoverTest.norIsARetryThroughAnotherClient` is expected to fail.
