@@ -5,7 +5,8 @@ info:
   description: |
     Prepaid units that can be spent at any site. Any node of a site answers, within 2 seconds
     unless the caller sends `Prefer: wait`.
-    contract.md says what the answers promise.
+    contract.md says what the answers promise. Any request may have the header `Escrow-Stamp`,
+    which dates it; see api.md.
 
     Requests may be pipelined. They are then answered in order but run at the same time, so wait
     for a purchase's answer before you rely on it. Over TLS, a `close_notify` ends the answers too.
@@ -325,7 +326,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "402": {$ref: "#/components/responses/Insufficient"}
         "403": {$ref: "#/components/responses/Forbidden"}
-        "409": {$ref: "#/components/responses/Frozen"}
+        "409": {$ref: "#/components/responses/FrozenOrCancelled"}
         "410": {$ref: "#/components/responses/Expired"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "422": {$ref: "#/components/responses/IdReused"}
@@ -1329,9 +1330,6 @@ components:
             properties:
               sites: {type: array, items: {type: string}}
               complete: {type: boolean, description: Those are all of the sites.}
-    Frozen:
-      description: "`frozen`: the account takes no new redemptions or holds."
-      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Ordered:
       description: The order is durable at this site.
       content:
@@ -1343,7 +1341,7 @@ components:
             properties:
               replayed: {type: boolean, description: There was nothing left to do.}
     FrozenOrCancelled:
-      description: "`frozen`: the account takes no new redemptions. `cancelled`: the ID has been cancelled."
+      description: "`frozen`: the account takes no new redemptions or holds. `cancelled`: the ID has been cancelled."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     ClosedOrCancelled:
       description: "`closed`: the hold has closed, and `state` says how. `cancelled`: the ID has been cancelled, and the hold is still open."
@@ -1364,7 +1362,7 @@ components:
       description: "`exceeds`: the ID was charged fewer units."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     NoSuchPurchase:
-      description: "`not_found`: no purchase has been credited under this ID, or it was before the retention period. An attempt that is on its way may still be credited."
+      description: "`not_found`: no purchase has been credited under this ID, or it was before the retention period. The attempts that had been given up will not be credited."
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     PurchaseState:
       description: What the account's steward knows of the ID.

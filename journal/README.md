@@ -417,8 +417,15 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A library's cancel spoils a paid ID](bug-cancel-spoils-a-paid-id.md) | Open |
 | Bug: [A new hold under a cancelled ID can never be captured](bug-hold-under-a-cancelled-id.md) | Open |
 | Bug: [A withdrawal of nothing counts again under its ID](bug-withdrawal-of-nothing.md) | Fixed |
+| Bug: [A woken node runs abandoned refunds, releases and thresholds](bug-woken-node-runs-abandoned-calls.md) | Fixed |
+| Bug: [A library's cancel spoils a paid ID](bug-cancel-spoils-a-paid-id.md) | Fixed |
+| Bug: [A new hold under a cancelled ID can never be captured](bug-hold-under-a-cancelled-id.md) | Fixed |
+| Bug: [A withdrawal of nothing counts again under its ID](bug-withdrawal-of-nothing.md) | Open |
 | Bug: [The command for a whole refund is undecided in a cut](bug-refund-command-in-a-cut.md) | Open |
-| Bug: [A waiting read of the feed gets only one attempt](bug-waiting-read-gets-one-attempt.md) | Open |
+| Bug: [A waiting read of the feed gets only one attempt](bug-waiting-read-gets-one-attempt.md) | Fixed |
+| Bug: [The Java library kept a token that was forbidden](bug-java-library-kept-a-forbidden-token.md) | Fixed |
+| Bug: [A job that another site had charged was refused at home](bug-refused-after-a-failover.md) | Fixed within one client |
+| Bug: [The Python and TypeScript libraries did not date their calls](bug-undated-library-calls.md) | Fixed |
 | Bug: [In a cut, a far site's refusals never come, or are out of date](bug-far-refusals-in-a-cut.md) | Open |
 | Bug: [A retiring site delays expiry, and its removal can leave a false gap](bug-archive-amid-a-retirement.md) | Open |
 | Bug: [A leader whose disk stalls keeps the lead after a recent change of leader](bug-stalling-leader-keeps-the-lead.md) | Open |

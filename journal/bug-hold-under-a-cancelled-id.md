@@ -6,6 +6,8 @@
 
 **Cause.** As inferred from the answers, the cancel is checked at the capture and not at the hold. The contract says that a hold is refused like a redemption.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The inference was right: a hold has a key of its own, and `RequestIds.settled` read only that. From version 12 it reads the redemption's record too, and refuses a new hold as `cancelled`. A hold from before the cancel still replays.
 
-**Test.** `HoldAfterACancelTest.aNewHoldUnderACancelledIdIsRefused` is expected to fail.
+**Cost.** One more key is looked up, off the loop, for a hold or an extension under an own ID.
+
+**Test.** `HoldAfterACancelTest.aNewHoldUnderACancelledIdIsRefused`, with both kinds of ID.

@@ -64,7 +64,7 @@ public sealed interface Reply {
             Code.NOT_FOUND,
             "that site has no hold with this ID, or it closed before the retention period");
 
-    /** Unlike a redemption's {@code not_found}, it does not stop an attempt that is on its way. */
+    /** It is final for the attempts that had been given up, as a redemption's is. */
     public static final Problem NO_SUCH_PURCHASE =
         new Problem(
             Code.NOT_FOUND,
