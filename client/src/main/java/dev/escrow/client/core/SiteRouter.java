@@ -37,6 +37,9 @@ public final class SiteRouter {
   private static final Set<Code> REFUSALS =
       EnumSet.of(Code.INSUFFICIENT, Code.CUT_OFF, Code.FROZEN);
 
+  private static final Set<Call.Kind> CANCELS =
+      EnumSet.of(Call.Kind.CANCEL, Call.Kind.CANCEL_WITHDRAWAL);
+
   private final MovedJobs moved = new MovedJobs();
   private final Map<String, Retrier> byName;
   private final List<Retrier> inOrder;
@@ -65,7 +68,7 @@ public final class SiteRouter {
     String decider = inOrder.size() == 1 ? homeName : onlyDecider(call);
     if (isOverItsShare(call.account())) {
       done.accept(TOO_MANY_FAILING);
-    } else if (decider == null && call.kind() == Call.Kind.CANCEL) {
+    } else if (decider == null && CANCELS.contains(call.kind())) {
       cancelAt(new ArrayDeque<>(inOrder), call, deadlineNanos, (reply, site) -> done.accept(reply));
     } else if (decider == null) {
       takeTurn(0, call, deadlineNanos, done);
@@ -226,8 +229,13 @@ public final class SiteRouter {
             done.accept(stillUndecided(refusal));
           }
         };
-    cancelAt(
-        new ArrayDeque<>(inOrder), Call.cancel(call.account(), call.id()), deadlineNanos, judge);
+    cancelAt(new ArrayDeque<>(inOrder), cancelOf(call), deadlineNanos, judge);
+  }
+
+  private static Call cancelOf(Call call) {
+    return call.kind() == Call.Kind.REDEEM || call.kind() == Call.Kind.HOLD
+        ? Call.cancel(call.account(), call.id())
+        : Call.cancelWithdrawal(call.account(), call.id());
   }
 
   private static boolean isRefusal(Reply reply) {
