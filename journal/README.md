@@ -413,14 +413,10 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [After a move, lost books were taken for whole](bug-lost-books-hidden-by-a-move.md) | Fixed |
 | Bug: [A site that replaced a lost one ignored that site's charges](bug-new-site-ignores-lost-charges.md) | Fixed |
 | Bug: [The last site stopped serving when another joined](bug-last-site-retires-again.md) | Fixed |
-| Bug: [A woken node runs abandoned refunds, releases and thresholds](bug-woken-node-runs-abandoned-calls.md) | Open |
-| Bug: [A library's cancel spoils a paid ID](bug-cancel-spoils-a-paid-id.md) | Open |
-| Bug: [A new hold under a cancelled ID can never be captured](bug-hold-under-a-cancelled-id.md) | Open |
 | Bug: [A withdrawal of nothing counts again under its ID](bug-withdrawal-of-nothing.md) | Fixed |
 | Bug: [A woken node runs abandoned refunds, releases and thresholds](bug-woken-node-runs-abandoned-calls.md) | Fixed |
 | Bug: [A library's cancel spoils a paid ID](bug-cancel-spoils-a-paid-id.md) | Fixed |
 | Bug: [A new hold under a cancelled ID can never be captured](bug-hold-under-a-cancelled-id.md) | Fixed |
-| Bug: [A withdrawal of nothing counts again under its ID](bug-withdrawal-of-nothing.md) | Open |
 | Bug: [The command for a whole refund is undecided in a cut](bug-refund-command-in-a-cut.md) | Open |
 | Bug: [A waiting read of the feed gets only one attempt](bug-waiting-read-gets-one-attempt.md) | Fixed |
 | Bug: [The Java library kept a token that was forbidden](bug-java-library-kept-a-forbidden-token.md) | Fixed |

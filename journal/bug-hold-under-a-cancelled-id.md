@@ -10,4 +10,4 @@
 
 **Cost.** One more key is looked up, off the loop, for a hold or an extension under an own ID.
 
-**Test.** `HoldAfterACancelTest.aNewHoldUnderACancelledIdIsRefused`, with both kinds of ID.
+**Test.** `HoldAfterACancelTest.aNewHoldUnderACancelledIdIsRefused`, with both kinds of ID. The oracle (`TrueCancels`) had the same mistake, since it judged a hold under the hold's key. It now demands the refusal.

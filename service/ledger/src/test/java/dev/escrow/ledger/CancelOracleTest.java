@@ -15,6 +15,7 @@ class CancelOracleTest {
         .containsKeys(
             "attempts cancelled",
             "captures cancelled",
+            "holds cancelled",
             "cancels that met a yes",
             "copies of grants",
             "refusals after a fence");
