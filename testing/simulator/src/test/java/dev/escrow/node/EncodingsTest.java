@@ -11,8 +11,10 @@ import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.RecoveryPage;
 import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.raft.RaftLog;
 import java.lang.reflect.InvocationTargetException;
@@ -47,6 +49,9 @@ class EncodingsTest {
 
   private final StringBuilder description = new StringBuilder();
   private final Set<Class<?>> seen = new HashSet<>();
+
+  /** Whether the description has met a request that version 11 refuses. */
+  private boolean hasNewRequest;
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
@@ -84,7 +89,12 @@ class EncodingsTest {
       description.setLength(0);
       byte[] bytes = input(owner, random);
       List<Object> messages = decode(decoder, bytes);
+      hasNewRequest = false;
       describe(isOfVersion12(owner, bytes, messages) ? List.of() : untilANewKind(messages));
+      if (hasNewRequest) {
+        description.setLength(0);
+        describe(List.of());
+      }
       checksum.update(description.toString().getBytes(UTF_8));
     }
 
@@ -113,6 +123,11 @@ class EncodingsTest {
     var in = new Decoder(bytes);
     int tag = in.tag();
     return tag >= 12 || (tag == 3 && in.count() >= Topology.MAX_SITES);
+  }
+
+  private static boolean isNewIn12(Request request) {
+    return !request.equals(request.inVersion(ProtocolVersion.FIRST))
+        || (request.ageMillis() > 0 && !request.takesAgeIn(ProtocolVersion.FIRST));
   }
 
   /** Version 11 reads the ledger's messages up to the first of a kind that it lacks. */
@@ -202,6 +217,10 @@ class EncodingsTest {
       }
       case Record record -> {
         seen.add(record.getClass());
+        if (record instanceof Request request && isNewIn12(request)) {
+          hasNewRequest = true;
+          return;
+        }
         description.append(record.getClass().getSimpleName());
         RecordComponent[] fields = record.getClass().getRecordComponents();
         Arrays.sort(fields, comparing(RecordComponent::getName));
@@ -223,6 +242,9 @@ class EncodingsTest {
       throws ReflectiveOperationException {
     switch (record.getClass().getSimpleName() + "." + name) {
       case "Poll.present", "RecoveryRequest.namedPayers" -> assertThat(value).hasToString("0");
+      case "Purchase.ageMillis", "HoldCall.ageMillis", "Refund.ageMillis", "Threshold.ageMillis" ->
+          assertThat(value).isEqualTo(0L);
+      case "Freeze.label" -> assertThat(value).isEqualTo(Label.NONE);
       case "Status.custody", "IndexReport.stored" -> assertThat(value).isNull();
       case "Ready.firstIsImported" -> assertThat(value).isEqualTo(false);
       case "Sources.stored" -> assertThat(value).isEqualTo(Coverage.NONE);

@@ -396,7 +396,19 @@ public sealed interface Request {
       return decodeKind(kind, account, in);
     }
     long ageMillis = in.count();
-    return decodeKind(in.tag(), account, in).withAge(ageMillis, 0);
+    Request aged = decodeKind(in.tag(), account, in).withAge(ageMillis, 0);
+    if (aged.ageMillis() == 0 || aged.takesAgeIn(ProtocolVersion.FIRST)) {
+      throw new MalformedException("an age precedes a request that has no use for it");
+    }
+    return aged;
+  }
+
+  private static Label decodeName(Decoder in) {
+    Label label = Label.decode(in);
+    if (label.equals(Label.NONE)) {
+      throw new MalformedException("a freeze's label is empty");
+    }
+    return label;
   }
 
   private static Request decodeKind(int kind, Key account, Decoder in) {
@@ -407,6 +419,9 @@ public sealed interface Request {
         long copy = kind != 0 ? in.signed() : 0;
         boolean forwarded = kind != 0 && in.flag();
         int holdSeconds = kind == 10 || kind == 24 ? in.below(MAX_HOLD_SECONDS + 1) : 0;
+        if (kind == 24 && holdSeconds == 0) {
+          throw new MalformedException("a hold for a withdrawal has no timeout");
+        }
         yield new Redeem(
             account,
             RequestId.decode(in),
@@ -447,7 +462,7 @@ public sealed interface Request {
         yield new Threshold(account, Label.decode(in), units);
       }
       case 14 -> new Freeze(account, in.flag(), in.count());
-      case 25 -> new Freeze(account, in.flag(), in.count(), Label.decode(in));
+      case 25 -> new Freeze(account, in.flag(), in.count(), decodeName(in));
       case 15 -> new PurchaseLookup(account, RequestId.decode(in));
       case 16 -> new Cancel(account, RequestId.decode(in));
       case 17 -> new Move(in.below(Topology.MAX_SITES));
