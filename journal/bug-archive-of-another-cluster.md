@@ -12,7 +12,6 @@ An archive of release 1.0 takes the ID of the cluster that repeats its event. Th
 A site that is listed while the archiver runs is copied only once the cluster names it. The first draft noted it at once, so replacing the file under a running archiver would have left foreign sites in the table.
 
 **What is left.** An old archive whose last events have all been dropped has no proof. It refuses to start without `--same-cluster`.
-A cluster that is founded anew with the same file has the same ID. Its events expose it, unless every site that answers has nothing to compare. An ID drawn at the founding would close that, and needs the founders to agree on one.
 An archive that is spoilt already is not mended.
 
 **Cost.** Copying starts a round trip later, or a second later if a site is silent.
@@ -20,3 +19,7 @@ An archive that is spoilt already is not mended.
 **Test.** `AdmissionTest`.
 
 **Another fix opened a second way in,** which a tester found on real processes. The archiver now follows its cluster file, and a copier that was between two pages went on at the new addresses as if it had checked them: 900 units became about 970,000. A check now holds only for the addresses at which it was made. `aRunningCopierTakesNothingFromAnotherClusterAtNewAddresses` failed before.
+
+**A cluster that was founded anew with the same file got in,** as the first fix admitted. It has the same ID, and its events exposed it only if a site that answered had one to compare.
+Each feed now has a *stamp*, the time of its first entry in protocol version 12, and every page carries it. The archive keeps each site's, and refuses a page with another, at its start or later. A stamp for each site needs no agreement among the founders, and an upgraded cluster gets its stamps as it is finalized.
+We rejected waiting for a site that has an event to compare: that stops an archiver which starts in a cut, and does nothing for one that is running. The stamp costs seven bytes in a page and in a snapshot. `AdmissionTest.soItIsThoughOnlyASiteWithNoArchivedEventAnswers` has the case.

@@ -41,6 +41,7 @@ public final class FeedMessages {
         ListEventsResponse.newBuilder()
             .setNext(page.next())
             .setMore(page.more())
+            .setStamp(page.stamp())
             .setThrough(toTimestamp(page.through()));
     for (ClockError error : page.clockErrors()) {
       response
@@ -92,7 +93,8 @@ public final class FeedMessages {
         response.getNext(),
         response.getMore(),
         toInstant(response.getThrough()),
-        response.getClockErrorsList().stream().map(FeedMessages::toClockError).toList());
+        response.getClockErrorsList().stream().map(FeedMessages::toClockError).toList(),
+        response.getStamp());
   }
 
   public static FeedReply toReply(ListAccountsResponse response) {

@@ -14,10 +14,26 @@ public sealed interface FeedReply {
    *     so
    * @param through every event of the site from before this time is numbered {@code next} or less
    * @param clockErrors all that this site has found while any purchase was to expire
+   * @param stamp differs from that of a cluster that is founded anew with the same file. It is 0
+   *     before protocol version 12, and then never changes
    */
   record Events(
-      List<Event> events, long next, boolean more, Instant through, List<ClockError> clockErrors)
-      implements FeedReply {}
+      List<Event> events,
+      long next,
+      boolean more,
+      Instant through,
+      List<ClockError> clockErrors,
+      long stamp)
+      implements FeedReply {
+    public Events(
+        List<Event> events,
+        long next,
+        boolean more,
+        Instant through,
+        List<ClockError> clockErrors) {
+      this(events, next, more, through, clockErrors, 0);
+    }
+  }
 
   /**
    * A page of the accounts that a site has heard of.

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Finds out whether some sites are the archive's own cluster, before anything of theirs is written.
  *
  * <p>The proof is the cluster's ID, or an archived event that its site shows again. The event
- * serves where the archive or the nodes are of release 1.0 and know no ID. It also exposes a
+ * serves where the archive or the nodes are of release 1.0 and know no ID. A feed's stamp exposes a
  * cluster that was founded anew with the same file.
  */
 final class Admission {
@@ -37,7 +37,7 @@ final class Admission {
 
   private enum Finding {
     SAME_EVENT,
-    OTHER_EVENT,
+    OTHER_FEED,
     NOTHING_TO_COMPARE,
     TOKEN_REFUSED
   }
@@ -120,7 +120,7 @@ final class Admission {
     feeds.forEach(feed -> sites.add(feed.site()));
     boolean isProven = isVouchedFor;
     for (Answer answer : heard) {
-      if (answer.finding == Finding.OTHER_EVENT
+      if (answer.finding == Finding.OTHER_FEED
           || Identity.contradicts(cluster, answer.site, answer.node)) {
         throw Identity.foreignFeed(answer.site);
       }
@@ -163,10 +163,16 @@ final class Admission {
     for (; ; Thread.sleep(PAUSE)) {
       FeedReply reply = feed.read(cursor == null ? one : one.withAfter(cursor.seq() - 1));
       Finding finding = Finding.NOTHING_TO_COMPARE;
-      if (reply instanceof FeedReply.Events page && cursor != null && !page.events().isEmpty()) {
-        finding = cursor.isAt(page.events().getFirst()) ? Finding.SAME_EVENT : Finding.OTHER_EVENT;
+      if (reply instanceof FeedReply.Events page
+          && archive.call(
+              tables -> tables.identity().knowsAnotherStamp(feed.site(), page.stamp()))) {
+        finding = Finding.OTHER_FEED;
+      } else if (reply instanceof FeedReply.Events page
+          && cursor != null
+          && !page.events().isEmpty()) {
+        finding = cursor.isAt(page.events().getFirst()) ? Finding.SAME_EVENT : Finding.OTHER_FEED;
       } else if (reply instanceof FeedReply.Events page && cursor != null) {
-        finding = page.next() < cursor.seq() ? Finding.OTHER_EVENT : finding;
+        finding = page.next() < cursor.seq() ? Finding.OTHER_FEED : finding;
       } else if (reply instanceof FeedReply.Failure(var problem, _)
           && problem.code() != Code.EXPIRED) {
         if (problem.code() != Code.INVALID) {
@@ -180,7 +186,7 @@ final class Admission {
           }
           continue;
         }
-        finding = Finding.OTHER_EVENT;
+        finding = Finding.OTHER_FEED;
       }
       Optional<StatusResponse> node = feed.status();
       if (node.isPresent()) {

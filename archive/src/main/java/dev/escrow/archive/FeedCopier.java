@@ -124,7 +124,7 @@ final class FeedCopier implements Task {
     }
     List<Event> fresh = page.events().stream().filter(event -> event.seq() > seq).toList();
     return new FeedReply.Events(
-        fresh, page.next(), page.more(), page.through(), page.clockErrors());
+        fresh, page.next(), page.more(), page.through(), page.clockErrors(), page.stamp());
   }
 
   private Duration explainSilence() {

@@ -23,6 +23,22 @@ record Identity(Database database) {
     }
   }
 
+  /** Refuses a page of another feed, and keeps the first stamp that a site tells. */
+  void checkStamp(String site, long stamp) {
+    if (knowsAnotherStamp(site, stamp)) {
+      throw foreignFeed(site);
+    }
+    if (stamp != 0) {
+      database.update("INSERT OR IGNORE INTO stamps VALUES (?, ?)", site, stamp);
+    }
+  }
+
+  /** A node that is behind may have no stamp yet, and then has no event of version 12 either. */
+  boolean knowsAnotherStamp(String site, long stamp) {
+    long known = database.number("SELECT stamp FROM stamps WHERE site = ?", site);
+    return known != 0 && stamp != 0 && stamp != known;
+  }
+
   static boolean contradicts(String cluster, String site, StatusResponse node) {
     return !node.getSite().equals(site)
         || !(cluster.isEmpty() || node.getCluster().isEmpty() || node.getCluster().equals(cluster));

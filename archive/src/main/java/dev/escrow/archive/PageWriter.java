@@ -44,6 +44,7 @@ final class PageWriter implements Task {
           for (Page page : pages) {
             // After a fence, adjustments may stand for the site's events already.
             if (!tables.coverage().isFenced(page.site)) {
+              tables.identity().checkStamp(page.site, page.content.stamp());
               cover(page, tables.coverage());
               events.addAll(page.content.events());
               page.content.clockErrors().forEach(tables.lots()::allowFor);

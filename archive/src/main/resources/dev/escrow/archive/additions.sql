@@ -5,6 +5,11 @@ CREATE TABLE IF NOT EXISTS cluster (
   id TEXT NOT NULL -- Its one row is written once a node of the archive's cluster has told its ID.
 ) STRICT;
 
+CREATE TABLE IF NOT EXISTS stamps (
+  site TEXT PRIMARY KEY,
+  stamp INTEGER NOT NULL -- Its feed's. A cluster that is founded anew has others.
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS freezes (
   account TEXT NOT NULL,
   site TEXT NOT NULL,

@@ -82,6 +82,21 @@ class AdmissionTest {
   }
 
   @Test
+  void soItIsThoughOnlyASiteWithNoArchivedEventAnswers() throws Exception {
+    var quiet = new FakeFeed("west");
+    quiet.cluster = "ours";
+    quiet.stamp = 1;
+    admit(east, quiet);
+    archive.change(tables -> tables.coverage().copyOnly(Set.of("east", "west")));
+    quiet.copyTo(archive);
+    FakeFeed anew = stranger("west", "ours");
+    anew.stamp = 2;
+
+    assertThatThrownBy(() -> admit(anew)).hasMessageContaining("a new folder");
+    assertThatThrownBy(() -> anew.copyTo(archive)).hasMessageContaining("a new folder");
+  }
+
+  @Test
   void anOldArchiveWhoseEventsAreAllDroppedNeedsTheOperatorsWord() throws Exception {
     east.trimmed = 1;
     assertThatThrownBy(() -> admit(east)).hasMessageContaining("--same-cluster");

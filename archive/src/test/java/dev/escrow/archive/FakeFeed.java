@@ -19,6 +19,7 @@ final class FakeFeed implements Feed {
   final List<ClockError> clockErrors = new ArrayList<>();
   long throughMillis;
   int trimmed;
+  long stamp;
 
   /** It is empty for release 1.0. */
   String cluster = "";
@@ -113,7 +114,8 @@ final class FakeFeed implements Feed {
         end,
         end < events.size(),
         Instant.ofEpochMilli(throughMillis),
-        List.copyOf(clockErrors));
+        List.copyOf(clockErrors),
+        stamp);
   }
 
   /** Copies it as an archiver does that has just started. */

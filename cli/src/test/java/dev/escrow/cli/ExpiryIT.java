@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -153,6 +154,27 @@ class ExpiryIT {
 
     awaitRemaining(100);
     assertThat(fra.get("/v1/accounts/acme").json().path("withdrawn").asLong()).isEqualTo(80);
+  }
+
+  @Test
+  void theArchiveKeepsEachFeedsStamp() throws Exception {
+    fra.buy("acme", "order", 1);
+    Path backup = folder.resolve("backup");
+    SharedDemo.await(
+        "both sites are read",
+        () -> Run.escrow("export", backup, "--from-archive", archive).exit() == 0);
+
+    try (var database =
+            DriverManager.getConnection("jdbc:sqlite:" + archive.resolve("archive.db"));
+        var query = database.createStatement()) {
+      SharedDemo.await(
+          "both have a stamp",
+          () -> {
+            try (var rows = query.executeQuery("SELECT count(*) FROM stamps")) {
+              return rows.getLong(1) == 2;
+            }
+          });
+    }
   }
 
   @Test

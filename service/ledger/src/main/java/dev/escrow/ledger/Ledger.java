@@ -27,6 +27,7 @@ import dev.escrow.ledger.model.Digest;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.View;
@@ -131,6 +132,9 @@ public final class Ledger {
     site.wallClock.advance(entry.wallMillis());
     site.disks = entry.disks();
     site.feed.advance(entry.wallMillis(), entry.feedBytes());
+    if (site.upgrade.active() >= ProtocolVersion.SECOND) {
+      site.feed.stampOnce();
+    }
     parts.redemptionIds.advance(entry.disksFull());
     parts.purchaseIds.advance(entry.disksFull());
     View view = viewOf(entry.view());

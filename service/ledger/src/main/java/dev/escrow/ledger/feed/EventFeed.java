@@ -36,6 +36,7 @@ public final class EventFeed implements Component {
   /** The places at which the feed can be trimmed, oldest first. */
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
 
+  private long stamp;
   private long lastSeq;
   private long millis;
   private long appendedBytes;
@@ -112,6 +113,19 @@ public final class EventFeed implements Component {
     }
   }
 
+  /** Gives the feed its {@link #stamp}, unless it has one. */
+  public void stampOnce() {
+    stamp = stamp == 0 ? millis : stamp;
+  }
+
+  /**
+   * Tells this feed from that of a cluster that is founded anew with the same file. It is the time
+   * of the first entry in protocol version 12, or 0 until then.
+   */
+  public long stamp() {
+    return stamp;
+  }
+
   /** The number of the newest event, or 0 if there is none. */
   public long lastSeq() {
     return lastSeq;
@@ -158,6 +172,7 @@ public final class EventFeed implements Component {
     return FeedState.newBuilder()
         .setLastSeq(lastSeq)
         .setMillis(millis)
+        .setStamp(stamp)
         .setOpenBlock(ByteString.copyFrom(open.copy()))
         .setAppendedBytes(appendedBytes)
         .setTrimmedBytes(trimmedBytes)
@@ -170,6 +185,7 @@ public final class EventFeed implements Component {
   @Override
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     var state = FeedState.parseFrom(saved);
+    stamp = state.getStamp();
     lastSeq = state.getLastSeq();
     millis = state.getMillis();
     for (StoredEvent each : EventBlock.decode(blocks.end(), state.getOpenBlock().toByteArray())) {

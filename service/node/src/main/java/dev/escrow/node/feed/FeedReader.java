@@ -155,7 +155,8 @@ public final class FeedReader {
       long next,
       boolean more,
       long throughMillis,
-      List<ClockError> clockErrors) {}
+      List<ClockError> clockErrors,
+      long stamp) {}
 
   private List<ClockError> clockErrors() {
     return feed.get().clockErrors.all().stream()
@@ -236,6 +237,7 @@ public final class FeedReader {
       long end = Math.min(last, after + eventsPerTurn());
       long nowMillis = feed.get().millis();
       List<ClockError> clockErrors = clockErrors();
+      long stamp = feed.get().stamp();
       byte[] openBlock = feed.get().openBlock();
       long first = EventBlock.numberOf(after + 1);
       long open = EventBlock.numberOf(last + 1);
@@ -254,7 +256,8 @@ public final class FeedReader {
             events.removeIf(event -> event.seq() <= after || event.seq() > end);
             long throughMillis = end < last ? events.getLast().millis() : nowMillis;
             return name(
-                new Excerpt(events, end, end < last || !isCurrent, throughMillis, clockErrors));
+                new Excerpt(
+                    events, end, end < last || !isCurrent, throughMillis, clockErrors, stamp));
           });
     }
 
@@ -314,13 +317,15 @@ public final class FeedReader {
                   events.getLast().seq(),
                   true,
                   events.getLast().time(),
-                  excerpt.clockErrors)
+                  excerpt.clockErrors,
+                  excerpt.stamp)
               : new FeedReply.Events(
                   events,
                   excerpt.next,
                   excerpt.more,
                   Instant.ofEpochMilli(excerpt.throughMillis),
-                  excerpt.clockErrors));
+                  excerpt.clockErrors,
+                  excerpt.stamp));
       return ReadQueue::end;
     }
 
