@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * After a gap or a fence, gives each account the adjustment that makes its events add up.
@@ -72,16 +73,18 @@ final class Reconciler implements Task {
     if (!sources.catchUp(Duration.ofMinutes(1))) {
       return;
     }
-    archive.change(
-        tables -> {
-          balances.keySet().removeAll(tables.events().accountsAfter(position));
-          tables.events().addToTotals();
-          balances.forEach(
-              (account, reply) -> {
-                if (reply instanceof Reply.Balance balance) {
-                  adjust(tables, account, balance);
-                }
-              });
+    archive.change(tables -> adjustThoseIdleSince(position, tables, balances));
+  }
+
+  /** The balances were read after the archive had reached that position. */
+  static void adjustThoseIdleSince(long position, Tables tables, Map<String, Reply> balances) {
+    Set<String> busy = tables.events().accountsAfter(position);
+    tables.events().addToTotals();
+    balances.forEach(
+        (account, reply) -> {
+          if (reply instanceof Reply.Balance balance && !busy.contains(account)) {
+            adjust(tables, account, balance);
+          }
         });
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.ClockError;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -138,6 +140,30 @@ class ExpiryAndAlertsTest {
         });
 
     assertThat(dueAt(200)).containsExactly(19L);
+  }
+
+  /** See journal/bug-busy-account-is-never-adjusted.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void anAccountThatIsNeverIdleGetsItsAdjustment() {
+    buy(1, "lot", 50, 100);
+    copyThrough(2);
+    west.add(10, REDEMPTION, ACME, "lost-job", 30);
+    west.trimmed = 1;
+    copyThrough(20);
+    archive.change(tables -> tables.coverage().noteListed(1));
+    archive.change(tables -> tables.coverage().markUnreconciled(ACME));
+
+    for (int jobs = 1; jobs <= 10; jobs++) {
+      long position = archive.call(tables -> tables.events().lastPosition());
+      west.add(20 + jobs, REDEMPTION, ACME, "job-" + jobs, 1);
+      Map<String, Reply> read = Map.of(ACME, new Reply.Balance(50, 30 + jobs, Map.of()));
+      copyThrough(21 + jobs);
+      archive.change(tables -> Reconciler.adjustThoseIdleSince(position, tables, read));
+    }
+
+    KnownBug.showsIf(dueAt(200).isEmpty(), "the expiry still waits for the adjustment");
+    assertThat(dueAt(200)).containsExactly(10L);
   }
 
   @Test
