@@ -1,21 +1,23 @@
 package dev.escrow.cli;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
-import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 
 /**
- * How every command reads its words. An account or an ID may begin with any character, so a word
- * that is no option is a value. One that begins with two dashes is more likely a slip, and counts
- * as a value only where it is marked as one.
+ * How every command reads its words. A word that begins with a dash, and is no number, is an
+ * option, unless its place makes it a value: after {@code --}, or after an option that takes one.
  */
 final class Arguments {
   private static final String DASHES = "--";
+
+  /** The parser's sign for the end of the options. No word can hold it, so any can be a value. */
+  private static final String END_OF_OPTIONS = "\0";
 
   private Arguments() {}
 
@@ -27,28 +29,41 @@ final class Arguments {
               .allMatch(option -> option.arity().max() <= 1));
     }
     return line.setExpandAtFiles(false)
-        .setUnmatchedOptionsArePositionalParams(true)
+        .setEndOfOptionsDelimiter(END_OF_OPTIONS)
         .setCaseInsensitiveEnumValuesAllowed(true);
   }
 
-  /** If the parser knew of -h, it would take every word that begins so for that option. */
-  static String[] withHelpSpeltOut(String[] words) {
-    String[] spelt = words.clone();
-    for (int at = 0; at < spelt.length && !spelt[at].equals(DASHES); at++) {
-      spelt[at] = spelt[at].equals("-h") ? "--help" : spelt[at];
+  /** Tells options from values by their places, which the parser does by their looks. */
+  static String[] forParser(CommandLine line, String[] given) {
+    String[] words = given.clone();
+    CommandLine command = line;
+    for (int at = 0; at < words.length; at++) {
+      String word = words[at];
+      if (word.equals(DASHES)) {
+        words[at] = END_OF_OPTIONS;
+        break;
+      }
+      if (!word.startsWith("-") || word.matches("-[0-9]*")) {
+        command = command.getSubcommands().getOrDefault(word, command);
+        continue;
+      }
+      OptionSpec option = optionIn(command, word);
+      if (option == null) {
+        throw new ParameterException(
+            command,
+            "Unknown option: '%s'. If it is a value, put the options first, and then --"
+                .formatted(word));
+      }
+      words[at] = speltOut(word);
+      if (option.arity().min() > 0 && !word.contains("=") && ++at < words.length) {
+        checkValue(command, word, words[at]);
+      }
     }
-    return spelt;
+    return words;
   }
 
   /** Refuses what the parser has read, but was hardly meant so. */
   static void check(ParseResult command) {
-    List<String> unmarked =
-        command.originalArgs().stream().takeWhile(word -> !word.equals(DASHES)).toList();
-    for (ArgSpec argument : command.matchedArgs()) {
-      argument.originalStringValues().stream()
-          .filter(value -> value.startsWith(DASHES) && unmarked.contains(value))
-          .forEach(value -> checkDashed(command, argument, value));
-    }
     command.matchedOptions().stream()
         .filter(option -> option.typeInfo().isMap())
         .forEach(option -> checkKeys(command, option));
@@ -60,19 +75,25 @@ final class Arguments {
         && command.matchedArgs().size() + command.unmatched().size() > 1;
   }
 
-  private static void checkDashed(ParseResult command, ArgSpec argument, String value) {
-    if (!(argument instanceof OptionSpec option)) {
-      throw refusal(
-          command,
-          "Unknown option: '%s'. If it is the %s, put the options first, and then --"
-              .formatted(value, argument.paramLabel()));
-    }
-    if (command.commandSpec().optionsMap().containsKey(keyOf(value))) {
-      throw refusal(
+  /** A value that was left out must not swallow the next option. */
+  private static void checkValue(CommandLine command, String option, String value) {
+    if (value.equals(DASHES) || optionIn(command, value) != null) {
+      throw new ParameterException(
           command,
           "Expected a value for %1$s but found '%2$s'. If that is the value, write %1$s=%2$s"
-              .formatted(option.longestName(), value));
+              .formatted(option, value));
     }
+  }
+
+  private static @Nullable OptionSpec optionIn(CommandLine command, String word) {
+    CommandSpec spec = command.getCommandSpec();
+    String name = keyOf(speltOut(word));
+    return spec.optionsMap().getOrDefault(name, spec.negatedOptionsMap().get(name));
+  }
+
+  /** If the parser knew of -h, it would take every value that begins so for that option. */
+  private static String speltOut(String word) {
+    return word.equals("-h") ? "--help" : word;
   }
 
   /** The parser would keep only the last value of each key. */

@@ -116,7 +116,7 @@ public final class Main {
         new CommandLine(new Main()) {
           @Override
           public ParseResult parseArgs(String... words) {
-            return super.parseArgs(Arguments.withHelpSpeltOut(words));
+            return super.parseArgs(Arguments.forParser(this, words));
           }
         };
     line.getCommandSpec().version("escrow " + Release.VERSION);

@@ -16,15 +16,21 @@ class ArgumentsTest {
   private final StringWriter errors = new StringWriter();
 
   @ParameterizedTest
-  @ValueSource(strings = {"-hQx7_T2b", "-Qx7", "-", "-1", "${user.home}", "\"job\"", "a=b"})
+  @ValueSource(strings = {"-", "-1", "close", "${user.home}", "\"job\"", "a=b"})
   void aWordThatIsNoOptionIsAValue(String word) {
     assertReads(word, "redeem", word, "1", "--id", word);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-h", "--help", "--json", "--Qx7", "--site=iad"})
+  @ValueSource(strings = {"-hQx7_T2b", "-Qx7", "--Qx7"})
+  void anOptionsValueMayBeginWithADash(String word) {
+    assertReads(word, "redeem", "--id", word, "--", word, "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-h", "-help", "--help", "--json", "--Qx7", "--site=iad", "--id", "--"})
   void aMarkedValueMayLookLikeAnyOption(String word) {
-    assertReads(word, "redeem", "--id=" + word, "--", word, "1");
+    assertReads(word, "redeem", "--json", "--id=" + word, "--", word, "1");
   }
 
   @ParameterizedTest
@@ -35,6 +41,11 @@ class ArgumentsTest {
           cancel acme -h                             | nothing was done
           close --help --site iad                    | nothing was done
           freeze --account=acme                      | Unknown option
+          close -help                                | Unknown option
+          audit -json                                | Unknown option
+          cancel acme -hQx7                          | Unknown option
+          redeem acme 1 --id -h                      | write --id=-h
+          redeem --id -- acme 1                      | but found
           redeem acme 1 --id --json                  | but found
           balance acme --at iad=a:1 --at iad=b:1     | names iad twice
           """)

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -91,9 +91,10 @@ class CommandsIT {
   @Test
   void anIdThatBeginsLikeTheOptionForHelpIsAnId() throws Exception {
     String account = demo.accountWith(10);
-    assertThat(run("lookup " + account + " -hQx7").exit()).isEqualTo(Exit.NO);
+    assertThat(run("lookup -- " + account + " -hQx7").exit()).isEqualTo(Exit.NO);
     assertThat(succeed("redeem " + account + " 1 --id -hY8m").out()).contains("redeemed 1");
-    assertThat(run("cancel " + account + " -hY8m").exit()).isEqualTo(Exit.NO);
+    assertThat(run("cancel " + account + " -hY8m").exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run("cancel -- " + account + " -hY8m").exit()).isEqualTo(Exit.NO);
   }
 
   @Test
@@ -140,7 +141,8 @@ class CommandsIT {
   }
 
   private Run run(String line) throws Exception {
-    var words = Stream.concat(Stream.of(line.split(" ", -1)), Stream.of("--dir=" + demo.folder));
+    var words = new ArrayList<>(List.of(line.split(" ", -1)));
+    words.add(1, "--dir=" + demo.folder);
     return Run.escrow(words.toArray());
   }
 }
