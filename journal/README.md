@@ -196,7 +196,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Nodes that left took a lost site's request IDs with them](bug-last-copies-of-ids.md) | Fixed |
 | Bug: [A site has 64 positions for its whole life](bug-positions-for-life.md) | Open |
 | Bug: [Commands exited with 0 and had not done their work](bug-exit-codes-that-lied.md) | Fixed |
-| [An ID that is spelt like an option beside it is refused](bug-id-spelt-like-an-option.md) | Open |
+| Bug: [Options and values were told apart by their looks](bug-id-spelt-like-an-option.md) | Fixed |
 | Bug: [Operators' files and options were misread in silence](bug-misread-input.md) | Fixed |
 | Bug: [An authority ran out unwatched, and `init` overwrote keys](bug-authority-and-keys.md) | Fixed |
 | Bug: [A node that had made room for a copy counted as a damaged disk](bug-making-room-counted-as-damage.md) | Fixed |
@@ -431,3 +431,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [`init` took host names that no command could reach](bug-hosts-that-no-command-reaches.md) | Fixed |
 | Bug: [No balance behind a backlog of IDs](bug-no-balance-behind-a-backlog.md) | Fixed |
 | Bug: [A restart burns the machine on optional work](bug-restarts-burn-the-machine.md) | Partly fixed |
+| [Three checks of certificate files judged by a stand-in](bug-certificate-files-misjudged.md) | Fixed |

@@ -9,7 +9,7 @@
 | Round trips of `"95 ms"` became 0, so other stewards were chosen | Jackson's `asInt` | The table must be a square of numbers | `OperatorsInputTest` |
 | `"retention_s": ""` cut a week to a day at running nodes | Jackson turned it into null, which means the default | An empty text is no number, in any of the files | `ClusterFileTest` |
 | A node that was listed in the middle of its site brought `cut_off` with no cut | A node compared only its own entry | A running node ignores a file in which any name has moved. An ignored file now raises an alarm | `ClusterFileTest` |
-| Half of a `nodes.pem` did the same | The JDK drops an unfinished last certificate | Every certificate that begins must be read, and a running node takes no shorter list | `KeyFormsTest` |
+| Half of a `nodes.pem` did the same | The JDK drops an unfinished last certificate | Every certificate that begins must be read, and a running node takes no [list that has lost a node of its cluster file](bug-certificate-files-misjudged.md) | `KeyFormsTest` |
 | Files with a byte order mark were refused with no cause | Nothing looked for one | `TextFiles` drops UTF-8's mark, and names UTF-16 | `OperatorsInputTest` |
 | Another cluster's `ca.pem` gave "General OpenSslEngine problem" | Only the outermost cause was printed | A cause about a certificate replaces it | `FailedCallsTest` |
 | `demo` did not start with a small `-Xmx` | The launcher's soft limit of 4 GiB exceeded it | The launcher sizes that heap only if the operator has not | `CommandsIT.theDemosJvmStartsWithASmallHeap` |

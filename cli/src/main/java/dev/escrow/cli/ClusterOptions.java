@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,6 +61,16 @@ final class ClusterOptions {
   double timeoutSeconds = 10;
 
   @Mixin ClearText clearText = new ClearText();
+
+  private @Nullable TrustManager trust;
+
+  /** The authorities of --ca. The file is read only once, since it may be a pipe. */
+  synchronized TrustManager trust() {
+    if (trust == null) {
+      trust = Tls.trustIn(List.of(Objects.requireNonNull(authorities)));
+    }
+    return trust;
+  }
 
   Duration timeout() {
     if (!(timeoutSeconds > 0 && timeoutSeconds <= 86_400)) {
@@ -114,8 +126,7 @@ final class ClusterOptions {
     var client = EscrowClient.builder(siteName, nodes(siteName)).token(token()).timeout(timeout());
     String demoAuthority = isDemo() ? DemoFile.read(dir).ca() : null;
     if (authorities != null) {
-      var _ = Tls.trusting(authorities); // It says what is wrong with a file.
-      client.tls(authorities);
+      client.tls(trust());
     } else if (demoAuthority != null) {
       client.tls(Path.of(demoAuthority));
     } else if (tls) {

@@ -118,7 +118,7 @@ final class StatementCommand implements Callable<Integer> {
           List.of(
               new Address(archiver.getHost(), archiver.getPort() < 0 ? 80 : archiver.getPort())));
     } else if (cluster.authorities != null) {
-      http.sslContext(Tls.trusting(cluster.authorities));
+      http.sslContext(Tls.trusting(cluster.trust()));
     }
     return http.build();
   }

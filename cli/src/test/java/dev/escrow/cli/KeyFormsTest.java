@@ -3,9 +3,13 @@ package dev.escrow.cli;
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
 import dev.escrow.server.security.Tls;
@@ -119,7 +123,7 @@ class KeyFormsTest {
     moveToP384("iad-1");
     replace("nodes.pem", "cat iad-0.pem iad-1.pem");
 
-    running.reload();
+    running.reload(ClusterFile.read(dir.resolve("cluster.json")));
 
     for (Tls tls : List.of(running, load())) {
       assertThat(secretWithPeer(tls)).isNull();
@@ -170,16 +174,91 @@ class KeyFormsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"cat iad-0.pem; head -c 300 iad-1.pem, cut short", "cat iad-0.pem, only 1 of 2"})
+  @CsvSource({
+    "cat iad-0.pem; head -c 300 iad-1.pem, cut short",
+    "cat iad-0.pem, lacks spiffe://escrow/iad/iad-1"
+  })
   void aRunningNodeKeepsItsListIfACopyBreaksOff(String script, String cause) throws Exception {
     Tls tls = load();
     ClusterFile file = ClusterFile.read(dir.resolve("cluster.json"));
 
     replace("nodes.pem", script);
-    tls.reload();
+    tls.reload(file);
 
     assertThat(tls.secretSharedWith(file, file.find("iad-1"))).isNotNull();
     assertThat(tls.alarm().orElseThrow()).contains(cause);
+  }
+
+  @Test
+  void aSuccessorWithTheSameNameDoesNotHideTheAuthoritysEnd() throws Exception {
+    replace("ca.pem", "rm iad-?.pem; openssl req -x509 -key ca.key -subj /CN=ours -days 3");
+    assertThat(init()).isZero();
+    replace("ca.pem", "cat ca.pem; openssl req -x509 -key iad-1.key -subj /CN=ours -days 900");
+
+    assertThat(load().expiry()).isCloseTo(Instant.now().plus(3, DAYS), within(1, HOURS));
+  }
+
+  @Test
+  void aTrustedIntermediateDoesNotHideItsRootsEnd() throws Exception {
+    replace("root.pem", "openssl req -x509 -key iad-1.key -subj /CN=root -days 3");
+    replace(
+        "ca.pem",
+        "rm iad-?.pem; echo basicConstraints=CA:true >extensions;"
+            + " openssl req -new -key ca.key -subj /CN=middle |"
+            + " openssl x509 -req -CA root.pem -CAkey iad-1.key -set_serial 1 -extfile extensions -days 900");
+    assertThat(init()).isZero();
+    replace("ca.pem", "cat ca.pem root.pem");
+
+    assertThat(load().expiry()).isCloseTo(Instant.now().plus(3, DAYS), within(1, HOURS));
+  }
+
+  @Test
+  void aDismissalCountsAfterAnAdditionThatWasCalledOff() throws Exception {
+    Tls tls = load();
+    SecretKey before = secretWithPeer(tls);
+    Path config = dir.resolve("cluster.json");
+    ClusterFile file = ClusterFile.read(config);
+    String text = Files.readString(config);
+    JsonNode grown = new ObjectMapper().readTree(text);
+    ((ArrayNode) grown.at("/sites/0/nodes"))
+        .addObject()
+        .put("name", "iad-2")
+        .put("peer", "127.0.0.1:1")
+        .put("http", "127.0.0.1:2")
+        .put("grpc", "127.0.0.1:3");
+    Files.writeString(config, grown.toString());
+    assertThat(init()).isZero();
+    tls.reload(file);
+
+    Files.writeString(config, text);
+    assertThat(init("--dismiss", "iad-1")).isZero();
+    tls.reload(file);
+
+    assertThat(secretWithPeer(tls)).isNotEqualTo(before);
+    assertThat(tls.alarm()).isEmpty();
+  }
+
+  @Test
+  void aCommandReadsItsAuthoritiesOnceSinceTheyMayComeFromAPipe() throws Exception {
+    var options = new ClusterOptions();
+    options.config = dir.resolve("cluster.json");
+    options.authorities = dir.resolve("tls/ca.pem");
+    options.token = "token";
+    var _ = options.settingsFor("iad");
+
+    replace("ca.pem", "true");
+
+    assertThatCode(() -> options.connect("iad").close()).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aRevocationListMayShareTheAuthoritysFile() throws Exception {
+    replace(
+        "ca.pem",
+        "cat ca.pem; touch index; (echo [own]; echo database=index) >own.cnf; openssl ca -gencrl"
+            + " -config own.cnf -name own -cert ca.pem -keyfile ca.key -md sha256 -crldays 1");
+
+    assertThat(load().alarm()).isEmpty();
   }
 
   private void moveToP384(String node) throws IOException, InterruptedException {

@@ -34,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -533,6 +534,12 @@ public final class EscrowClient implements AutoCloseable {
     /** Uses TLS, trusting only the authorities in a PEM file. */
     public Builder tls(Path authorities) throws IOException {
       credentials = TlsChannelCredentials.newBuilder().trustManager(authorities.toFile()).build();
+      return this;
+    }
+
+    /** Uses TLS, trusting whom the manager does. */
+    public Builder tls(TrustManager trust) {
+      credentials = TlsChannelCredentials.newBuilder().trustManager(trust).build();
       return this;
     }
 

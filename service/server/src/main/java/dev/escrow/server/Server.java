@@ -267,7 +267,10 @@ public final class Server {
 
   private void reloadCertificates(Tls tls) {
     network.closeRevoked();
-    loop.schedule(KEY_RELOAD_NANOS, () -> loop.offload(tls::reload, () -> reloadCertificates(tls)));
+    ClusterFile current = file;
+    loop.schedule(
+        KEY_RELOAD_NANOS,
+        () -> loop.offload(() -> tls.reload(current), () -> reloadCertificates(tls)));
   }
 
   private View look() {

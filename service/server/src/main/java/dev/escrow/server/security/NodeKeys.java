@@ -35,7 +35,6 @@ final class NodeKeys {
   private final Path path;
   private final PrivateKey ownKey;
   private byte[] lastContent = new byte[0];
-  private int listedCount;
   private volatile Map<String, Listed> byUri = Map.of();
   private volatile @Nullable String trouble;
 
@@ -45,7 +44,7 @@ final class NodeKeys {
   NodeKeys(Path path, PrivateKey ownKey) {
     this.path = path;
     this.ownKey = ownKey;
-    read();
+    read(List.of());
   }
 
   /** The keys in such a file, by the URIs of their nodes. */
@@ -77,10 +76,13 @@ final class NodeKeys {
     return byUri.values().stream().allMatch(listed -> listed.validFrom.isBefore(validFrom));
   }
 
-  /** Reads the file again. If it cannot be used, the list stays as it was. */
-  void reload() {
+  /**
+   * Reads the file again. If it cannot be used, or has lost one of the needed URIs, the list stays
+   * as it was.
+   */
+  void reload(List<String> needed) {
     try {
-      read();
+      read(needed);
       trouble = null;
     } catch (SetupException e) {
       trouble = "Mend the list of certificates; the last good one stays in use. " + e.getMessage();
@@ -96,7 +98,7 @@ final class NodeKeys {
     return Optional.ofNullable(trouble);
   }
 
-  private synchronized void read() {
+  private synchronized void read(List<String> needed) {
     try {
       byte[] content = Files.readAllBytes(path);
       if (byUri.isEmpty() || !Arrays.equals(content, lastContent)) {
@@ -105,10 +107,11 @@ final class NodeKeys {
         PrivateKey own = AgreementKeys.of(ownKey);
         List<String> odd = new ArrayList<>();
         Map<String, X509Certificate> certificates = certificatesIn(path);
-        // Retired nodes stay listed, so a shorter list is an old one, or a copy that broke off.
-        if (certificates.size() < listedCount) {
-          throw new SetupException(
-              "%s lists only %d of %d nodes".formatted(path, certificates.size(), listedCount));
+        // Such a list is an old one, or a copy that broke off.
+        for (String uri : needed) {
+          if (byUri.containsKey(uri) && !certificates.containsKey(uri)) {
+            throw new SetupException(path + " lacks " + uri + ", which the cluster file names");
+          }
         }
         for (var node : certificates.entrySet()) {
           Listed known = byUri.get(node.getKey());
@@ -128,7 +131,6 @@ final class NodeKeys {
           boolean same = known != null && known.key.equals(key) && known.agreementKey.equals(peer);
           latest.put(node.getKey(), same ? known : agree(own, peer, node.getValue()));
         }
-        listedCount = certificates.size();
         byUri = latest;
         onOtherCurves = odd.stream().sorted().toList();
         lastContent = content;

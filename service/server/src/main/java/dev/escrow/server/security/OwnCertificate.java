@@ -1,7 +1,5 @@
 package dev.escrow.server.security;
 
-import static java.util.Comparator.comparing;
-
 import dev.escrow.server.config.SetupException;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.ClientAuth;
@@ -14,7 +12,6 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.X509TrustManager;
@@ -30,31 +27,11 @@ final class OwnCertificate {
   record Edition(
       List<X509Certificate> chain,
       List<X509Certificate> authorities,
+      Instant expiry,
       SslContext toPeers,
       SslContext fromPeers,
       SslContext http,
-      SslContext grpc) {
-    /** When the first certificate runs out on the way from the node's own to its authority's. */
-    Instant expiry() {
-      Instant expiry = Instant.MAX;
-      for (X509Certificate link : chain) {
-        expiry = earlier(expiry, link);
-        Optional<X509Certificate> authority =
-            authorities.stream()
-                .filter(
-                    each -> each.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
-                .max(comparing(X509Certificate::getNotAfter));
-        if (authority.isPresent()) {
-          return earlier(expiry, authority.get());
-        }
-      }
-      return expiry;
-    }
-
-    private static Instant earlier(Instant expiry, X509Certificate certificate) {
-      return Collections.min(List.of(expiry, certificate.getNotAfter().toInstant()));
-    }
-  }
+      SslContext grpc) {}
 
   private final Path chainFile;
   private final Path keyFile;
@@ -117,6 +94,7 @@ final class OwnCertificate {
       return new Edition(
           chain,
           authorities,
+          ChainExpiry.of(chain, authorities),
           SslContextBuilder.forClient()
               .keyManager(key, chain)
               .trustManager(authorities)

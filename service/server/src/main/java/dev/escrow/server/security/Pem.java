@@ -34,7 +34,8 @@ final class Pem {
 
   private static final Pattern OTHER_BLOCK =
       Pattern.compile(
-          "-----BEGIN ([A-Z ]*(?:KEY|PARAMETERS))-----.*?-----END \\1-----", Pattern.DOTALL);
+          "-----BEGIN ([A-Z ]*(?:KEY|PARAMETERS)|X509 CRL)-----.*?-----END \\1-----",
+          Pattern.DOTALL);
 
   private static final Pattern BEGINNING = Pattern.compile("(?m)^-----BEGIN");
 
@@ -42,7 +43,7 @@ final class Pem {
 
   static X509Certificate[] certificates(Path path) {
     try {
-      // The JDK's parser passes over text, but not over a key that shares the file.
+      // The JDK's parser passes over text, but not over a key or a CRL that shares the file.
       String text = OTHER_BLOCK.matcher(read(path)).replaceAll("");
       var in = new ByteArrayInputStream(text.getBytes(ISO_8859_1));
       var found = CertificateFactory.getInstance("X.509").generateCertificates(in);

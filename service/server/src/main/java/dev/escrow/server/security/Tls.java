@@ -21,7 +21,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
 import javax.net.ssl.SSLContext;
@@ -68,7 +67,17 @@ public final class Tls {
 
   /** For the JDK's own clients: trusts the authorities in a PEM file, and no others. */
   public static SSLContext trusting(Path authorities) {
-    return trusting(List.of(authorities), UnaryOperator.identity());
+    return trusting(trustIn(List.of(authorities)));
+  }
+
+  public static SSLContext trusting(TrustManager trust) {
+    try {
+      var context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[] {trust}, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new SetupException("cannot set TLS up", e);
+    }
   }
 
   /**
@@ -77,16 +86,13 @@ public final class Tls {
    */
   public static SSLContext trustingListed(Path authorities, Path nodes) {
     Map<String, PublicKey> keys = NodeKeys.in(nodes);
-    return trusting(List.of(authorities, nodes), chains -> new ListedOnly(chains, keys));
+    return trusting(new ListedOnly(trustIn(List.of(authorities, nodes)), keys));
   }
 
-  private static SSLContext trusting(List<Path> files, UnaryOperator<X509TrustManager> narrow) {
+  /** Trusts the certificates in these PEM files, and no others. */
+  public static X509TrustManager trustIn(List<Path> files) {
     try {
-      X509TrustManager chains =
-          trustManager(files.stream().map(Pem::certificates).flatMap(Stream::of).toList());
-      var context = SSLContext.getInstance("TLS");
-      context.init(null, new TrustManager[] {narrow.apply(chains)}, null);
-      return context;
+      return trustManager(files.stream().map(Pem::certificates).flatMap(Stream::of).toList());
     } catch (IOException | GeneralSecurityException e) {
       throw new SetupException("cannot trust " + files.getFirst(), e);
     }
@@ -149,8 +155,8 @@ public final class Tls {
   }
 
   /** Takes up a new list of the nodes, a renewed certificate and new authorities. It may block. */
-  public void reload() {
-    nodes.reload();
+  public void reload(ClusterFile file) {
+    nodes.reload(file.nodeIds().stream().map(node -> uri(file, node)).toList());
     own.reload();
   }
 

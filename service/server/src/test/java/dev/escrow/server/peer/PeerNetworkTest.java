@@ -644,7 +644,7 @@ class PeerNetworkTest {
     byte[] oldKey = stolen.network.keySharedWith(IAD_0);
 
     Authority.revoke(folder, file, FRA_0);
-    honestTls.reload();
+    honestTls.reload(file);
     honest.loop.call(
         () -> {
           honest.network.closeRevoked();
@@ -683,7 +683,7 @@ class PeerNetworkTest {
     Tls tls = tls(IAD_0);
     Files.writeString(folder.resolve(Authority.NODES_FILE), "");
 
-    tls.reload();
+    tls.reload(file);
 
     assertThat(tls.alarm()).get().asString().contains("nodes.pem");
     assertThat(tls.secretSharedWith(file, FRA_0)).isNotNull();
