@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * other.
  *
  * @param lines purchases, or else one debt. A line of 0 units buys nothing
+ * @param bySite makes a call at the site that is named
  * @param archived finds the event of the account's purchase with that ID
  */
 record AccountImport(
@@ -32,6 +35,7 @@ record AccountImport(
     List<Line> lines,
     boolean isFrozen,
     Function<Call, Reply> cluster,
+    BiFunction<String, Call, Reply> bySite,
     Function<String, Optional<Event>> archived) {
   /** Release 1.0 sent an account's lines together, so a run that failed may have left holes. */
   private static final int FREE_NUMBERS_AT_THE_END = 3;
@@ -56,10 +60,17 @@ record AccountImport(
       String batch,
       List<Line> lines,
       Function<Call, Reply> cluster,
+      BiFunction<String, Call, Reply> bySite,
       Function<String, Optional<Event>> archived) {
     List<Line> units = lines.stream().filter(line -> !line.isFreeze()).toList();
     return new AccountImport(
-        batch, lines.getFirst().account(), units, units.size() < lines.size(), cluster, archived);
+        batch,
+        lines.getFirst().account(),
+        units,
+        units.size() < lines.size(),
+        cluster,
+        bySite,
+        archived);
   }
 
   /** A frozen account is frozen before it gets its units. */
@@ -160,12 +171,9 @@ record AccountImport(
   private Outcome collect(long debt) {
     String id = idPrefix(batch) + "debt";
     Reply earlier = cluster.apply(Call.lookupWithdrawal(account(), id));
-    if (earlier instanceof Reply.Yes yes) {
-      return yes.units() == debt
-          ? new Outcome(0, 1, 0, null)
-          : refusal(
-              "this batch has taken a debt of %s from it, from another file"
-                  .formatted(yes.units()));
+    if (earlier instanceof Reply.Yes yes && yes.units() != debt) {
+      return refusal(
+          "this batch has taken a debt of %s from it, from another file".formatted(yes.units()));
     }
     if (earlier instanceof Reply.Problem problem && problem.code() != Code.NOT_FOUND) {
       return Outcome.failed(problem);
@@ -174,6 +182,9 @@ record AccountImport(
     Reply books = cluster.apply(Call.balance(account()));
     if (!(books instanceof Reply.Balance balance)) {
       return Outcome.failed(problemOf(books, "its balance is incomplete"));
+    }
+    if (earlier instanceof Reply.Yes) {
+      return isFrozen ? new Outcome(0, 1, 0, null) : finishUnfreezing(balance.held().keySet());
     }
     if (balance.withdrawn() >= debt) {
       return refusal(
@@ -192,6 +203,28 @@ record AccountImport(
     String state =
         canPay && !isFrozen ? "its debt is paid, but you must unfreeze it: " : "it is not frozen: ";
     return Outcome.failed(new Reply.Problem(problem.code(), state + problem.detail()));
+  }
+
+  /**
+   * The run that took the debt may have broken off. An unfreeze that reached some sites is
+   * finished. One that reached none cannot be told from a later freeze, which must stand.
+   */
+  private Outcome finishUnfreezing(Set<String> sites) {
+    int frozen = 0;
+    for (String site : sites) {
+      Reply reply = bySite.apply(site, Call.localBalance(account));
+      if (!(reply instanceof Reply.LocalBalance local)) {
+        return Outcome.failed(problemOf(reply, site + " gave no balance"));
+      }
+      frozen += local.frozen() ? 1 : 0;
+    }
+    if (frozen == sites.size()) {
+      return Outcome.failed(
+          new Reply.Problem(
+              Code.FROZEN, "its debt is paid; unfreeze it, unless it has been frozen on purpose"));
+    }
+    Reply.Problem problem = frozen == 0 ? null : order(Call.unfreeze(account));
+    return problem == null ? new Outcome(0, 1, 0, null) : Outcome.failed(problem);
   }
 
   private static Reply.Problem problemOf(Reply reply, String otherwise) {

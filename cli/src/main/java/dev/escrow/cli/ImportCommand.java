@@ -3,6 +3,7 @@ package dev.escrow.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
+import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
@@ -61,12 +62,14 @@ final class ImportCommand implements Callable<Integer> {
   /** The batch's purchases in the sites' feeds, by account and ID, once they have been needed. */
   private @Nullable Map<List<String>, Event> purchases;
 
+  private final Map<String, EscrowClient> clients = new HashMap<>();
+
   @Override
   public Integer call() throws IOException {
     Map<String, List<Balances.Line>> accounts = linesByAccount();
     Map<String, AccountImport.Outcome> outcomes = new LinkedHashMap<>();
-    try (EscrowClient client = cluster.connect(cluster.site());
-        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+    EscrowClient client = clientAt(cluster.site());
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (List<String> some :
           accounts.keySet().stream().gather(Gatherers.windowFixed(ACCOUNTS_AT_ONCE)).toList()) {
         Map<String, CompletableFuture<AccountImport.Outcome>> running = new LinkedHashMap<>();
@@ -76,6 +79,7 @@ final class ImportCommand implements Callable<Integer> {
                   batch,
                   requireNonNull(accounts.get(account)),
                   client::call,
+                  this::callAt,
                   id -> purchase(account, id));
           running.put(account, CompletableFuture.supplyAsync(work::run, threads));
         }
@@ -86,9 +90,28 @@ final class ImportCommand implements Callable<Integer> {
           break; // The cluster is down or the token is wrong, so the rest would fail too.
         }
       }
+    } finally {
+      clients.values().forEach(EscrowClient::close);
     }
     report(accounts.values().stream().mapToInt(List::size).sum(), outcomes);
     return Exit.ofAll(outcomes.values().stream().mapToInt(ImportCommand::exitOf));
+  }
+
+  private synchronized EscrowClient clientAt(String site) throws IOException {
+    EscrowClient client = clients.get(site);
+    if (client == null) {
+      client = cluster.connect(site);
+      clients.put(site, client);
+    }
+    return client;
+  }
+
+  private Reply callAt(String site, Call call) {
+    try {
+      return clientAt(site).call(call);
+    } catch (IOException | IllegalArgumentException e) {
+      return new Reply.Problem(Code.INVALID, "cannot ask " + site + ": " + e.getMessage());
+    }
   }
 
   private static int exitOf(AccountImport.Outcome outcome) {

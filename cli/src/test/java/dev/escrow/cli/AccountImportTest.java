@@ -9,9 +9,12 @@ import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances.Line;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 /** Imports that follow each other under one batch. {@code ImportIT} has debts, on real nodes. */
@@ -24,7 +27,9 @@ class AccountImportTest {
   private int purchasesUntilAFailure = Integer.MAX_VALUE;
 
   private AccountImport.Outcome importing(Line... lines) {
-    return AccountImport.of("b", List.of(lines), this::answer, this::eventOf).run();
+    return AccountImport.of(
+            "b", List.of(lines), this::answer, (_, call) -> answer(call), this::eventOf)
+        .run();
   }
 
   private Reply answer(Call call) {
@@ -62,6 +67,42 @@ class AccountImportTest {
                     line.units(),
                     0,
                     line.expiresAt()));
+  }
+
+  /** Reruns the import of a debt that is paid, while the account is frozen at those sites. */
+  private AccountImport.Outcome rerunningADebt(Set<String> frozen) {
+    BiFunction<String, Call, Reply> sites =
+        (site, call) ->
+            switch (call.kind()) {
+              case LOOKUP_PURCHASE -> Reply.Problem.NO_SUCH_PURCHASE;
+              case LOOKUP_WITHDRAWAL -> new Reply.Yes(100, "iad", true);
+              case BALANCE -> new Reply.Balance(100, 100, Map.of("iad", 0L, "sin", 0L));
+              case LOCAL_BALANCE -> new Reply.LocalBalance(site, 0, 0, frozen.contains(site));
+              default -> {
+                assertThat(call).isEqualTo(Call.unfreeze("acme"));
+                frozen.clear();
+                yield new Reply.Freeze(List.of("iad", "sin"), true);
+              }
+            };
+    List<Line> debt = List.of(new Line("acme", -100, null));
+    return AccountImport.of("b", debt, call -> sites.apply("iad", call), sites, this::eventOf)
+        .run();
+  }
+
+  @Test
+  void aRerunFinishesAnUnfreezeThatMissedASite() {
+    Set<String> frozen = new HashSet<>(Set.of("sin"));
+
+    assertThat(rerunningADebt(frozen).problem()).isNull();
+    assertThat(frozen).isEmpty();
+  }
+
+  @Test
+  void aRerunNamesAPaidDebtorThatIsFrozenEverywhereAndLeavesItSo() {
+    Set<String> frozen = new HashSet<>(Set.of("iad", "sin"));
+
+    assertThat(rerunningADebt(frozen).problem()).extracting("code").isEqualTo(Code.FROZEN);
+    assertThat(frozen).hasSize(2);
   }
 
   @Test

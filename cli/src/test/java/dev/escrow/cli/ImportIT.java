@@ -61,5 +61,9 @@ final class ImportIT {
 
     awaitRemaining(100);
     assertThat(node.redeem(account, "job", 100).outcome()).isEqualTo("200");
+
+    demo.command(0, "freeze " + account);
+    demo.command(Exit.NO, "import " + file + " --batch restore");
+    assertThat(node.redeem(account, "late", 1).outcome()).endsWith("frozen");
   }
 }
