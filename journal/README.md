@@ -433,3 +433,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A restart burns the machine on optional work](bug-restarts-burn-the-machine.md) | Partly fixed |
 | [Three checks of certificate files judged by a stand-in](bug-certificate-files-misjudged.md) | Fixed |
 | Bug: [An import's rerun left paid debtors frozen](bug-paid-debtors-stayed-frozen.md) | Fixed |
+| Bug: [Four ordinary faults that the HTTP libraries made worse](bug-libraries-amid-faults.md) | Fixed |

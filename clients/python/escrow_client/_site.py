@@ -54,6 +54,7 @@ class Site:
         last: Problem | None = None
         in_doubt: Problem | None = None  # The answer to an attempt that may have counted.
         tried: Counter[Node] = Counter()
+        may_seek_second_opinion = len(self._avoided_until) > 1
         pause_s = _FIRST_PAUSE_S
         while (now := time.monotonic()) < deadline:
             if last is None or self._budget.take(now):
@@ -62,6 +63,9 @@ class Site:
                 answer = self._attempt(node, request, deadline)
                 if not isinstance(answer, Problem):
                     return answer
+                if answer.code == "unauthenticated" and may_seek_second_opinion:
+                    may_seek_second_opinion = False  # That node's clock may be wrong, or its keys old.
+                    continue
                 if answer.code in _TOKEN_REFUSALS and in_doubt is not None:
                     return Problem("unavailable", f"{in_doubt.detail}; its retry was refused: {answer.detail}")
                 if not answer.undecided:
@@ -92,9 +96,9 @@ class Site:
             for other in self._avoided_until.keys() - {node}:
                 other.forget_stamp()  # By it, the next call would seem to have been overtaken by this one.
         if isinstance(answer, Problem):
-            if answer.undecided:
+            if answer.undecided or answer.code == "unauthenticated":
                 self._avoided_until[node] = time.monotonic() + _AVOID_S
-            elif answer.code in _TOKEN_REFUSALS and may_renew and self._tokens.renew(token):
+            if answer.code in _TOKEN_REFUSALS and may_renew and self._tokens.renew(token):
                 return self._attempt(node, request, deadline, may_renew=False)
         return answer
 

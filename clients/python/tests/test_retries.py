@@ -83,6 +83,20 @@ class Retries(unittest.TestCase):
         escrow = Client({"iad": self.node("forbidden", "yes").urls}, token=iter(["old", "new"]).__next__)
         self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "yes")
 
+    def test_one_node_that_refuses_a_good_token_is_avoided(self) -> None:
+        odd = self.node("unauthenticated")
+        escrow = Client({"iad": odd.urls + self.node("yes").urls})
+        while not odd.ids:
+            self.assertEqual(outcome(escrow.redeem("acme", "first", 1)), "yes")
+        self.assertEqual(outcome(escrow.redeem("acme", "fresh", 1)), "yes")
+        self.assertEqual(odd.ids, ["first"])
+
+    def test_two_nodes_refusals_of_a_token_are_final(self) -> None:
+        nodes = [self.node("unauthenticated") for _ in range(3)]
+        escrow = Client({"iad": [node.urls[0] for node in nodes]})
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "unauthenticated")
+        self.assertEqual(sorted(len(node.ids) for node in nodes), [0, 1, 1])
+
     def test_an_empty_token_does_not_replace_the_last(self) -> None:
         escrow = Client({"iad": self.node("forbidden", "unauthenticated").urls}, token=iter(["old", ""]).__next__)
         self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "forbidden")

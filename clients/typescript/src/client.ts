@@ -32,7 +32,7 @@ export class Client {
 
   constructor({ sites, token = "", ca, timeoutMs = 10_000, failoverAfterMs = 4_000 }: Settings) {
     const tokens = new Tokens(token);
-    const byName = new Map(Object.entries(sites).map(([name, urls]) => [name, new Site(urls.map((url) => new Node(url, ca)), tokens)]));
+    const byName = new Map(Object.entries(sites).map(([name, urls]) => [name, new Site(urls.map((url) => new Node(name, url, ca)), tokens)]));
     const [home] = byName;
     if (!home || Object.values(sites).some((urls) => urls.length === 0)) {
       throw new TypeError("give at least one site, and at least one node's URL for each");
@@ -130,7 +130,7 @@ export class Client {
 
   /** The home site's share of the account. */
   localBalance(account: string): Promise<Result<LocalBalance>> {
-    return this.#call({ method: "GET", path: `${path(account)}?view=local`, site: this.#home });
+    return this.#call({ method: "GET", path: `${path(account)}?view=local`, site: this.#home, isLocal: true });
   }
 
   /** Reads one site's feed, from its oldest event by default. It waits up to a second for an event. */
@@ -156,7 +156,7 @@ export class Client {
   }
 
   #changeHold(account: string, site: string, id: string, action: string, body?: object): Promise<Result<Hold>> {
-    return this.#call({ method: "POST", path: path(account, "holds", site, id, action), body, site });
+    return this.#call({ method: "POST", path: path(account, "holds", site, id, action), body, site, isLocal: true });
   }
 
   async #call<T extends object>(request: Request): Promise<Result<T>> {
@@ -173,7 +173,7 @@ function keyed(method: Request["method"], path: string, id: string, body?: objec
 }
 
 function cancellable(account: string, kind: string, id: string, body: object): Request {
-  return { ...keyed("POST", path(account, kind), id, body), cancel: () => cancelOf(account, id) };
+  return { ...keyed("POST", path(account, kind), id, body), isLocal: true, cancel: () => cancelOf(account, id) };
 }
 
 function cancelOf(account: string, id: string): Request {

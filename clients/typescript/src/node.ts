@@ -2,12 +2,12 @@
 // rewrites paths such as `..` and cannot be given an authority to trust.
 
 import http from "node:http";
-import https from "node:https";
-import net from "node:net";
-import type { Duplex } from "node:stream";
+import type net from "node:net";
 import { text } from "node:stream/consumers";
 import { TLSSocket } from "node:tls";
+import { Lane, abandon, agentFor } from "./connections.js";
 import { type Problem, type Result, problem } from "./results.js";
+import { until } from "./time.js";
 
 export interface Request {
   method: "GET" | "POST" | "PUT" | "DELETE";
@@ -21,6 +21,8 @@ export interface Request {
   waitS?: number;
   /** For how much longer the node may be silent; 500 ms by default. */
   slackMs?: number;
+  /** Whether its site answers at once, though others are cut off. */
+  isLocal?: boolean;
   isCancel?: boolean;
   /** Makes the request that cancels this one's ID. */
   cancel?: () => Request;
@@ -31,33 +33,8 @@ interface Answer {
   body: string;
 }
 
-/** Further calls wait for a connection, so that a burst does not use up the node's. */
-const MAX_CONNECTIONS = 256;
-
 /** An older stamp would cost an attempt too much of its time, and make it seem older than recent refusals. */
 const FRESH_MS = 200;
-
-const LONGEST_TIMER_MS = 2 ** 31 - 1;
-
-/** Only a TCP socket can be reset, and a TLS socket does not tell which one it uses. */
-const beneath = new WeakMap<Duplex, net.Socket>();
-
-class TlsAgent extends https.Agent {
-  override createConnection(options: https.RequestOptions): Duplex | null | undefined {
-    const socket = net.connect({ host: options.host ?? undefined, port: Number(options.port), noDelay: true });
-    const overSocket = { ...options, socket };
-    const secured = super.createConnection(overSocket);
-    if (secured) beneath.set(secured, socket);
-    return secured;
-  }
-}
-
-/** After a plain close the kernel goes on sending an attempt that was given up, which could then act. */
-function abandon(request: http.ClientRequest): void {
-  const socket = request.socket && (beneath.get(request.socket) ?? request.socket);
-  if (socket && !socket.connecting && !socket.destroyed) socket.resetAndDestroy();
-  request.destroy();
-}
 
 function whenOpen(socket: net.Socket, task: () => void): void {
   if (socket instanceof TLSSocket && !socket.getPeerFinished()) socket.once("secureConnect", task);
@@ -65,26 +42,20 @@ function whenOpen(socket: net.Socket, task: () => void): void {
   else task();
 }
 
-async function until<T>(deadline: number, work: Promise<T>): Promise<T> {
-  let timer: NodeJS.Timeout | undefined;
-  const timeUp = new Promise<never>((_, reject) => {
-    timer = setTimeout(() => reject(new Error("timed out")), Math.min(Math.max(1, deadline - performance.now()), LONGEST_TIMER_MS));
-  });
-  return Promise.race([work, timeUp]).finally(() => clearTimeout(timer));
-}
-
 export class Node {
   readonly #url: URL;
   readonly #agent: http.Agent;
+  /** Calls that wait for a site that is cut off must not take the connections of those that need not. */
+  readonly #local = new Lane();
+  readonly #far = new Lane();
   #stamp: string | undefined;
   #stampedAt = -Infinity;
   #asking: Promise<Answer> | undefined;
 
-  constructor(url: string, ca: string | Buffer | undefined) {
+  constructor(private readonly site: string, url: string, ca: string | Buffer | undefined) {
     if (!/^https?:\/\/[^/]+\/?$/.test(url)) throw new TypeError(`a node's address is like https://10.0.0.1:8100, not '${url}'`);
     this.#url = new URL(url);
-    const pool = { keepAlive: true, maxSockets: MAX_CONNECTIONS };
-    this.#agent = this.#url.protocol === "https:" ? new TlsAgent({ ...pool, ca }) : new http.Agent(pool);
+    this.#agent = agentFor(this.#url, ca);
   }
 
   /** Resolves to an error if the node gave no answer of its own. The attempt may then have counted. */
@@ -107,12 +78,17 @@ export class Node {
   async #freshenStamp(deadline: number): Promise<void> {
     const now = performance.now();
     if (now - this.#stampedAt < Math.min(FRESH_MS, (deadline - now) / 4)) return;
-    this.#asking ??= this.#exchange({ method: "GET", path: "/livez" }, "", Infinity).finally(() => (this.#asking = undefined));
+    this.#asking ??= this.#exchange({ method: "GET", path: "/livez", isLocal: true }, "", Infinity).finally(() => (this.#asking = undefined));
     const { status } = await until(deadline, this.#asking);
     if (status >= 500) throw new Error(`status ${status}, when asked for a stamp`);
   }
 
-  async #exchange({ method, path, id, body, waitS = 1, slackMs = 500 }: Request, token: string, deadline: number): Promise<Answer> {
+  #exchange(request: Request, token: string, deadline: number): Promise<Answer> {
+    const lane = request.isLocal && (request.site ?? this.site) === this.site ? this.#local : this.#far;
+    return lane.use(deadline, () => this.#exchangeNow(request, token, deadline));
+  }
+
+  async #exchangeNow({ method, path, id, body, waitS = 1, slackMs = 500 }: Request, token: string, deadline: number): Promise<Answer> {
     const headers: http.OutgoingHttpHeaders = { Prefer: `wait=${waitS}`, "Content-Type": "application/json", "Escrow-Stamp": "none" };
     if (token) headers.Authorization = `Bearer ${token}`;
     if (id !== undefined) headers["Idempotency-Key"] = JSON.stringify(id); // Quoted, so that an ID may have quotes itself.

@@ -56,11 +56,16 @@ export class Site {
     this.#budget.noteCall();
     let last: Problem | undefined;
     let inDoubt: Problem | undefined; // The answer to an attempt that may have counted.
+    let maySeekSecondOpinion = this.#nodes.length > 1;
     const tried = new Set<Entry>();
     for (let pauseMs = FIRST_PAUSE_MS; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       if (!last || this.#budget.take()) {
         const answer = await this.#attempt(this.#pick(tried), request, deadline);
         if (answer.ok) return answer;
+        if (answer.code === "unauthenticated" && maySeekSecondOpinion && performance.now() < deadline) {
+          maySeekSecondOpinion = false; // That node's clock may be wrong, or its keys old.
+          continue;
+        }
         if (inDoubt && refusesToken(answer)) {
           return problem("unavailable", `${inDoubt.detail}; its retry was refused: ${answer.detail}`);
         }
@@ -79,8 +84,9 @@ export class Site {
   }
 
   async #attempt(picked: Entry, request: Request, deadline: number, mayRenew = true): Promise<Result<object>> {
-    const token = this.tokens.current();
-    const sent = await picked.node.send(request, await token, deadline - performance.now());
+    const token = await this.tokens.current(deadline);
+    if (token === undefined) return problem("unavailable", "the function for the token gave none in time");
+    const sent = await picked.node.send(request, token, deadline - performance.now());
     if (sent instanceof Error) picked.silentUntil = performance.now() + AVOID_MS;
     const answer = sent instanceof Error ? problem("unavailable", sent.message) : sent;
     if (!answer.ok || request.method === "PUT" || request.method === "DELETE") {
@@ -88,8 +94,8 @@ export class Site {
       for (const other of this.#nodes) if (other !== picked) other.node.forgetStamp();
     }
     if (answer.ok) return answer;
-    if (answer.undecided) picked.avoidedUntil = performance.now() + AVOID_MS;
-    const renewed = refusesToken(answer) && mayRenew && (await this.tokens.renew(token));
+    if (answer.undecided || answer.code === "unauthenticated") picked.avoidedUntil = performance.now() + AVOID_MS;
+    const renewed = refusesToken(answer) && mayRenew && (await this.tokens.renew(token, deadline));
     return renewed ? this.#attempt(picked, request, deadline, false) : answer;
   }
 

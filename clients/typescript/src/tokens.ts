@@ -1,6 +1,7 @@
 // Bearer tokens, and their renewal.
 
 import { readFile } from "node:fs/promises";
+import { TimedOut, until } from "./time.js";
 
 export type TokenSource = string | (() => string | Promise<string>);
 
@@ -10,28 +11,34 @@ export function tokenFile(path: string): TokenSource {
 }
 
 export class Tokens {
-  #current: Promise<string> | undefined;
-  #last = "";
+  #current: string | undefined;
+  #fetching: Promise<void> | undefined;
 
   constructor(private readonly source: TokenSource) {}
 
-  current(): Promise<string> {
-    return (this.#current ??= this.#fetch().catch((error: unknown) => {
-      this.#current = undefined; // So that the next call asks again.
-      throw error;
-    }));
+  /** It is undefined if the first token has not come in time. */
+  async current(deadline: number): Promise<string | undefined> {
+    await this.renew(undefined, deadline);
+    return this.#current;
   }
 
-  /** Whether there is now another token. Calls that were refused together fetch only one. */
-  async renew(refused: Promise<string>): Promise<boolean> {
-    if (this.#current === refused) this.#current = undefined;
-    return (await this.current()) !== (await refused);
+  /** Whether there is now another token. Calls that were refused together fetch only one, and others keep to the last meanwhile. */
+  async renew(refused: string | undefined, deadline: number): Promise<boolean> {
+    if (this.#current !== refused) return true;
+    const fetching = (this.#fetching ??= this.#fetch());
+    try {
+      await until(deadline, fetching);
+    } catch (error) {
+      if (!(error instanceof TimedOut)) throw error;
+    } finally {
+      if (this.#fetching === fetching) this.#fetching = undefined; // So that the next call asks again.
+    }
+    return this.#current !== refused;
   }
 
-  async #fetch(): Promise<string> {
+  async #fetch(): Promise<void> {
     const token = (typeof this.source === "string" ? this.source : await this.source()).trim();
     if (!/^[!-~]*$/.test(token)) throw new TypeError("a token is one line of visible ASCII characters");
-    this.#last = token || this.#last; // A file is empty while it is being rewritten.
-    return this.#last;
+    this.#current = token || (this.#current ?? ""); // A file is empty while it is being rewritten.
   }
 }

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import dns from "node:dns";
 import { once } from "node:events";
 import http from "node:http";
+import https from "node:https";
 import net from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -42,6 +44,39 @@ test("a write carries a stamp of its node and its own time limit", async () => {
   assert.ok((await escrow.unfreeze("acme")).ok);
   escrow.close();
   assert.match(stamps[0] ?? "", /^issued; within=\d{1,4}$/);
+});
+
+test("TLS reaches a name whose first address does not answer", async (context) => {
+  const words = "req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=node -addext subjectAltName=DNS:iad.test";
+  const pem = execFileSync("openssl", words.split(" "), { stdio: "pipe" });
+  const { iad = [] } = await sitesAt(https.createServer({ key: pem, cert: pem }, (_, response) => response.end("{}")), "https");
+  context.mock.method(dns, "lookup", (_name: string, _options: object, found: (error: null, all: dns.LookupAddress[]) => void) => {
+    setImmediate(found, null, ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 })));
+  });
+  const escrow = new Client({ sites: { iad: iad.map((url) => url.replace("127.0.0.1", "iad.test")) }, ca: pem });
+  assert.ok((await escrow.redeem("acme", "job", 1)).ok);
+  escrow.close();
+});
+
+test("a local redemption does not queue behind calls that wait for another site", async () => {
+  const held: http.ServerResponse[] = [];
+  let isCut = true;
+  const server = http.createServer((request, response) => {
+    if (isCut && request.url?.includes("/far/")) server.emit("held", held.push(response));
+    else response.end("{}");
+  });
+  const escrow = new Client({ sites: await sitesAt(server), timeoutMs: 30_000 });
+  const far = Array.from({ length: 300 }, () => escrow.redeem("far", escrow.newId().replace("_iad_", "_fra_"), 1));
+  const keepThemOpen = setInterval(() => held.forEach((response) => response.write(" ")), 100);
+  await once(server, "held");
+  const local = await escrow.redeem("near", "job", 1);
+  const ahead = held.length;
+  clearInterval(keepThemOpen);
+  isCut = false;
+  held.forEach((response) => response.end("{}"));
+  await Promise.all(far);
+  escrow.close();
+  assert.ok(local.ok && ahead < far.length, `${ahead} went first`);
 });
 
 test("a far site's page is awaited for as long as it keeps coming", async () => {

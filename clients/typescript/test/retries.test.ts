@@ -70,6 +70,34 @@ test("a replaced token is taken up after forbidden", async () => {
   assert.equal(await outcome({ sites: { iad: node.urls }, token: () => tokens.shift() ?? "" }), "yes");
 });
 
+test("one node that refuses a good token is avoided", async () => {
+  const [odd, sound] = [await scriptedNode("unauthenticated"), await scriptedNode("yes")];
+  const escrow = new Client({ sites: { iad: [...odd.urls, ...sound.urls] } });
+  while (odd.ids.length === 0) assert.ok((await escrow.redeem("acme", "first", 1)).ok);
+  assert.ok((await escrow.redeem("acme", "fresh", 1)).ok);
+  assert.deepEqual(odd.ids, ["first"]);
+});
+
+test("two nodes' refusals of a token are final", async () => {
+  const nodes = await Promise.all([0, 1, 2].map(() => scriptedNode("unauthenticated")));
+  assert.equal(await outcome({ sites: { iad: nodes.flatMap(({ urls }) => urls) } }), "unauthenticated");
+  assert.deepEqual(nodes.map(({ ids }) => ids.length).sort(), [0, 1, 1]);
+});
+
+test("a good token stays in use while its source fails", async () => {
+  const [node, tokens] = [await scriptedNode("forbidden", "yes"), ["good"]];
+  const escrow = new Client({ sites: { iad: node.urls }, token: () => tokens.shift() ?? Promise.reject(new Error("out of reach")) });
+  await assert.rejects(escrow.redeem("other", "job", 1), /out of reach/);
+  assert.ok((await escrow.redeem("acme", "job", 1)).ok);
+});
+
+test("a token's source that hangs holds no call past its time", { timeout: 30_000 }, async () => {
+  const [node, tokens] = [await scriptedNode("forbidden", "yes"), ["good"]];
+  const escrow = new Client({ sites: { iad: node.urls }, token: () => tokens.shift() ?? new Promise(() => undefined), timeoutMs: 2_000 });
+  assert.ok(!(await escrow.redeem("other", "job", 1)).ok);
+  assert.ok((await escrow.redeem("acme", "job", 1)).ok);
+});
+
 test("an empty token does not replace the last", async () => {
   const [node, tokens] = [await scriptedNode("forbidden", "unauthenticated"), ["old"]];
   assert.equal(await outcome({ sites: { iad: node.urls }, token: () => tokens.shift() ?? "" }), "forbidden");

@@ -1,0 +1,73 @@
+// Opens, counts and abandons the connections to one node.
+
+import http from "node:http";
+import https from "node:https";
+import net from "node:net";
+import type { Duplex } from "node:stream";
+import { until } from "./time.js";
+
+/** Further calls wait for a connection, so that a burst does not use up the node's. */
+const MAX_CONNECTIONS = 256;
+
+/** Only a TCP socket can be reset, and a TLS socket does not tell which one it uses. */
+const beneath = new WeakMap<Duplex, net.Socket>();
+
+class TlsAgent extends https.Agent {
+  /** Until a socket has connected, Node.js may replace its handle to try another address. TLS over it would then crash. */
+  override createConnection(options: https.RequestOptions, done?: (error: Error | null, socket: Duplex) => void): undefined {
+    const socket = net.connect({ host: options.host ?? undefined, port: Number(options.port), noDelay: true, timeout: options.timeout });
+    const fail = (error: Error) => done?.(error, socket.destroy());
+    socket.on("error", fail).on("timeout", () => fail(new Error("timed out")));
+    socket.once("connect", () => {
+      try {
+        const overSocket = { ...options, socket: socket.setTimeout(0).removeAllListeners("timeout") };
+        const secured = super.createConnection(overSocket) as Duplex;
+        beneath.set(secured, socket.off("error", fail));
+        done?.(null, secured);
+      } catch (error) {
+        fail(error as Error);
+      }
+    });
+  }
+}
+
+/** After a plain close the kernel goes on sending an attempt that was given up, which could then act. */
+export function abandon(request: http.ClientRequest): void {
+  const socket = request.socket && (beneath.get(request.socket) ?? request.socket);
+  if (socket && !socket.connecting && !socket.destroyed) socket.resetAndDestroy();
+  request.destroy();
+}
+
+export function agentFor(url: URL, ca: string | Buffer | undefined): http.Agent {
+  return url.protocol === "https:" ? new TlsAgent({ keepAlive: true, ca }) : new http.Agent({ keepAlive: true });
+}
+
+/** Bounds the connections that one kind of call has in use. An agent's own limit would miss those that are still connecting. */
+export class Lane {
+  readonly #waiting = new Set<() => void>();
+  #free = MAX_CONNECTIONS;
+
+  /** Runs an exchange once there is room for its connection. */
+  async use<T>(deadline: number, exchange: () => Promise<T>): Promise<T> {
+    if (this.#free > 0) this.#free--;
+    else await this.#awaitTurn(deadline);
+    try {
+      return await exchange();
+    } finally {
+      this.#passOn();
+    }
+  }
+
+  async #awaitTurn(deadline: number): Promise<void> {
+    let wake!: () => void;
+    await until(deadline, new Promise<void>((resolve) => this.#waiting.add((wake = resolve)))).catch((error: unknown) => {
+      if (this.#waiting.delete(wake)) throw error;
+    });
+  }
+
+  #passOn(): void {
+    const [wake] = this.#waiting;
+    if (wake && this.#waiting.delete(wake)) wake();
+    else this.#free++;
+  }
+}
