@@ -1,14 +1,25 @@
 """Runs a command as a job that costs one unit for each second that it has begun.
 
 It reserves the most that the job may cost, stops the job at that limit, and captures what it did
-cost. A job that fails is free. If the scheduler dies, the hold times out and the units come back.
+cost. A job that fails is free. A scheduler that is told to stop ends its job, and charges for it.
+If it is killed outright, the hold times out and the units come back, so run it under a supervisor
+that ends its children too, as systemd does.
+
+Copies of one job take turns on this machine. A queue that feeds several machines must see to that.
 """
 
+import contextlib
+import fcntl
+import hashlib
 import math
+import os
+import signal
 import subprocess
 import sys
+import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import TypeVar
 
 import settings
@@ -16,6 +27,9 @@ from escrow_client import Client, Problem
 
 SETTLING_S = 300
 """By how much the hold outlasts the job's limit."""
+
+LOCKS = Path(tempfile.gettempdir(), f"escrow-scheduler-{os.getuid()}")
+"""An empty file, in which each running job locks one byte."""
 
 T = TypeVar("T")
 
@@ -28,15 +42,33 @@ def decided(call: Callable[[], T]) -> T:
     return result
 
 
+@contextlib.contextmanager
+def only_copy(account: str, job: str) -> Iterator[None]:
+    """Every delivery of a job shares its hold, so one that failed would release another's units."""
+    byte = int.from_bytes(hashlib.sha256(repr((account, job)).encode()).digest()[:7], "big")
+    with open(LOCKS, "a") as locks:
+        try:
+            fcntl.lockf(locks, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+        except OSError:
+            sys.exit("not started: it is running already")
+        yield
+
+
 def run(command: list[str], limit_s: int) -> int:
-    """Returns the job's cost."""
+    """Returns the job's cost, once the job and all that it has started are stopped."""
     start = time.monotonic()
     try:
-        subprocess.run(command, timeout=limit_s, check=True)
-    except subprocess.TimeoutExpired:
-        return limit_s
-    except (subprocess.CalledProcessError, OSError):
+        job = subprocess.Popen(command, start_new_session=True)
+    except OSError:
         return 0
+    try:
+        with contextlib.suppress(subprocess.TimeoutExpired, KeyboardInterrupt):
+            if job.wait(limit_s) != 0:
+                return 0
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(job.pid, signal.SIGKILL)
+        job.wait()
     return min(limit_s, math.ceil(time.monotonic() - start))
 
 
@@ -67,5 +99,7 @@ if __name__ == "__main__":
     parser.add_argument("limit", type=int, help="the most seconds that it may run")
     parser.add_argument("command", nargs="+")
     options = parser.parse_args()
-    with settings.connect(options) as client:
+    for stop in signal.SIGTERM, signal.SIGHUP:
+        signal.signal(stop, signal.default_int_handler)
+    with only_copy(options.account, options.job), settings.connect(options) as client:
         print(schedule(client, options.account, options.job, options.limit, options.command))

@@ -434,3 +434,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Three checks of certificate files judged by a stand-in](bug-certificate-files-misjudged.md) | Fixed |
 | Bug: [An import's rerun left paid debtors frozen](bug-paid-debtors-stayed-frozen.md) | Fixed |
 | Bug: [Four ordinary faults that the HTTP libraries made worse](bug-libraries-amid-faults.md) | Fixed |
+| Bug: [A new site's slow clock changed a month that was invoiced](bug-new-sites-slow-clock.md) | Fixed |
+| Bug: [A drained site could not leave while the cluster got new accounts](bug-drained-site-cannot-leave.md) | Fixed |
+| Bug: [The example scheduler let work run unpaid](bug-example-scheduler-runs-unpaid.md) | Fixed |

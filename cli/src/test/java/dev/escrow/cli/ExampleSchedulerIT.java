@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The ways in which {@code examples/scheduler.py} lets work run unpaid. */
+/** {@code examples/scheduler.py} lets no work run unpaid. */
 @ExtendWith(SharedDemo.Provider.class)
 class ExampleSchedulerIT {
   private final SharedDemo demo;
@@ -32,18 +29,16 @@ class ExampleSchedulerIT {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aJobsWorkerIsStoppedAtItsLimit() throws Exception {
     Process scheduler = schedule(3, "sleep 600 & echo $!; wait");
     ProcessHandle worker = workerOf(scheduler);
 
     assertThat(scheduler.waitFor()).isZero();
 
-    KnownBug.showsIf(runsOn(worker), "the worker runs on");
+    awaitEnd(worker);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aJobIsStoppedWithItsScheduler() throws Exception {
     Process scheduler = schedule(600, "echo $$; exec sleep 600");
     ProcessHandle job = workerOf(scheduler);
@@ -51,18 +46,19 @@ class ExampleSchedulerIT {
     scheduler.destroy();
     scheduler.waitFor();
 
-    KnownBug.showsIf(runsOn(job), "the job runs on");
+    awaitEnd(job);
+    var hold = (Reply.Hold) demo.client("iad").getHold(account, "iad", "job");
+    assertThat(hold.state()).isEqualTo(HoldState.CAPTURED);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aSecondDeliveryLeavesTheHoldOfARunningJobOpen() throws Exception {
     var _ = workerOf(schedule(600, "echo $$; exec sleep 600"));
 
     assertThat(schedule(600, "false").waitFor()).isOne();
 
     var hold = (Reply.Hold) demo.client("iad").getHold(account, "iad", "job");
-    assertThat(KnownBug.showsAs(HoldState.RELEASED, hold.state())).isEqualTo(HoldState.OPEN);
+    assertThat(hold.state()).isEqualTo(HoldState.OPEN);
   }
 
   private Process schedule(int limitSeconds, String script) throws IOException {
@@ -93,7 +89,8 @@ class ExampleSchedulerIT {
     return started.getLast();
   }
 
-  private static boolean runsOn(ProcessHandle process) {
-    return process.onExit().completeOnTimeout(process, 1, TimeUnit.SECONDS).join().isAlive();
+  /** An orphan that nobody reaps counts as alive, but no longer has a command. */
+  private static void awaitEnd(ProcessHandle process) throws Exception {
+    SharedDemo.await("the job has ended", () -> process.info().command().isEmpty());
   }
 }

@@ -6,6 +6,7 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.feed.ClockErrors;
 import dev.escrow.ledger.feed.EventFeed;
 import dev.escrow.ledger.model.Message.FeedTime;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.FeedClocksState;
 import dev.escrow.ledger.state.Component;
@@ -91,8 +92,15 @@ public final class FeedClocks implements Component {
   }
 
   public void onFeedTime(int from, FeedTime reading) {
-    untoldSites |= isNeeded() ? 0 : site.others(); // They may have missed this site long ago.
+    if (datesNewSites() && site.self >= site.topology.founders() && feed.lastSeq() == 0) {
+      feed.beginNoEarlierThan(reading.millis());
+    }
+    boolean wasNeeded = isNeeded();
     feed.noteExpiry(reading.latestExpiryMillis());
+    // The first version also answers a needless reading, which is then answered in turn.
+    if (!wasNeeded && (isNeeded() || site.upgrade.active() < ProtocolVersion.SECOND)) {
+      untoldSites |= site.others(); // They may have missed this site long ago.
+    }
     toldExpiryMillis = Math.max(toldExpiryMillis, reading.latestExpiryMillis());
     long aheadMillis = reading.millis() - feed.millis();
     errorMillis[from] = aheadMillis > 0 ? aheadMillis + MARGIN_MILLIS : 0;
@@ -118,7 +126,7 @@ public final class FeedClocks implements Component {
     }
     int due = untoldSites & site.upSites();
     if (due != 0) {
-      site.sendToAll(due, new FeedTime(feed.millis(), feed.latestExpiryMillis()));
+      sendTime(due);
       untoldSites &= ~due;
     }
   }
@@ -132,6 +140,21 @@ public final class FeedClocks implements Component {
   @Override
   public void onReconfigured(Topology before) {
     untoldSites = isNeeded() ? site.others() : 0;
+    if (datesNewSites()) {
+      sendTime(site.others() & ~before.roster().members());
+    }
+  }
+
+  /**
+   * Readers take the times before a join for complete. So each member tells a new site its time
+   * before it sends any rights, and the new feed begins no earlier, however slow its clock is.
+   */
+  private boolean datesNewSites() {
+    return site.upgrade.active() >= ProtocolVersion.SECOND;
+  }
+
+  private void sendTime(int sites) {
+    site.sendToAll(sites, new FeedTime(feed.millis(), feed.latestExpiryMillis()));
   }
 
   @Override

@@ -63,6 +63,11 @@ public final class EventFeed implements Component {
     }
   }
 
+  /** For a feed that has no event yet. */
+  public void beginNoEarlierThan(long earliestMillis) {
+    millis = Math.max(millis, earliestMillis);
+  }
+
   /** Adds the event of a caller's request. */
   public void add(EventType type, Label label, long units) {
     add(type, new StoredEvent.Labelled(label), units, 0);

@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.RetirementState;
 import dev.escrow.ledger.state.Component;
@@ -31,6 +32,11 @@ public final class Retirement implements Component {
   // The rows that are visited in one lap of the links, and in one that found a queue.
   private static final int BATCH = 4_000;
   private static final int QUEUED_BATCH = 250;
+
+  /**
+   * A row that is added after the walk needs no visit, since {@link #flush} hands back its gains.
+   */
+  private static final int EVERY_ROW = Integer.MAX_VALUE;
 
   /** What a site is waiting for. */
   public enum Stage {
@@ -163,12 +169,15 @@ public final class Retirement implements Component {
     if (site.topology.isSteward(site.self) && moves.objection() == null) {
       moves.moveAll(this::successorFor);
     }
-    if (site.congestion.lapIsOver()) {
+    if (site.congestion.lapIsOver() && visitedRows < holdings.table.size()) {
       int batch = site.congestion.queued() ? QUEUED_BATCH : BATCH;
       for (int end = Math.min(holdings.table.size(), visitedRows + batch); visitedRows < end; ) {
         holdings.handBack(holdings.table.key(visitedRows++));
         hasSent = true;
       }
+    }
+    if (visitedRows == holdings.table.size() && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      visitedRows = EVERY_ROW;
     }
   }
 

@@ -1,0 +1,36 @@
+package dev.escrow.ledger;
+
+import static dev.escrow.ledger.Sites.own;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.escrow.ledger.membership.Retirement.Stage;
+import dev.escrow.ledger.model.Answer.Yes;
+import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Request;
+import org.junit.jupiter.api.Test;
+
+/** A site that has finished retiring can leave, however busy the others are. */
+class DrainedSiteTest {
+  private static final int STEWARD = 0;
+  private static final int DRAINED = 2;
+  private static final Key ACME = Sites.key("acme");
+
+  private final Sites sites = new Sites(3, 50, new EvenSplit());
+
+  @Test
+  void itLeavesJustAfterANewAccountsBalanceHasBeenRead() {
+    assertThat(sites.settle(DRAINED, new Request.Retire())).isInstanceOf(Yes.class);
+    for (int hour = 0; hour < 48; hour++) {
+      sites.elapse(3_600_000);
+      sites.runUntilSettled();
+    }
+    assertThat(sites.ledger(DRAINED).retirement()).isEqualTo(Stage.CLOSED);
+
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 900, STEWARD));
+    sites.send(STEWARD, new Request.Balance(ACME));
+    sites.deliver(STEWARD, DRAINED, Lane.URGENT);
+
+    assertThat(sites.send(DRAINED, new Request.Leave()).answer).isInstanceOf(Yes.class);
+  }
+}
