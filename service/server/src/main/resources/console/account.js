@@ -39,7 +39,8 @@ export class Account {
     const held = this.#holdings.map(({ held, fresh }) => (fresh ? held : undefined));
     const most = Math.max(...held.map((units) => units ?? 0));
     show(byId("holdings"), sites.map((site) => this.#row(site, most)));
-    this.#books.draw();
+    byId("watched").textContent = this.name;
+    this.#books.draw(sites.filter(({ index }) => this.#holdings[index].fresh && this.#holdings[index].frozen));
     this.#events.draw();
     show(byId("arrivals"), this.#arrivals.map((text) => html("li", {}, text)));
     this.#history.add(held);
@@ -64,7 +65,7 @@ export class Account {
       holding.fresh = Boolean(view);
       if (view) {
         if (view.held > holding.held) this.#noteArrival(site, view.held - holding.held);
-        Object.assign(holding, { held: view.held, reserved: view.reserved });
+        Object.assign(holding, { held: view.held, reserved: view.reserved, frozen: view.frozen });
       }
     }
   }

@@ -21,7 +21,10 @@ export class Books {
     this.#verdict = ["Asking every site…", "quiet"];
     for (; isWanted(); await sleep(PERIOD_MS)) {
       if (document.hidden) continue;
-      const [node] = this.#cluster.sites.flatMap((site) => site.ready);
+      // A site that is cut off would blame the others.
+      const { sites } = this.#cluster;
+      const reached = (site) => sites.filter((other) => ["up", "relayed"].includes(site.reach(other))).length;
+      const [node] = [...sites].sort((a, b) => reached(b) - reached(a)).flatMap((site) => site.ready);
       try {
         this.#balance = await this.#cluster.get(node?.origin ?? location.origin, this.#path);
         this.#verdict = judge(this.#balance, this.#cluster.sites);
@@ -32,10 +35,14 @@ export class Books {
     }
   }
 
-  draw() {
+  draw(frozenSites) {
     show(byId("totals"), Object.entries(TOTALS).map(([name, label]) =>
       html("div", {}, html("dt", {}, label), html("dd", { id: `total-${name}` }, name in this.#balance ? whole(this.#balance[name]) : "–"))));
-    say(byId("books"), ...this.#verdict);
+    const [verdict, tone] = this.#verdict;
+    const { refunded, withdrawn } = this.#balance;
+    const freeze = frozenSites.length > 0 && `It is frozen at ${frozenSites.map(({ name }) => name).join(", ")}.`;
+    const notes = [freeze, verdict, refunded && `Purchased includes ${whole(refunded)} refunded.`, withdrawn && `Redeemed includes ${whole(withdrawn)} withdrawn.`];
+    say(byId("books"), notes.filter(Boolean).join(" "), freeze && tone !== "bad" ? "warn" : tone);
   }
 }
 

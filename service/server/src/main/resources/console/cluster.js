@@ -13,7 +13,7 @@ const MAX_POLLS_PER_SECOND = 100;
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
 /** A node's own answer that the token will not do. */
-export class Refusal extends Error {}
+class Refusal extends Error {}
 
 export class Node {
   /** Its answers of the last few seconds, oldest first; none while it does not answer. */
@@ -124,6 +124,8 @@ export function quantile(buckets, share) {
 export class Cluster {
   sites = [];
   #token;
+  #refusal;
+  #onRefusal;
 
   constructor(token) {
     this.#token = token;
@@ -140,17 +142,20 @@ export class Cluster {
 
   /** Resolves once every node has been asked once, and then keeps asking. */
   async open(onRefusal) {
+    if (!/^[!-~]*$/.test(this.#token)) throw new Error("A token has no spaces, curly quotes or accents. Paste it again.");
     await this.#readLayout(location.origin);
     await Promise.all(this.nodes.map((node) => this.#poll(node)));
+    this.#onRefusal = onRefusal;
     this.#followNodes();
-    this.#followLayout().catch(onRefusal);
+    this.#followLayout();
   }
 
   async get(origin, path) {
+    if (this.#refusal) throw this.#refusal; // Other consoles would show each further refusal as a site's trouble.
     const response = await fetch(origin + path, {
       headers: { Authorization: `Bearer ${this.#token}` },
       signal: AbortSignal.timeout(TIMEOUT_MS),
-    });
+    }).catch(() => Promise.reject(new Error(`${origin} does not answer.`)));
     const body = await response.json();
     if (response.ok) return body;
     throw response.status === 401 || response.status === 403 ? new Refusal(body.detail) : new Error(body.detail);
@@ -168,10 +173,8 @@ export class Cluster {
       await sleep(LAYOUT_PERIOD_MS);
       const origins = [location.origin, ...this.nodes.filter((node) => node.latest).map((node) => node.origin)];
       await this.#readLayout(origins[0])
-        .catch((error) => (origins[1] ? this.#readLayout(origins[1]) : Promise.reject(error)))
-        .catch((error) => {
-          if (error instanceof Refusal) throw error;
-        });
+        .catch(() => origins[1] && this.#readLayout(origins[1]))
+        .catch(() => {}); // The last layout stays.
     }
   }
 
@@ -182,13 +185,22 @@ export class Cluster {
     }
   }
 
+  /** One node may have a wrong clock or old keys, so it takes as many as still accept the token. */
+  #noteRefusal(refusal) {
+    const count = (test) => this.nodes.filter(test).length;
+    if (count((node) => node.refuses) >= count((node) => node.latest)) this.#onRefusal((this.#refusal = refusal));
+  }
+
   async #poll(node) {
     const askedAt = (node.askedAt = performance.now());
     try {
       node.record(await this.get(node.origin, "/v1/activity"));
       node.tookMs = performance.now() - askedAt;
-    } catch {
+      node.refuses = false;
+    } catch (error) {
       node.samples = [];
+      node.refuses = error instanceof Refusal;
+      if (node.refuses && this.#onRefusal) this.#noteRefusal(error);
     }
     node.askedAt = undefined;
   }

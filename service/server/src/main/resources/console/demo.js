@@ -5,6 +5,8 @@ import { byId, html, say } from "./draw.js";
 /** The account that the buttons use while the user has named none. */
 const FIRST_ACCOUNT = "acme";
 
+const LOAD_PERIOD_MS = 2_000;
+
 export function offerDemo(port, token, sites, watchAccount) {
   const ask = (options) => fetch(`http://127.0.0.1:${port}/orders`, { headers: { Authorization: `Bearer ${token}` }, ...options });
   const target = byId("target");
@@ -34,13 +36,17 @@ export function offerDemo(port, token, sites, watchAccount) {
     loaded = on;
     byId("load").lastElementChild.textContent = on ? "Stop load" : "Start load";
   };
-  ask().then(async (response) => noteLoad((await response.text()) === "loading"), sayGone);
+  // Another tab, or a command, may start or stop the load.
+  const readLoad = () => ask().then(async (response) => noteLoad((await response.text()) === "loading"), sayGone);
+  readLoad();
+  setInterval(readLoad, LOAD_PERIOD_MS);
   byId("load").onclick = async () => {
     const on = !loaded;
     if (await give({ do: "load", on }, on ? "Sites answer locally, and rights follow the demand." : "")) noteLoad(on);
   };
   for (const button of [byId("buy"), byId("redeem")]) {
     button.onclick = () => {
+      if (byId("account").value && !byId("account").reportValidity()) return;
       const account = byId("account").value || FIRST_ACCOUNT;
       watchAccount(account);
       give({ do: button.id, site: target.value, account, units: Number(button.value) });

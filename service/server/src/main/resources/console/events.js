@@ -5,6 +5,7 @@ import { byId, html, say, show, whole } from "./draw.js";
 
 const PERIOD_MS = 2_000;
 const LISTED = 8;
+const SIGNS = { purchase: "+", duplicate: "+", refund: "+", credit: "+", redemption: "-", withdrawal: "-", write_off: "-" };
 
 /** How many of a site's last events are searched. A busy account needs only the first figure. */
 const DEPTHS = [200, 20_000];
@@ -48,8 +49,8 @@ export class Events {
   }
 
   draw() {
-    show(byId("events"), this.#latest.map(({ time, site, type, units, id }) =>
-      html("li", {}, ...[new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" }), site, type.replaceAll("_", " "), whole(units), id ?? ""].map((text) => html("span", {}, text)))));
+    show(byId("events"), this.#latest.map(({ time, site, type, units, refunded = 0, id, ref }) =>
+      html("li", {}, ...[new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" }), site, type.replaceAll("_", " "), (SIGNS[type] ?? "") + whole(units - refunded), id ?? ref ?? ""].map((text) => html("span", {}, text)))));
     say(byId("events-note"), ...this.#note);
   }
 }

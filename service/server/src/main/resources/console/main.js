@@ -44,8 +44,10 @@ function watch(cluster, demoPort, token) {
   };
   const choose = (name) => {
     chosen = true;
+    sessionStorage.setItem("account", name);
     follow(name);
   };
+  if (sessionStorage.getItem("account")) choose(sessionStorage.getItem("account"));
   byId("account").onfocus = () => (chosen = true);
   byId("hottest").onclick = ({ target }) => {
     if (target.closest("button")) choose(target.closest("button").value);
@@ -74,6 +76,7 @@ takeLink();
 window.onhashchange = () => takeLink() && location.reload();
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
+  if (!byId("token").value.trim()) return askForToken("That was only spaces. Paste the token again.");
   remember(byId("token").value.trim());
   location.reload();
 };

@@ -23,7 +23,7 @@ function row(site, notes) {
   return html("tr", { id: `site-${site.name}` },
     html("td", {}, dot, site.name, site.steward ? steward : ""),
     html("td", {}, site.leader?.name ?? "–"),
-    html("td", {}, `${site.ready.length} of ${site.nodes.length}`),
+    html("td", {}, site.cluster.isUnseen ? "–" : `${site.ready.length} of ${site.nodes.length}`),
     html("td", {}, quantile(waits(site.nodes), 0.99)),
     html("td", { class: tone(notes) }, notes.map(({ text }) => text).join("; ") || (site.fenced ? "fenced for ever" : "well")));
 }
@@ -80,7 +80,7 @@ function disc(site, { x, y }, radius, withRate) {
   });
   return svg("g", { transform: `translate(${x} ${y})`, opacity: site.fenced ? 0.4 : 1 },
     svg("circle", { class: "disc", r: radius, stroke: siteColor(site.index) }),
-    svg("text", { class: "name", y: withRate ? 0 : 6 }, site.name),
+    svg("text", { class: "name", y: withRate && !site.cluster.isUnseen ? 0 : 6 }, site.name),
     svg("text", { y: 18 }, site.fenced ? "fenced" : withRate ? `${whole(site.perSecond(accepted))}/s` : ""),
     ...nodes);
 }

@@ -25,7 +25,7 @@ const rates = new History({ stacked: true });
 export function drawRates(cluster) {
   show(byId("figures"), FIGURES.map(({ label, total, tone = "", hint }) => {
     const rate = Math.round(sum(cluster.sites.map((site) => site.perSecond(total))));
-    return html("div", { title: hint }, html("dt", {}, label), html("dd", { class: rate > 0 ? tone : "quiet" }, whole(rate)));
+    return html("div", { title: hint }, html("dt", {}, label), html("dd", { class: rate > 0 ? tone : "quiet" }, cluster.isUnseen ? "–" : whole(rate)));
   }));
   rates.add(cluster.sites.map((site) => site.perSecond(accepted)));
   rates.draw(byId("rates"));

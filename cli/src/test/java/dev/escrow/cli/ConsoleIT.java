@@ -127,12 +127,12 @@ final class ConsoleIT {
   void anAccountsEventsAtAllSitesAreListedNewestFirstAndAsText() throws Exception {
     String account = demo.accountSpreadWith(900);
     watch(account);
-    browser.await("#events li", ".*purchase900.*");
+    browser.await("#events li", ".*purchase[+]900.*");
 
     assertThat(demo.client("sin").redeem(account, "<b>job</b>", 7)).isInstanceOf(Reply.Yes.class);
 
-    browser.await("#events li", ".*sinredemption7<b>job</b>");
-    browser.await("#events li:last-child", ".*purchase900.*");
+    browser.await("#events li", ".*sinredemption-7<b>job</b>");
+    browser.await("#events li:last-child", ".*purchase[+]900.*");
   }
 
   @Test
@@ -180,6 +180,8 @@ final class ConsoleIT {
     openWell();
     browser.run("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'));");
     browser.await("#health", "This browser reaches no node.*");
+    browser.await("#site-iad td:nth-child(3)", "–");
+    browser.await("#figures dd", "–");
     assertThat(browser.run("return document.querySelectorAll('#map .down').length")).isEqualTo("0");
   }
 
