@@ -929,6 +929,22 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/archivers/{archiver}/release:
+    put:
+      operationId: releaseArchiver
+      summary: Keep no more events for an archiver that is gone.
+      description: >-
+        Takes the role `admin`, for all accounts. The site passes it on to the others.
+        An archiver that still runs registers again.
+      parameters:
+        - {name: archiver, in: path, required: true, schema: {type: string}, description: Its name in a node's status.}
+      responses:
+        "200": {$ref: "#/components/responses/Ordered"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/status:
     get:
       operationId: status
@@ -1189,7 +1205,7 @@ components:
     Status:
       type: object
       required: [site, name, number, ready, version, protocol, leads, leader, term, applied_index, members,
-                 lag, reach, relayed, fenced, counting, stewards, retiring, retirement, alarms, counters]
+                 lag, reach, relayed, fenced, counting, stewards, retiring, retirement, archivers, alarms, counters]
       additionalProperties: false
       properties:
         site: {type: string}
@@ -1234,8 +1250,12 @@ components:
         retiring: {type: array, items: {type: string}, description: The members that are retiring.}
         retirement:
           type: string
-          enum: [not_retiring, moving_slots, returning_rights, awaiting_holds, awaiting_expiry, closed, left]
+          enum: [not_retiring, moving_slots, returning_rights, awaiting_holds, awaiting_expiry, awaiting_archivers, closed, left]
           description: How far this node's site has come with retiring.
+        archivers:
+          type: object
+          additionalProperties: {type: integer}
+          description: By name, how many of this site's events each of its archivers has yet to acknowledge.
         alarms: {type: array, items: {type: string}}
         counters: {type: object, additionalProperties: {type: integer}}
     Problem:

@@ -16,4 +16,4 @@ The lossy link's 12,000 events now take 47 s.
 
 **Cost.** A backlog takes four more reads to reach full pages.
 
-**What is left.** A site still drops its oldest events at `feed_bytes`, whether they are archived or not. The cure is for the archiver to acknowledge what it has.
+A site also dropped its oldest events at `feed_bytes`, whether they were archived or not. [That has its own entry](bug-events-dropped-unarchived.md).

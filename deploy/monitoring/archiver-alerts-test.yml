@@ -23,6 +23,17 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{}', value: 1}]
 
+  - name: a site does not hear it
+    interval: 1m
+    input_series:
+      - {series: 'escrow_archive_acknowledging{site="sin"}', values: '1x10 0x20'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="EscrowArchiverUnheard", alertstate="firing"})
+        eval_time: 10m
+      - expr: count(ALERTS{alertname="EscrowArchiverUnheard", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: it leaves a site out
     interval: 1m
     input_series:

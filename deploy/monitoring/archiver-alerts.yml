@@ -9,7 +9,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: An archiver is copying no events
-          action: Read its log and start it again, before the sites drop events that it lacks.
+          action: Read its log and start it again, before the events that it lacks fill the sites' disks.
 
       - alert: EscrowArchiverLagging
         expr: time() - escrow_archive_read_through_timestamp_seconds > 180
@@ -17,8 +17,15 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The archive is minutes behind {{ $labels.site }}"
-          action: Its log names a refused token or a site out of reach. Raise feed_bytes until it has caught up.
+          action: Its log names a refused token or a site out of reach. The site keeps its events while its disks have room.
 
+      - alert: EscrowArchiverUnheard
+        expr: escrow_archive_acknowledging == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.site }} takes none of the archiver's acknowledgements"
+          action: Its log says why. It needs the role archive, and a cluster at protocol version 12.
       - alert: EscrowSiteNotArchived
         expr: max by (site) (escrow_archive_site_copied) == 0
         for: 2m

@@ -5,6 +5,7 @@ import static dev.escrow.api.Timestamps.toTimestamp;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.escrow.api.v1.AcknowledgeRequest;
 import dev.escrow.api.v1.FeedClockError;
 import dev.escrow.api.v1.FeedEvent;
 import dev.escrow.api.v1.ListAccountsResponse;
@@ -76,6 +77,25 @@ public final class FeedMessages {
             .setNothingExpires(page.nothingExpires());
     page.next().ifPresent(response::setNext);
     return response.build();
+  }
+
+  public static AcknowledgeRequest toMessage(Acknowledgement word) {
+    return AcknowledgeRequest.newBuilder()
+        .setArchiver(word.archiver())
+        .setCluster(word.cluster())
+        .setSite(word.site())
+        .setSeq(word.seq())
+        .setEverySite(word.everySite())
+        .build();
+  }
+
+  public static Acknowledgement toAcknowledgement(AcknowledgeRequest request) {
+    return new Acknowledgement(
+        request.getArchiver(),
+        request.getCluster(),
+        request.getSite(),
+        request.getSeq(),
+        request.getEverySite());
   }
 
   public static EventQuery toQuery(ListEventsRequest request) {

@@ -63,9 +63,10 @@ final class Admission {
   /**
    * Waits for the proof, and then notes the cluster's ID and sites.
    *
+   * @return the feeds that have answered
    * @throws IllegalArgumentException if this is another cluster, or no proof can come
    */
-  void await() throws InterruptedException {
+  List<? extends Feed> await() throws InterruptedException {
     BlockingQueue<Answer> arrivals = new LinkedBlockingQueue<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -89,6 +90,8 @@ final class Admission {
             answer.node.getFencedList().forEach(tables.coverage()::noteSite);
           }
         });
+    List<String> answering = heard().stream().map(Answer::site).toList();
+    return feeds.stream().filter(feed -> answering.contains(feed.site())).toList();
   }
 
   private void gather(BlockingQueue<Answer> arrivals) throws InterruptedException {

@@ -14,6 +14,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -22,7 +23,8 @@ import java.util.function.BooleanSupplier;
  *
  * @param expires whether this archiver withdraws what has expired
  */
-record ArchiveMetrics(BooleanSupplier isCopying, boolean expires) {
+record ArchiveMetrics(
+    BooleanSupplier isCopying, Map<String, Acknowledger> acknowledgers, boolean expires) {
   FullHttpResponse of(Tables tables) {
     var all =
         MetricSnapshots.of(
@@ -41,6 +43,7 @@ record ArchiveMetrics(BooleanSupplier isCopying, boolean expires) {
                 tables,
                 gauge("gaps", "How often a site's events were lost before they were archived."),
                 "SELECT site, count(since_ms) FROM sites LEFT JOIN gaps USING (site) GROUP BY site"),
+            acknowledging(),
             nextExpiry(tables));
     var text = new ByteArrayOutputStream();
     try {
@@ -55,6 +58,14 @@ record ArchiveMetrics(BooleanSupplier isCopying, boolean expires) {
             Unpooled.wrappedBuffer(text.toByteArray()));
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, PrometheusTextFormatWriter.CONTENT_TYPE);
     return response;
+  }
+
+  private GaugeSnapshot acknowledging() {
+    var gauge =
+        gauge("acknowledging", "0 while a site takes none of this archiver's acknowledgements.");
+    acknowledgers.forEach(
+        (site, task) -> gauge.dataPoint(point(Labels.of("site", site), task.isHeard() ? 1 : 0)));
+    return gauge.build();
   }
 
   private GaugeSnapshot nextExpiry(Tables tables) {

@@ -22,6 +22,11 @@ public final class Archiver implements AutoCloseable {
     /** The gRPC addresses of each site. */
     Map<String, List<String>> sites();
 
+    /** Whether sites that are not listed, or not yet, are to keep their events for the archiver. */
+    default boolean wantsEverySite() {
+      return true;
+    }
+
     /** The archiver closes the client. */
     EscrowClient connect(String site, List<String> addresses) throws IOException;
   }
@@ -52,12 +57,14 @@ public final class Archiver implements AutoCloseable {
   public Archiver(Directory directory, Settings settings) throws IOException {
     archive = new Archive(settings.folder);
     var writer = new PageWriter(archive);
-    sources = new Sources(directory, archive, writer, this::repeat);
+    var registrant =
+        new Acknowledger.Registrant(ArchiverName.of(settings.folder), directory.wantsEverySite());
+    sources = new Sources(directory, archive, writer, registrant, this::repeat);
     Task webhook =
         settings.webhook == null
             ? null
             : new Webhook(settings.webhook, settings.folder.resolve("webhook-secret"), archive);
-    var metrics = new ArchiveMetrics(() -> isCopying, settings.expire);
+    var metrics = new ArchiveMetrics(() -> isCopying, sources.acknowledgers(), settings.expire);
     listener =
         new ArchiveListener(
             settings.listen, settings.tls, new ArchiveRoutes(archive, settings.tokens, metrics));
@@ -67,7 +74,9 @@ public final class Archiver implements AutoCloseable {
     repeat(
         () -> {
           if (!isCopying) {
-            new Admission(sources.sites(), archive, settings.sameCluster).await();
+            var answering = new Admission(sources.sites(), archive, settings.sameCluster).await();
+            archive.commit();
+            answering.forEach(feed -> new Acknowledger(feed, archive, registrant).register());
             beginCopying(writer, settings.expire);
           }
           return sources.step();

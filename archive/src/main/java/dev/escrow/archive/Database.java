@@ -30,7 +30,7 @@ import org.sqlite.SQLiteOpenMode;
  * time.
  */
 final class Database implements AutoCloseable {
-  private static final String FILE = "archive.db";
+  static final String FILE = "archive.db";
 
   /** The {@code user_version} of schema.sql. */
   private static final int VERSION = 4;

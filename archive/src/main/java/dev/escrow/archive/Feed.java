@@ -1,7 +1,9 @@
 package dev.escrow.archive;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
 import dev.escrow.api.v1.StatusResponse;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,8 @@ interface Feed {
   List<String> addresses();
 
   FeedReply read(EventQuery query);
+
+  Optional<Reply.Problem> acknowledge(Acknowledgement word);
 
   /** What one of the site's nodes says of itself, if it answers. */
   Optional<StatusResponse> status() throws InterruptedException;

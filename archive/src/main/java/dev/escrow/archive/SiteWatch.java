@@ -52,6 +52,7 @@ final class SiteWatch implements Task {
         learnFinalSeq(other);
       }
     }
+    finalSeqs.putAll(status.getFinalSeqsMap());
     archive.change(
         tables -> {
           tables.identity().check(site.site(), status);
@@ -75,6 +76,7 @@ final class SiteWatch implements Task {
     return Duration.ofSeconds(1);
   }
 
+  /** Under protocol version 11 only the site itself can tell, and only until it leaves. */
   private void learnFinalSeq(Source site) throws InterruptedException {
     StatusResponse status = statusOf(site, ThreadLocalRandom.current().nextInt());
     if (status.hasFinalSeq()) {

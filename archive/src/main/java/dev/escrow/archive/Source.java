@@ -1,7 +1,9 @@
 package dev.escrow.archive;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
 import dev.escrow.api.v1.StatusResponse;
 import dev.escrow.client.EscrowClient;
 import java.util.List;
@@ -50,6 +52,11 @@ final class Source implements Feed {
   @Override
   public FeedReply read(EventQuery query) {
     return client().events(query);
+  }
+
+  @Override
+  public Optional<Reply.Problem> acknowledge(Acknowledgement word) {
+    return client().acknowledge(word);
   }
 
   @Override

@@ -24,19 +24,27 @@ final class Sources implements Task, AutoCloseable {
   private final Archiver.Directory directory;
   private final Archive archive;
   private final PageWriter writer;
+  private final Acknowledger.Registrant registrant;
   private final Consumer<Task> starter;
   private final List<Source> sites = new CopyOnWriteArrayList<>();
   private final Map<String, FeedCopier> copiers = new ConcurrentHashMap<>();
+  private final Map<String, Acknowledger> acknowledgers = new ConcurrentHashMap<>();
   private final SiteWatch watch;
   private String lastMistake = "";
   private boolean isClosed;
 
   /** Connects, and writes nothing. */
-  Sources(Archiver.Directory directory, Archive archive, PageWriter writer, Consumer<Task> starter)
+  Sources(
+      Archiver.Directory directory,
+      Archive archive,
+      PageWriter writer,
+      Acknowledger.Registrant registrant,
+      Consumer<Task> starter)
       throws IOException {
     this.directory = directory;
     this.archive = archive;
     this.writer = writer;
+    this.registrant = registrant;
     this.starter = starter;
     watch = new SiteWatch(sites, archive);
     connect();
@@ -44,6 +52,10 @@ final class Sources implements Task, AutoCloseable {
 
   List<Source> sites() {
     return sites;
+  }
+
+  Map<String, Acknowledger> acknowledgers() {
+    return acknowledgers;
   }
 
   SiteWatch watch() {
@@ -88,6 +100,9 @@ final class Sources implements Task, AutoCloseable {
         var copier = new FeedCopier(site, archive, writer);
         copiers.put(site.site(), copier);
         starter.accept(copier);
+        var acknowledger = new Acknowledger(site, archive, registrant);
+        acknowledgers.put(site.site(), acknowledger);
+        starter.accept(acknowledger);
       }
     }
   }

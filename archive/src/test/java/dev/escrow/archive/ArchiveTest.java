@@ -259,6 +259,32 @@ class ArchiveTest {
   }
 
   @Test
+  void onlyWhatIsCommittedIsAcknowledged() {
+    var acknowledger = new Acknowledger(east, archive, new Acknowledger.Registrant("ours", true));
+    east.add(1, PURCHASE, "acme", "order", 1);
+    east.copyTo(archive);
+    var later = new FeedReply.Events(List.of(), 2, false, Instant.ofEpochSecond(9), List.of());
+    archive.change(tables -> tables.coverage().advance("east", later));
+
+    acknowledger.step();
+    archive.commit();
+    acknowledger.step();
+
+    assertThat(east.acknowledged).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void anArchiveKeepsItsNameAndACopyOfItsFolderGetsAnother(@TempDir Path copy) throws IOException {
+    String name = ArchiverName.of(folder);
+    for (String file : List.of("archive.db", "archiver-name")) {
+      Files.copy(folder.resolve(file), copy.resolve(file));
+    }
+
+    assertThat(ArchiverName.of(folder)).isEqualTo(name);
+    assertThat(ArchiverName.of(copy)).isNotEqualTo(name);
+  }
+
+  @Test
   void otherUsersCanReadNeitherANewArchiveNorAnOldOne() throws IOException {
     Path file = folder.resolve("archive.db");
     for (Path each : List.of(file, folder.resolve("archive.db-wal"))) {

@@ -1,10 +1,12 @@
 package dev.escrow.archive;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.ClockError;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
 import dev.escrow.api.v1.StatusResponse;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ final class FakeFeed implements Feed {
   final String site;
   final List<Event> events = new ArrayList<>();
   final List<ClockError> clockErrors = new ArrayList<>();
+  final List<Long> acknowledged = new ArrayList<>();
   long throughMillis;
   int trimmed;
   long stamp;
@@ -116,6 +119,12 @@ final class FakeFeed implements Feed {
         Instant.ofEpochMilli(throughMillis),
         List.copyOf(clockErrors),
         stamp);
+  }
+
+  @Override
+  public Optional<Reply.Problem> acknowledge(Acknowledgement word) {
+    acknowledged.add(word.seq());
+    return Optional.empty();
   }
 
   /** Copies it as an archiver does that has just started. */

@@ -136,6 +136,11 @@ final class ArchiveCommand implements Callable<Void>, Archiver.Directory {
   }
 
   @Override
+  public boolean wantsEverySite() {
+    return cluster.site == null;
+  }
+
+  @Override
   public EscrowClient connect(String site, List<String> addresses) throws IOException {
     EscrowClient.Builder client = cluster.settingsFor(site);
     if (!cluster.nodes(site).equals(addresses)) {

@@ -52,6 +52,7 @@ public final class Main {
           AccountsCommand.class,
           StatementCommand.class,
           ArchiveCommand.class,
+          ArchiversCommand.class,
           ExportCommand.class,
           ImportCommand.class,
           StatusCommand.class,

@@ -39,10 +39,14 @@ final class RetireCommand implements Callable<Integer> {
           "awaiting_holds",
               "has handed back its free rights, and is waiting for its holds to close",
           "awaiting_expiry", "holds nothing, and is waiting for its request IDs to expire",
-          "closed", "holds nothing, and its feed is final. Once that is archived, use --remove",
+          "awaiting_archivers",
+              "holds nothing, and is waiting for its feed to be archived; see ./escrow archivers",
+          "closed",
+              "holds nothing, and its feed is final. Once its readers have that, use --remove",
           "left", "is leaving");
 
-  private static final Set<String> DRAINED = Set.of("awaiting_holds", "awaiting_expiry", "closed");
+  private static final Set<String> DRAINED =
+      Set.of("awaiting_holds", "awaiting_expiry", "awaiting_archivers", "closed");
 
   static final class Step {
     @Option(names = "--drain", required = true, description = "Begin. Move its callers away first.")

@@ -46,7 +46,7 @@ final class TokenCommand {
               split = ",",
               paramLabel = "ROLE",
               description =
-                  "redeem (with holds and lookups), purchase, read, or admin (everything).")
+                  "redeem (with holds and lookups), purchase, refund, withdraw, read, archive, or admin (everything).")
           Set<Role> roles,
       @Option(
               names = "--account",

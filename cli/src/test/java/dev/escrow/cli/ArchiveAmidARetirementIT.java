@@ -90,19 +90,41 @@ final class ArchiveAmidARetirementIT {
     }
   }
 
+  @Test
+  void aSiteIsNotRemovedBeforeItsEventsAreArchived() throws Exception {
+    signalTheArchiver("STOP");
+    assertThat(Run.of(command("buy", "globex", "7", "--site=fra", "--token=")).exit()).isZero();
+    retire("--drain");
+    SharedDemo.await(
+        "the removal waits for the archiver",
+        () -> {
+          Run run = Run.of(command("retire", "fra", "--remove", "--wait=1", "--token="));
+          assertThat(run.exit()).as("%s", run).isEqualTo(Exit.UNDECIDED);
+          return run.err().contains("waiting for its feed to be archived");
+        });
+    signalTheArchiver("CONT");
+    retire("--remove");
+
+    assertThatNothingIsMissing();
+  }
+
   /** The pause makes sure that the archiver's poll misses the short stage {@code closed}. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void statementsStayCompleteThoughTheSiteLeavesBetweenTwoPolls() throws Exception {
     signalTheArchiver("STOP");
     retire("--drain");
     retire("--remove");
     signalTheArchiver("CONT");
+
+    assertThatNothingIsMissing();
+  }
+
+  private void assertThatNothingIsMissing() throws Exception {
     SharedDemo.await(
         "the archive knows of the removal", () -> count("sites WHERE state = 'fenced'") == 1);
 
     assertThat(statement().path("closing").asLong()).isEqualTo(900);
-    assertThat(KnownBug.showsAs(1L, count("gaps"))).isZero();
+    assertThat(count("gaps")).isZero();
     SharedDemo.await("the statement is complete", () -> statement().path("complete").asBoolean());
   }
 

@@ -239,7 +239,7 @@ class ArchiveIT {
   /** It has no keys, so it asks a node about each reader's token. */
   private void checkAnArchiverOfItsOwn(Demo demo, Path home) throws Exception {
     Path keys = home.resolve(LocalCluster.TOKEN_KEYS);
-    String token = Run.escrow("token", "issue", keys, "--role", "read").out().strip();
+    String token = Run.escrow("token", "issue", keys, "--role", "archive").out().strip();
     Path tokenFile = Files.writeString(home.resolve("archiver-token"), token);
     Path log = home.resolve("archiver.log");
     Process process =

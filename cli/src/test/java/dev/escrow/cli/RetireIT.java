@@ -111,7 +111,6 @@ class RetireIT {
     assertThat(client("iad").refund(account, "held", 5)).isInstanceOf(Reply.Refund.class);
 
     SharedDemo.await("sin has closed", () -> client("sin").status(0).get().hasFinalSeq());
-    Thread.sleep(Duration.ofSeconds(4)); // The archiver asks once a second.
     assertThat(order(Exit.YES, "retire", "sin", "--remove").out()).contains("no longer a member");
     order(Exit.YES, "retire", "sin", "--remove");
     loading = false;

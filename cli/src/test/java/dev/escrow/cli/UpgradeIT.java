@@ -73,6 +73,7 @@ class UpgradeIT {
       assertThat(fra.purchase("acme", fra.newId(), BOUGHT)).isInstanceOf(Reply.Yes.class);
       var history = new EarlierCalls(iad, fra);
       assertThatAnArchiverComesTo(EarlierCalls.LEFT_BEFORE, released, cluster);
+      assertThatAnArchiverComesTo(EarlierCalls.LEFT_BEFORE, THIS, cluster);
       try (var atIad = new SteadyCallers(iad, "iad", "acme");
           var atFra = new SteadyCallers(fra, "fra", "acme")) {
         roll(cluster.nodes(), THIS);
@@ -84,6 +85,9 @@ class UpgradeIT {
         assertThat(finalized.exit()).as("%s", finalized).isEqualTo(Exit.YES);
         assertThat(get(one.getFirst(), "/v1/status").at("/protocol/active").asInt())
             .isEqualTo(ProtocolVersion.NEWEST);
+        await(
+            "the running archiver has registered",
+            () -> get(one.getFirst(), "/v1/status").path("archivers").size() == 1);
         roll(one, THIS);
 
         long redeemed = atIad.finish() + atFra.finish();

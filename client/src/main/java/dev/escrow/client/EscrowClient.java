@@ -1,5 +1,6 @@
 package dev.escrow.client;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -261,6 +263,22 @@ public final class EscrowClient implements AutoCloseable {
         stub -> FeedMessages.toReply(stub.listEvents(request)),
         nanosOf(timeout),
         query.waitSeconds());
+  }
+
+  /**
+   * Tells this site which of its events an archiver has, and gives the problem if that fails. It
+   * blocks, and takes a token with the role {@code archive} for all accounts.
+   */
+  public Optional<Reply.Problem> acknowledge(Acknowledgement word) {
+    refuseCallbacks();
+    return feed.call(
+        stub -> {
+          var unused = stub.acknowledge(FeedMessages.toMessage(word));
+          return Optional.empty();
+        },
+        failure -> Optional.of(failure.problem()),
+        nanosOf(timeout),
+        0);
   }
 
   /**

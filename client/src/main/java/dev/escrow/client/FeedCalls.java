@@ -5,6 +5,7 @@ import dev.escrow.api.FeedMessages;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.v1.FeedGrpc;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -44,6 +45,14 @@ final class FeedCalls {
    */
   FeedReply call(
       Function<FeedGrpc.FeedBlockingStub, FeedReply> read, long timeoutNanos, int waitSeconds) {
+    return call(read, failure -> failure, timeoutNanos, waitSeconds);
+  }
+
+  <T> T call(
+      Function<FeedGrpc.FeedBlockingStub, T> read,
+      Function<FeedReply.Failure, T> failed,
+      long timeoutNanos,
+      int waitSeconds) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     long waitNanos = TimeUnit.SECONDS.toNanos(waitSeconds);
     long unusedWaitNanos = waitNanos;
@@ -60,20 +69,21 @@ final class FeedCalls {
         FeedReply.Failure failure = FeedMessages.toFailure(error);
         Code code = failure.problem().code();
         if ((code != Code.UNAVAILABLE && code != Code.OVERLOADED)
+            || error.getStatus().getCode() == Status.Code.UNIMPLEMENTED
             || Thread.currentThread().isInterrupted()) {
-          return failure;
+          return failed.apply(failure);
         }
         leave(used);
         long waitedNanos = Math.min(unusedWaitNanos, System.nanoTime() - startNanos);
         unusedWaitNanos -= waitedNanos;
         deadlineNanos += waitedNanos;
         if (deadlineNanos - System.nanoTime() <= 2 * PAUSE_NANOS) {
-          return failure;
+          return failed.apply(failure);
         }
         LockSupport.parkNanos(PAUSE_NANOS);
       }
     }
-    return new FeedReply.Failure(Code.UNAVAILABLE, "the client was closed");
+    return failed.apply(new FeedReply.Failure(Code.UNAVAILABLE, "the client was closed"));
   }
 
   private synchronized @Nullable ManagedChannel channel() {

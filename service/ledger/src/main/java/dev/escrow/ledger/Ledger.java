@@ -183,6 +183,7 @@ public final class Ledger {
     parts.redemptions.endEntry();
     parts.saleCopies.flush();
     parts.feedClocks.tell();
+    tellOfArchivers();
     parts.recount.advance();
     parts.writeOffEvents.advance();
     parts.settlement.advance();
@@ -210,6 +211,13 @@ public final class Ledger {
       parts.barriers.flush();
       site.takeGivenBack().forEach(parts.subscriptions::announce);
     } while (receiveFromSelf());
+  }
+
+  private void tellOfArchivers() {
+    int untold = site.feed.archivers.takeUntold(site.others());
+    if (untold != 0) {
+      site.sendToAll(untold, site.feed.archivers.shared());
+    }
   }
 
   private void takeObjections(Entry entry) {

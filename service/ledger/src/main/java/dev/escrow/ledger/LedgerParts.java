@@ -141,7 +141,7 @@ final class LedgerParts {
     AccountAliases aliases = new AccountAliases(this::topology, self, this::holdings, bookRows);
     Streams streams = new Streams(this::topology, self, storage, aliases, this::headerFor);
     var names = new AccountNames(storage, bookRows, Book.NAMED);
-    var feed = new EventFeed(storage, names);
+    var feed = new EventFeed(storage, names, self);
     site =
         new LedgerContext(
             topology, self, streams, observer, digest, storage, feed, () -> holdings().table);

@@ -144,6 +144,7 @@ record MessageRouter(
       }
       case Message.RefundMarker m -> refunds.promises.onMarker(m);
       case Message.FeedTime m -> feedClocks.onFeedTime(from, m);
+      case Message.Archiving m -> site.feed.archivers.learn(m);
       case Message.LostRefunds m -> {
         books.onLostRefunds(from, m);
         writeOffEvents.onChanged(m.account());

@@ -114,6 +114,14 @@ record RequestRouter(
       case Request.Move order -> site.answer(ticket, moves.moveAllTo(order.to()));
       case Request.Retire _ -> site.answer(ticket, retirement.begin());
       case Request.Leave _ -> site.answer(ticket, retirement.leave());
+      case Request.Acknowledge word -> {
+        site.answer(ticket, site.feed.acknowledge(word));
+        site.feed.trim(entry.feedBytes());
+      }
+      case Request.ReleaseArchiver order -> {
+        site.answer(ticket, site.feed.archivers.release(order.archiver()));
+        site.feed.trim(entry.feedBytes());
+      }
       case Request.Reopen order -> site.answer(ticket, suspensions.reopen(order.firstSteward()));
       case Request.Redeem redeem -> site.answer(ticket, heldLeases.decide(redeem));
       case Request.Purchase _,

@@ -70,6 +70,8 @@ public final class Sites {
 
   public boolean disksFull;
 
+  long feedBytes = Entry.WHOLE_FEED;
+
   /** The sites whose disks are full even if the others' are not, a bit each. */
   int fullSites;
 
@@ -613,7 +615,7 @@ public final class Sites {
             Map.of(),
             reports,
             confirmations,
-            Entry.WHOLE_FEED,
+            feedBytes,
             versions.getOrDefault(site, version));
     byte[] logged = entry.encode(new Encoder()).take();
     ledger(site).apply(versions.containsKey(site) ? entry : Entry.decode(new Decoder(logged)));

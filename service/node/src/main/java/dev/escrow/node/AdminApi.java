@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
@@ -95,6 +96,12 @@ public interface AdminApi {
 
   /** Lists the accounts that the site has heard of. The reply may come on any thread. */
   void accounts(long from, Consumer<FeedReply> done);
+
+  /** Registers an archiver, and has the site keep its later events for it. */
+  void acknowledge(Acknowledgement word, Consumer<Reply> done);
+
+  /** Has all sites keep no more events for an archiver. */
+  void releaseArchiver(String archiver, Consumer<Reply> done);
 
   /** About what a fence of that site would write off, or null if it is no member. */
   @Nullable Survey lastHeldAt(String site, long from);

@@ -9,6 +9,7 @@ import dev.escrow.ledger.EntryIds;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.node.feed.FeedRoom;
 import dev.escrow.node.leader.EntryBatcher;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
@@ -151,23 +152,23 @@ final class LedgerMachine implements StateMachine {
   @Override
   public byte[] summary() {
     long retentionSeconds = node.cluster().topology().retentionSeconds();
-    long feedBytes = Math.clamp(roomForFeedBytes(), 0, node.cluster().feedBytes());
-    return new ReplicaSummary(ledger.digest(), retentionSeconds, feedBytes, ProtocolVersion.NEWEST)
+    FeedRoom room = feedRoom();
+    return new ReplicaSummary(
+            ledger.digest(),
+            retentionSeconds,
+            room.keptBytes(),
+            ProtocolVersion.NEWEST,
+            room.isCrowded())
         .encode();
   }
 
-  /**
-   * The feed gives way a margin before its site would turn callers away. If there is little room,
-   * it takes half. A node that is catching up cannot tell, since what it copies is not yet its
-   * feed.
-   */
-  private long roomForFeedBytes() {
-    if (!node.log().ready()) {
-      return Entry.WHOLE_FEED;
-    }
+  /** A node that is catching up cannot tell its room, since what it copies is not yet its feed. */
+  FeedRoom feedRoom() {
     long onDiskBytes = ledger.site.feed.appendedBytes() - freedFeedBytes;
-    long roomBytes = onDiskBytes + node.log().bytesUntilLow();
-    return Math.max(roomBytes - node.log().marginBytes(), roomBytes / 2);
+    long roomBytes =
+        node.log().ready() ? onDiskBytes + node.log().bytesUntilLow() : Entry.WHOLE_FEED;
+    return new FeedRoom(
+        ledger.site.feed, roomBytes, node.log().marginBytes(), node.cluster().feedBytes());
   }
 
   @Override

@@ -25,6 +25,7 @@ import dev.escrow.node.dedup.IndexHost;
 import dev.escrow.node.detector.LinkStateTable;
 import dev.escrow.node.detector.Reachability;
 import dev.escrow.node.feed.FeedReader;
+import dev.escrow.node.feed.FeedRoom;
 import dev.escrow.node.front.Forwarding;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
@@ -203,6 +204,10 @@ public final class Node {
   private long bytesKeptFromIndex(int slot) {
     boolean compares = ledger().topology().stewardOfSlot(slot) == host.self().site();
     return (compares ? 1 : 5) * log.marginBytes() / 2;
+  }
+
+  FeedRoom feedRoom() {
+    return machine.feedRoom();
   }
 
   private long logSyncNanos() {

@@ -1,5 +1,6 @@
 package dev.escrow.node;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
@@ -7,6 +8,7 @@ import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
@@ -147,6 +149,37 @@ record NodeOrders(
   @Override
   public void accounts(long from, Consumer<FeedReply> done) {
     feed.accounts(from, done);
+  }
+
+  @Override
+  public void acknowledge(Acknowledgement word, Consumer<Reply> done) {
+    submitAbout(
+        word.archiver(),
+        new Request.Acknowledge(word.archiver(), word.seq(), word.everySite()),
+        done);
+  }
+
+  @Override
+  public void releaseArchiver(String archiver, Consumer<Reply> done) {
+    submitAbout(archiver, new Request.ReleaseArchiver(archiver), done);
+  }
+
+  /** A node of release 1.0 could not read such an order. */
+  private void submitAbout(String archiver, Request order, Consumer<Reply> done) {
+    if (!Acknowledgement.isName(archiver)) {
+      done.accept(
+          new Reply.Problem(
+              Code.INVALID, "an archiver's name has 1 to 64 letters, digits and hyphens"));
+    } else if (node.ledger().activeVersion() >= ProtocolVersion.SECOND) {
+      submit(new Submission.Valid(order), done);
+    } else if (node.serving()) {
+      done.accept(
+          new Reply.Problem(
+              Code.INVALID,
+              "sites keep events for archivers only from protocol version 12; see ./escrow upgrade --finalize"));
+    } else {
+      done.accept(new Reply.Problem(Code.UNAVAILABLE, "this node is catching up; ask another"));
+    }
   }
 
   @Override

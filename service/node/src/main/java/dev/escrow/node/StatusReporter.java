@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Says whether the node is ready, and words what its operator should know as alarms. */
@@ -93,6 +94,7 @@ final class StatusReporter {
     addAlarmsOfSites(ledger, alarms);
     addAlarmsOfSettings(ledger, alarms);
     addAlarmsOfDisks(progress, ledger.objections(), alarms);
+    alarms.addAll(node.feedRoom().alarms());
     node.indexes().alarm().ifPresent(alarms::add);
     Leader leader = node.leader();
     if (leader != null) {
@@ -132,6 +134,14 @@ final class StatusReporter {
 
   private NodeStatus.Duties duties(Ledger ledger) {
     Topology topology = ledger.topology();
+    Map<String, Long> finalSeqs = new TreeMap<>();
+    ledger
+        .site
+        .feed
+        .archivers
+        .shared()
+        .finalSeqs()
+        .forEach((other, seq) -> finalSeqs.put(translator.name(other), seq));
     return new NodeStatus.Duties(
         IntStream.range(0, topology.slots())
             .map(topology::stewardOfSlot)
@@ -140,7 +150,9 @@ final class StatusReporter {
         names(topology.configuration().retiring()),
         ledger.retirement(),
         names(topology.roster().fenced() & ~topology.configuration().lost()),
-        ledger.site.feed.lastSeq());
+        ledger.site.feed.lastSeq(),
+        new TreeMap<>(ledger.site.feed.archivers.acknowledged()),
+        finalSeqs);
   }
 
   private Readiness readiness(Ledger ledger) {

@@ -110,6 +110,7 @@ class OpenApiTest {
             .orElse("acme");
     String target =
         path.replace("{account}", account)
+            .replace("{archiver}", account)
             .replace("{site}/nodes/{names}", status == 400 ? "fra/nodes/fra-0" : "iad/nodes/iad-0")
             .replace("{site}/move-to/{to}", "iad/move-to/" + account)
             .replace("{site}", path.matches(".*/(retire|leave)") && status != 400 ? "iad" : account)

@@ -1,5 +1,6 @@
 package dev.escrow.server;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
@@ -203,6 +204,18 @@ public final class ScriptedNode implements Backend, AdminApi {
   }
 
   @Override
+  public void acknowledge(Acknowledgement word, Consumer<Reply> done) {
+    ordered.add("acknowledge " + word.seq());
+    done.accept(reply(Call.purchase(ready ? "acme" : "unavailable", "acknowledge", 1)));
+  }
+
+  @Override
+  public void releaseArchiver(String archiver, Consumer<Reply> done) {
+    ordered.add("release " + archiver);
+    done.accept(reply(Call.purchase(archiver, "release", 1)));
+  }
+
+  @Override
   public void leave(Consumer<Reply> done) {
     ordered.add("leave");
     done.accept(reply(Call.purchase(ready ? "acme" : "unavailable", "leave", 1)));
@@ -322,7 +335,13 @@ public final class ScriptedNode implements Backend, AdminApi {
         false,
         SiteVersions.FIRST,
         new NodeStatus.Duties(
-            List.of("iad", "fra"), List.of(), Retirement.Stage.NOT_RETIRING, List.of(), 0),
+            List.of("iad", "fra"),
+            List.of(),
+            Retirement.Stage.NOT_RETIRING,
+            List.of(),
+            0,
+            Map.of(),
+            Map.of()),
         Optional.empty(),
         List.of(),
         Store.Usage.NONE,

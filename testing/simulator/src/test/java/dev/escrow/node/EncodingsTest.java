@@ -10,6 +10,7 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.RecoveryPage;
+import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Message;
@@ -45,7 +46,13 @@ class EncodingsTest {
   private static final int INPUT_BYTES = 160;
   private static final int RARE_MESSAGES_KIND = 27;
   private static final Set<Class<?>> NEW_KINDS =
-      Set.of(Message.Prolong.class, Message.WriteOffListed.class, Message.Reported.class);
+      Set.of(
+          Message.Archiving.class,
+          Request.Acknowledge.class,
+          Request.ReleaseArchiver.class,
+          Message.Prolong.class,
+          Message.WriteOffListed.class,
+          Message.Reported.class);
 
   private final StringBuilder description = new StringBuilder();
   private final Set<Class<?>> seen = new HashSet<>();
@@ -130,15 +137,34 @@ class EncodingsTest {
         || (request.ageMillis() > 0 && !request.takesAgeIn(ProtocolVersion.FIRST));
   }
 
-  /** Version 11 reads the ledger's messages up to the first of a kind that it lacks. */
-  private List<Object> untilANewKind(List<Object> messages) {
+  /** Version 11 reads messages up to the first that holds a kind that it lacks. */
+  private List<Object> untilANewKind(List<Object> messages) throws ReflectiveOperationException {
     for (int at = 0; at < messages.size(); at++) {
-      if (messages.get(at) instanceof Message message && NEW_KINDS.contains(message.getClass())) {
-        seen.add(message.getClass());
+      if (hasANewKind(messages.get(at))) {
+        seen.add(messages.get(at).getClass());
         return messages.subList(0, at);
       }
     }
     return messages;
+  }
+
+  private static boolean hasANewKind(@Nullable Object value) throws ReflectiveOperationException {
+    List<@Nullable Object> parts =
+        new ArrayList<>(value instanceof List<?> items ? items : List.of());
+    if (value instanceof Record record) {
+      for (RecordComponent field : record.getClass().getRecordComponents()) {
+        field.getAccessor().setAccessible(true);
+        parts.add(field.getAccessor().invoke(record));
+      }
+    }
+    for (Object part : parts) {
+      if (hasANewKind(part)) {
+        return true;
+      }
+    }
+    return value instanceof Answer.No no
+        ? no.compareTo(Answer.No.NOT_CLOSED) > 0
+        : value != null && NEW_KINDS.contains(value.getClass());
   }
 
   /** Most bytes are small, or few inputs would be valid. */
@@ -247,6 +273,7 @@ class EncodingsTest {
       case "Freeze.label" -> assertThat(value).isEqualTo(Label.NONE);
       case "Status.custody", "IndexReport.stored" -> assertThat(value).isNull();
       case "Ready.firstIsImported" -> assertThat(value).isEqualTo(false);
+      case "ReplicaSummary.feedCrowdsDisk" -> {} // Version 11 reads nothing of its byte.
       case "Sources.stored" -> assertThat(value).isEqualTo(Coverage.NONE);
       case "RecoveryPage.coverage" -> {
         description.append("cursors");

@@ -2,20 +2,20 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
+import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site's feed through restarts, lost disks and short disks. */
 class FeedTest {
@@ -81,22 +81,88 @@ class FeedTest {
         .isEqualTo(failure);
   }
 
+  private void acknowledge(long seq) {
+    var word = new Acknowledgement("ours", "", "", seq, true);
+    assertThat(site.order(0, (node, done) -> node.acknowledge(word, done)))
+        .isInstanceOf(Reply.Yes.class);
+  }
+
+  private List<String> alarms() {
+    return site.status(site.leader()).alarms();
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void eventsAreKeptUntilTheArchiverHasThem() {
     site.feedBytes = 20_000;
     site.handOutFile();
     site.pass(1_000);
     long archived = ((FeedReply.Events) site.events(0, EventQuery.fromOldest())).next();
+    acknowledge(archived);
+
     site.redeem(JOBS);
+    site.losePower(site.members());
+    site.start(site.members());
+    site.pass(5_000);
+    site.wipe(List.of(1));
+    site.start(List.of(1));
+    site.pass(5_000);
+
+    assertThat(site.redeem(JOBS + 100)).allMatch(Reply.Yes.class::isInstance);
+    assertThat(eventsAt(1)).hasSize(JOBS + 101).isEqualTo(eventsAt(0));
+    assertThat(alarms()).singleElement().asString().contains("archiver ours is far behind");
+
+    acknowledge(JOBS + 101);
     site.ask(0, Call.balance(LoneSite.ACCOUNT));
 
-    FeedReply reply = site.events(0, EventQuery.fromOldest().withAfter(archived));
+    assertThat(eventsAt(1)).hasSizeBetween(1_000, 1_300);
+    assertThat(alarms()).isEmpty();
+  }
 
-    KnownBug.showsIf(
-        reply instanceof FeedReply.Failure failure && failure.problem().code() == Code.EXPIRED,
-        "the site dropped events while their reader was away");
-    assertThat(((FeedReply.Events) reply).events().getFirst().seq()).isEqualTo(archived + 1);
+  /** Returns how many were charged. */
+  private int redeemUntilTurnedAway() {
+    site.members().forEach(node -> site.disk(node).setCapacity(2 << 20));
+    acknowledge(0);
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int job = 0; job < 10_000; job++) {
+      replies.add(site.send(0, Call.redeem(LoneSite.ACCOUNT, "x".repeat(250) + job, 1)));
+      site.pass(job % 10 == 0 ? 50 : 0);
+    }
+    site.pass(2_500);
+    assertThat(replies.getLast().join()).extracting("code").isEqualTo(Code.OVERLOADED);
+    return (int) replies.stream().filter(reply -> reply.join() instanceof Reply.Yes).count();
+  }
+
+  @Test
+  void unarchivedEventsTurnCallersAwayWhileTheDisksStillHaveRoomForOtherSites() {
+    int charged = redeemUntilTurnedAway();
+
+    assertThat(eventsAt(0)).hasSize(charged + 1).hasSizeGreaterThan(1_000);
+    assertThat(site.status(site.leader()).progress().majoritySpace()).isEqualTo(DiskSpace.AMPLE);
+    assertThat(alarms()).singleElement().asString().contains("no room for new writes");
+
+    acknowledge(charged + 1);
+    site.pass(2_000);
+
+    assertThat(site.redeem(100)).allMatch(Reply.Yes.class::isInstance);
+  }
+
+  @Test
+  void aReleaseFreesDisksThatHaveSinceFilled() {
+    redeemUntilTurnedAway();
+    for (long capacity = 2 << 20;
+        site.status(site.leader()).progress().majoritySpace().isBetterThan(DiskSpace.CRITICAL);
+        capacity -= 8 << 10) {
+      for (int node : site.members()) {
+        site.disk(node).setCapacity(capacity);
+      }
+      site.pass(1_000);
+    }
+
+    assertThat(site.order(0, (node, done) -> node.releaseArchiver("ours", done)))
+        .isInstanceOf(Reply.Yes.class);
+    site.pass(60_000);
+
+    assertThat(site.redeem(100)).allMatch(Reply.Yes.class::isInstance);
   }
 
   @Test

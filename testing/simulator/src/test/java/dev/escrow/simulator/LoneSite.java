@@ -12,9 +12,11 @@ import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.AdminApi;
 import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
+import dev.escrow.node.status.NodeStatus;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.store.Store;
 import dev.escrow.world.Machine;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -236,6 +239,17 @@ final class LoneSite {
   FeedReply events(int at, EventQuery query) {
     var reply = new CompletableFuture<FeedReply>();
     machine(at).execute(() -> run(at).node().orders().events(query, reply::complete));
+    assertThat(world.runUntil(reply::isDone, Duration.ofSeconds(5))).as("an answer").isTrue();
+    return reply.join();
+  }
+
+  NodeStatus status(int number) {
+    return run(number).node().status();
+  }
+
+  Reply order(int at, BiConsumer<AdminApi, Consumer<Reply>> order) {
+    var reply = new CompletableFuture<Reply>();
+    machine(at).execute(() -> order.accept(run(at).node().orders(), reply::complete));
     assertThat(world.runUntil(reply::isDone, Duration.ofSeconds(5))).as("an answer").isTrue();
     return reply.join();
   }

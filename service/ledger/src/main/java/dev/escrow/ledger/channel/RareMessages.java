@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Message.Rare;
 import dev.escrow.ledger.proto.AdoptedProto;
+import dev.escrow.ledger.proto.ArchivingProto;
 import dev.escrow.ledger.proto.ClockProto;
 import dev.escrow.ledger.proto.CountedProto;
 import dev.escrow.ledger.proto.FreezeProto;
@@ -63,6 +64,8 @@ final class RareMessages {
           // Freezes.
           about(50, Message.SetFreeze.class, FreezeProto.parser(), Message.SetFreeze::of),
           kind(51, Message.FreezeState.class, FreezeProto.parser(), Message.FreezeState::of),
+          // The feed.
+          kind(60, Message.Archiving.class, ArchivingProto.parser(), Message.Archiving::of),
           // Fences and joins.
           kind(5, Message.Reported.class, ReportedProto.parser(), Message.Reported::of),
           kind(0, Message.Listed.class, ListedProto.parser(), Message.Listed::of),

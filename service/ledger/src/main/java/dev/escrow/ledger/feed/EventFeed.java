@@ -2,8 +2,10 @@ package dev.escrow.ledger.feed;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Label;
+import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.proto.FeedState;
 import dev.escrow.ledger.proto.FeedState.Mark;
 import dev.escrow.ledger.state.Component;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This site's newest events, numbered from 1. Full {@linkplain EventBlock blocks} lie in a spool,
- * so the store writes, checks and checkpoints them like any other. See journal/feed.md.
+ * so the store writes, checks and checkpoints them like any other. None is dropped before its
+ * {@link Archivers} have it. See journal/feed.md.
  */
 public final class EventFeed implements Component {
   /** The ID of the credit with which a migrated account's events begin. */
@@ -29,6 +32,7 @@ public final class EventFeed implements Component {
   private static final int STEPS = 128;
 
   public final AccountNames names;
+  public final Archivers archivers;
   public final ClockErrors clockErrors = new ClockErrors();
   private final LedgerStorage.Spool blocks;
   private final EventBlock open = new EventBlock();
@@ -43,7 +47,8 @@ public final class EventFeed implements Component {
   private long trimmedBytes;
   private long latestExpiryMillis;
 
-  public EventFeed(LedgerStorage storage, AccountNames names) {
+  public EventFeed(LedgerStorage storage, AccountNames names, int self) {
+    archivers = new Archivers(self);
     blocks = Spools.FEED.on(storage);
     this.names = names;
   }
@@ -56,7 +61,16 @@ public final class EventFeed implements Component {
     if (wallMillis > millis || millis - wallMillis > MOST_SETBACK_MILLIS) {
       millis = wallMillis;
     }
-    while (marks.size() > 1 && appendedBytes - trimmedBytes > mostBytes) {
+    trim(mostBytes);
+  }
+
+  /**
+   * It also follows each acknowledgement and release, since full disks may allow no later entry.
+   */
+  public void trim(long mostBytes) {
+    while (marks.size() > 1
+        && appendedBytes - trimmedBytes > mostBytes
+        && marks.getFirst().getBlocks() * EventBlock.EVENTS <= archivers.leastAcknowledged()) {
       Mark oldest = marks.removeFirst();
       blocks.trim(oldest.getBlocks());
       trimmedBytes = oldest.getBytes();
@@ -66,6 +80,17 @@ public final class EventFeed implements Component {
   /** For a feed that has no event yet. */
   public void beginNoEarlierThan(long earliestMillis) {
     millis = Math.max(millis, earliestMillis);
+  }
+
+  public Answer acknowledge(Request.Acknowledge word) {
+    return word.seq() > lastSeq ? Answer.No.BEYOND_THE_FEED : archivers.acknowledge(word);
+  }
+
+  /** About how much room the kept events after that one take. */
+  public long bytesAfter(long seq) {
+    long kept = lastSeq - lastTrimmedSeq();
+    double share = (double) Math.clamp(lastSeq - seq, 0, kept) / Math.max(1, kept);
+    return (long) (share * (double) (appendedBytes - trimmedBytes));
   }
 
   /** Adds the event of a caller's request. */
@@ -174,7 +199,11 @@ public final class EventFeed implements Component {
 
   @Override
   public FeedState save() {
-    return FeedState.newBuilder()
+    var state = FeedState.newBuilder();
+    if (!archivers.areUnknown()) {
+      state.setArchivers(archivers.save());
+    }
+    return state
         .setLastSeq(lastSeq)
         .setMillis(millis)
         .setStamp(stamp)
@@ -200,6 +229,7 @@ public final class EventFeed implements Component {
     trimmedBytes = state.getTrimmedBytes();
     marks.addAll(state.getMarksList());
     clockErrors.load(state.getClockErrorsList());
+    archivers.load(state.getArchivers());
     latestExpiryMillis = state.getLatestExpiryMillis();
   }
 }

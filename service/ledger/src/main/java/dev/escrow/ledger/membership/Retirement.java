@@ -45,7 +45,9 @@ public final class Retirement implements Component {
     RETURNING_RIGHTS,
     AWAITING_HOLDS,
     AWAITING_EXPIRY,
-    /** Its feed is final, and it may leave. */
+    /** Its feed is final, but an archiver has yet to acknowledge all of it. */
+    AWAITING_ARCHIVERS,
+    /** Its feed is final and archived, and it may leave. */
     CLOSED,
     LEFT
   }
@@ -144,7 +146,18 @@ public final class Retirement implements Component {
     if (lanes().anyMatch(lane -> outbox(lane).start() < awaitedRecords[lane])) {
       return Stage.RETURNING_RIGHTS;
     }
-    return hasOutlivedItsIds() ? Stage.CLOSED : Stage.AWAITING_EXPIRY;
+    if (!hasOutlivedItsIds()) {
+      return Stage.AWAITING_EXPIRY;
+    }
+    return owesItsFeedsEnd() || site.feed.archivers.leastAcknowledged() < site.feed.lastSeq()
+        ? Stage.AWAITING_ARCHIVERS
+        : Stage.CLOSED;
+  }
+
+  /** Once this site has left, only the others can tell an archiver that it has missed nothing. */
+  private boolean owesItsFeedsEnd() {
+    return !site.feed.archivers.areUnknown()
+        && !site.feed.archivers.knowsEnd(site.self, site.feed.lastSeq());
   }
 
   private boolean isMovingSlots() {
@@ -178,6 +191,10 @@ public final class Retirement implements Component {
     }
     if (visitedRows == holdings.table.size() && site.upgrade.active() >= ProtocolVersion.SECOND) {
       visitedRows = EVERY_ROW;
+    }
+    if (owesItsFeedsEnd() && stage() == Stage.AWAITING_ARCHIVERS) {
+      site.feed.archivers.learnEnd(site.self, site.feed.lastSeq());
+      hasSent = true;
     }
   }
 

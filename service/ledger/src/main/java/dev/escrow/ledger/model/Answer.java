@@ -89,7 +89,11 @@ public sealed interface Answer {
     /** No other member would be left to serve. */
     LAST_SITE,
     /** The site's retirement has yet to reach the stage at which it may leave. */
-    NOT_CLOSED;
+    NOT_CLOSED,
+    /** An archiver has acknowledged an event that this site has not had. */
+    BEYOND_THE_FEED,
+    TOO_MANY_ARCHIVERS,
+    NO_SUCH_ARCHIVER;
 
     static final No[] ALL = values();
   }

@@ -15,6 +15,7 @@ import dev.escrow.ledger.holder.LateRefusals;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.TotalsSweep;
 import dev.escrow.ledger.proto.AdoptedProto;
+import dev.escrow.ledger.proto.ArchivingProto;
 import dev.escrow.ledger.proto.ClockProto;
 import dev.escrow.ledger.proto.CountedProto;
 import dev.escrow.ledger.proto.FreezeProto;
@@ -42,6 +43,8 @@ import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.RemainderHints;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -959,6 +962,44 @@ public sealed interface Message {
    * The date that the sender's feed gives its events now, and the latest expiry that it knows of.
    */
   record FeedTime(long millis, long latestExpiryMillis) implements Message {}
+
+  /**
+   * All that the sender knows of the archivers.
+   *
+   * @param finalSeqs by site, the number of the last event of each that has finished retiring
+   */
+  record Archiving(
+      SortedMap<String, Registration> registrations, SortedMap<Integer, Long> finalSeqs)
+      implements Rare {
+    @Override
+    public ArchivingProto toProto() {
+      var proto = ArchivingProto.newBuilder();
+      registrations.forEach(
+          (name, each) ->
+              proto
+                  .addRegistrationsBuilder()
+                  .setName(name)
+                  .setReleases(each.releases())
+                  .setSites(each.sites()));
+      finalSeqs.forEach((site, seq) -> proto.addEndsBuilder().setSite(site).setSeq(seq));
+      return proto.build();
+    }
+
+    public static Archiving of(ArchivingProto proto) {
+      var news = new Archiving(new TreeMap<>(), new TreeMap<>());
+      for (var each : proto.getRegistrationsList()) {
+        news.registrations.put(
+            each.getName(), new Registration(each.getReleases(), each.getSites()));
+      }
+      for (var end : proto.getEndsList()) {
+        if (end.getSite() < 0 || end.getSite() >= Topology.MAX_SITES) {
+          throw new MalformedException("the feed of no site has ended");
+        }
+        news.finalSeqs.put(end.getSite(), end.getSeq());
+      }
+      return news;
+    }
+  }
 
   /** The steward counts none of the receiver's holds from now until it has the reply. */
   record HoldsUncounted(Key account) implements About, Leisurely {}

@@ -225,6 +225,17 @@ public sealed interface Request {
   record Leave() implements SiteOrder {}
 
   /**
+   * An archiver's word that it has this site's events up to that number on its disk. Like the next
+   * order, it must not be sent before {@link ProtocolVersion#SECOND} is active.
+   *
+   * @param everySite whether it copies the other sites too
+   */
+  record Acknowledge(String archiver, long seq, boolean everySite) implements SiteOrder {}
+
+  /** An order to all sites to keep no more events for an archiver. */
+  record ReleaseArchiver(String archiver) implements SiteOrder {}
+
+  /**
    * An order to give up on a site for ever.
    *
    * @param asMinority the operator's word that the sites out of reach are gone, though they are
@@ -377,6 +388,8 @@ public sealed interface Request {
       case Move m -> out.tag(17).count(m.to);
       case Retire _ -> out.tag(18);
       case Leave _ -> out.tag(19);
+      case Acknowledge a -> out.tag(26).text(a.archiver).count(a.seq).flag(a.everySite);
+      case ReleaseArchiver r -> out.tag(27).text(r.archiver);
       case Credit c -> out.tag(7).count(c.totalUnits);
       case Reconcile r -> r.id.encode(out.tag(8).flag(r.block));
       case Reopen r -> out.tag(9).count(r.firstSteward);
@@ -468,6 +481,8 @@ public sealed interface Request {
       case 17 -> new Move(in.below(Topology.MAX_SITES));
       case 18 -> new Retire();
       case 19 -> new Leave();
+      case 26 -> new Acknowledge(in.text(), in.count(), in.flag());
+      case 27 -> new ReleaseArchiver(in.text());
       default -> throw new MalformedException("unknown kind of request");
     };
   }

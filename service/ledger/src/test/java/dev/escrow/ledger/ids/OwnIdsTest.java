@@ -55,7 +55,7 @@ class OwnIdsTest {
           },
           new RunningDigest(),
           storage,
-          new EventFeed(storage, new AccountNames(storage, new Table(), 0)),
+          new EventFeed(storage, new AccountNames(storage, new Table(), 0), 0),
           () -> accounts);
   private final RequestIds ids = new RequestIds(site, storage, new HoldStore(site, storage));
 

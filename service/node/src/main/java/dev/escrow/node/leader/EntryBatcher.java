@@ -260,9 +260,15 @@ public final class EntryBatcher {
     return !space.isBetterThan(DiskSpace.CRITICAL);
   }
 
-  /** A fence is taken, since it drops the lost site's outboxes, which may have filled the disks. */
+  /**
+   * What may free the disks is taken: a fence drops the lost site's outboxes, and the other two let
+   * the feed be trimmed.
+   */
   private boolean lacksSpaceFor(Attempt attempt) {
-    return isNearlyFull() && !(attempt.request instanceof Request.Fence);
+    return isNearlyFull()
+        && !(attempt.request instanceof Request.Fence
+            || attempt.request instanceof Request.Acknowledge
+            || attempt.request instanceof Request.ReleaseArchiver);
   }
 
   void forgetExpired() {

@@ -380,7 +380,7 @@ public final class Leader {
     if (view().cut() != 0) {
       batcher.expectBacklog();
     }
-    batcher.watchSpace(log.majoritySpace(), log.marginBytes(), log.isTrimmed());
+    batcher.watchSpace(replicas.space(), log.marginBytes(), log.isTrimmed());
     replicas.tick(now);
     acceptance.tick();
     if (batcher.lookupsAreSlow(now)) {

@@ -5,6 +5,7 @@ import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.Digest;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
+import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *       at that entry, this one included.
  *   <li>The feed keeps as many bytes as a majority can keep. A member that has not been heard from
  *       counts as able to keep it all, since a trimmed event is gone for good.
+ *   <li>Once unarchived events crowd a member's disk, the site takes new writes only if a majority
+ *       is known to have room.
  * </ul>
  */
 public final class ReplicaComparison {
@@ -38,6 +41,7 @@ public final class ReplicaComparison {
 
   private long retentionSeconds;
   private long feedBytes;
+  private boolean feedCrowdsDisks;
   private boolean retentionChanged;
   private boolean timingIsProposed;
 
@@ -78,6 +82,14 @@ public final class ReplicaComparison {
             .skip((members - 1) / 2)
             .findFirst()
             .orElse(Entry.WHOLE_FEED);
+    long crowded = summaries.stream().filter(ReplicaSummary::feedCrowdsDisk).count();
+    feedCrowdsDisks = crowded > 0 && summaries.size() - crowded <= members / 2;
+  }
+
+  /** The level by which the site takes in work. */
+  DiskSpace space() {
+    DiskSpace space = log.majoritySpace();
+    return feedCrowdsDisks && space == DiskSpace.AMPLE ? DiskSpace.LOW : space;
   }
 
   /** See {@link Entry#feedBytes}. */

@@ -14,13 +14,24 @@ import java.util.Optional;
  * @param feedBytes how much of the feed that file and the node's disk allow
  * @param newestVersion the newest {@link ProtocolVersion} that it knows. It is left out if it is
  *     the first
+ * @param feedCrowdsDisk whether unarchived events take all the room that they may. It is left out
+ *     if they do not
  */
 public record ReplicaSummary(
-    Digest digest, long retentionSeconds, long feedBytes, int newestVersion) {
+    Digest digest,
+    long retentionSeconds,
+    long feedBytes,
+    int newestVersion,
+    boolean feedCrowdsDisk) {
+  private static final int CROWDED = 1;
+
   public byte[] encode() {
     var out = new Encoder();
     digest.encode(out);
     out.count(retentionSeconds).count(feedBytes);
+    if (feedCrowdsDisk) {
+      return out.tag(newestVersion).tag(CROWDED).take();
+    }
     return (newestVersion == ProtocolVersion.FIRST ? out : out.tag(newestVersion)).take();
   }
 
@@ -36,7 +47,8 @@ public record ReplicaSummary(
               Digest.decode(in),
               in.count(),
               in.count(),
-              in.hasMore() ? in.tag() : ProtocolVersion.FIRST));
+              in.hasMore() ? in.tag() : ProtocolVersion.FIRST,
+              in.hasMore() && in.tag() == CROWDED));
     } catch (MalformedException _) {
       return Optional.empty();
     }

@@ -302,7 +302,7 @@ public final class Translator {
       case DISKS_FULL ->
           new Reply.Problem(
               Code.OVERLOADED,
-              "the deciding site's disks are nearly full; it recovers as old IDs expire, or when an operator adds space");
+              "the deciding site's disks are nearly full; it recovers as old IDs expire and its events are archived, or when an operator adds space");
       case MINTED_FOR_FENCED ->
           new Reply.Problem(
               Code.EXPIRED,
@@ -385,6 +385,15 @@ public final class Translator {
       case NOT_CLOSED ->
           new Reply.Problem(
               Code.INVALID, "this site has not finished retiring; see ./escrow retire");
+      case BEYOND_THE_FEED ->
+          new Reply.Problem(Code.INVALID, "this site's feed has no event with that number yet");
+      case TOO_MANY_ARCHIVERS ->
+          new Reply.Problem(
+              Code.INVALID,
+              "this site has as many archivers as it may; release those that are gone with ./escrow archivers");
+      case NO_SUCH_ARCHIVER ->
+          new Reply.Problem(
+              Code.INVALID, "this site knows no such archiver; see ./escrow archivers");
       case NO_SUCH_PURCHASE -> Reply.Problem.NO_SUCH_PURCHASE;
       case STALE, UNDECIDED, FOR_THE_STEWARD ->
           new Reply.Problem(Code.UNAVAILABLE, "no decision yet; retry with the same ID");

@@ -55,13 +55,17 @@ public record NodeStatus(
    * @param retirement how far this node's site has come with that
    * @param retired the fenced sites that left after retiring
    * @param lastSeq the number of the newest event in this site's feed
+   * @param archivers the last event that each of this site's archivers has acknowledged
+   * @param finalSeqs the last event of each site that has finished retiring
    */
   public record Duties(
       List<String> stewards,
       List<String> retiring,
       Retirement.Stage retirement,
       List<String> retired,
-      long lastSeq) {}
+      long lastSeq,
+      Map<String, Long> archivers,
+      Map<String, Long> finalSeqs) {}
 
   /** The counter of callers who were told to retry for trouble on a link, while connected. */
   public static final String LINK_RETRIES = "escrow_link_retries_total";

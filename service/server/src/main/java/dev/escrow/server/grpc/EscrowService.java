@@ -189,6 +189,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
         .forEach((site, reach) -> status.putReach(site, reach.name().toLowerCase(Locale.ROOT)));
     var duties = view.status().duties();
     status.addAllRetiring(duties.retiring()).addAllRetired(duties.retired());
+    status.putAllFinalSeqs(duties.finalSeqs());
     if (duties.retirement() == Retirement.Stage.CLOSED) {
       status.setFinalSeq(duties.lastSeq());
     }

@@ -1,9 +1,13 @@
 package dev.escrow.server.grpc;
 
+import dev.escrow.api.Acknowledgement;
+import dev.escrow.api.Code;
 import dev.escrow.api.FeedMessages;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
+import dev.escrow.api.v1.AcknowledgeRequest;
+import dev.escrow.api.v1.AcknowledgeResponse;
 import dev.escrow.api.v1.FeedGrpc;
 import dev.escrow.api.v1.ListAccountsRequest;
 import dev.escrow.api.v1.ListAccountsResponse;
@@ -11,10 +15,12 @@ import dev.escrow.api.v1.ListEventsRequest;
 import dev.escrow.api.v1.ListEventsResponse;
 import dev.escrow.node.AdminApi;
 import dev.escrow.server.ingress.Ingress;
+import dev.escrow.server.ingress.View;
 import io.grpc.stub.StreamObserver;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The service of feed.proto. */
 final class FeedService extends FeedGrpc.FeedImplBase {
@@ -38,6 +44,45 @@ final class FeedService extends FeedGrpc.FeedImplBase {
         (node, done) -> node.accounts(request.getFrom(), done),
         reply -> FeedMessages.toMessage((FeedReply.Accounts) reply),
         out);
+  }
+
+  @Override
+  public void acknowledge(AcknowledgeRequest request, StreamObserver<AcknowledgeResponse> out) {
+    Acknowledgement word = FeedMessages.toAcknowledgement(request);
+    Reply.Problem objection = objectionTo(word);
+    if (objection != null) {
+      out.onError(Messages.toError(objection));
+      return;
+    }
+    ingress.order(
+        node ->
+            node.acknowledge(
+                word,
+                reply -> {
+                  if (reply instanceof Reply.Problem problem) {
+                    out.onError(Messages.toError(problem));
+                  } else {
+                    out.onNext(AcknowledgeResponse.getDefaultInstance());
+                    out.onCompleted();
+                  }
+                }));
+  }
+
+  /** An archiver with wrong addresses must not make another feed drop its events. */
+  private Reply.@Nullable Problem objectionTo(Acknowledgement word) {
+    Reply.Problem objection = Credentials.ACCESS.get().get().objectionToArchiving();
+    if (objection != null) {
+      return objection;
+    }
+    View view = ingress.view();
+    if (!word.site().equals(view.site()) || !word.cluster().equals(view.file().clusterId())) {
+      return new Reply.Problem(
+          Code.INVALID,
+          "this is a node of %s in the cluster %s".formatted(view.site(), view.file().clusterId()));
+    }
+    return word.seq() < 0
+        ? new Reply.Problem(Code.INVALID, "seq must be a whole number from 0")
+        : null;
   }
 
   /** A page is encoded on the thread that read it, and not on one that carries redemptions. */

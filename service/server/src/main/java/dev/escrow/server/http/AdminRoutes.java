@@ -69,6 +69,13 @@ final class AdminRoutes {
     }
   }
 
+  static Errand releaseArchiver(String archiver) {
+    String deed = "released archiver " + archiver;
+    return (orders, respond) ->
+        orders.releaseArchiver(
+            archiver, reply -> respond.accept(logged(reply, deed, Responses::done)));
+  }
+
   static Errand reopen(String firstSteward) {
     String deed = "reopened the accounts of " + firstSteward + " for purchases";
     return (orders, respond) ->

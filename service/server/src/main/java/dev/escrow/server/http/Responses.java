@@ -248,6 +248,11 @@ public final class Responses {
     out.writeObjectField("stewards", duties.stewards());
     out.writeObjectField("retiring", duties.retiring());
     out.writeStringField("retirement", duties.retirement().name().toLowerCase(Locale.ROOT));
+    out.writeObjectFieldStart("archivers");
+    for (var archiver : duties.archivers().entrySet()) {
+      out.writeNumberField(archiver.getKey(), duties.lastSeq() - archiver.getValue());
+    }
+    out.writeEndObject();
     out.writeObjectField("alarms", view.alarms());
     out.writeObjectField("counters", view.counters());
   }

@@ -115,6 +115,10 @@ final class Router {
             request.depth() == 1
                 ? order(request, () -> AdminRoutes.acceptVersion(request.name()))
                 : noSuchPath();
+        case "archivers" ->
+            request.depth() == 2 && request.action().equals("release")
+                ? order(request, () -> AdminRoutes.releaseArchiver(request.name()))
+                : noSuchPath();
         case "nodes" ->
             request.depth() == 2 && request.action().equals("lost")
                 ? order(request, () -> AdminRoutes.declareLost(request.name(), ingress.view()))

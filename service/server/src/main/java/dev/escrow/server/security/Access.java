@@ -18,6 +18,9 @@ public sealed interface Access {
   /** Why the bearer may not watch the whole cluster, which names accounts, or null if it may. */
   Reply.@Nullable Problem objectionToWatching();
 
+  /** Why the bearer may not have the sites keep their events for it, or null if it may. */
+  Reply.@Nullable Problem objectionToArchiving();
+
   /** Why the bearer may not fence a site or credit its losses, or null if it may. */
   Reply.@Nullable Problem objectionToOrders();
 
@@ -34,6 +37,11 @@ public sealed interface Access {
 
     @Override
     public Reply.Problem objectionToWatching() {
+      return problem;
+    }
+
+    @Override
+    public Reply.Problem objectionToArchiving() {
       return problem;
     }
 
@@ -77,9 +85,20 @@ public sealed interface Access {
 
     @Override
     public Reply.@Nullable Problem objectionToWatching() {
-      return accounts == null && (roles.contains(Role.READ) || roles.contains(Role.ADMIN))
+      return (accounts == null && roles.contains(Role.READ)) || mayArchive()
           ? null
           : new Reply.Problem(Code.FORBIDDEN, "this takes the role read, for all accounts");
+    }
+
+    @Override
+    public Reply.@Nullable Problem objectionToArchiving() {
+      return mayArchive()
+          ? null
+          : new Reply.Problem(Code.FORBIDDEN, "this takes the role archive, for all accounts");
+    }
+
+    private boolean mayArchive() {
+      return accounts == null && (roles.contains(Role.ARCHIVE) || roles.contains(Role.ADMIN));
     }
 
     @Override

@@ -45,6 +45,10 @@ public enum Role {
       Kind.BALANCE,
       Kind.LOCAL_BALANCE,
       Kind.GET_HOLD),
+  /**
+   * Includes all that {@link #READ} allows. Its bearer can also have the sites keep their events.
+   */
+  ARCHIVE(READ.allowed.toArray(Kind[]::new)),
   ADMIN(Kind.values());
 
   @SuppressWarnings("ImmutableEnumChecker") // It never changes.

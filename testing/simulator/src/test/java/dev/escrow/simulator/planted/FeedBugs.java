@@ -33,9 +33,9 @@ final class FeedBugs {
           new Bug(
               "feed-fills-the-disks",
               "The feed keeps its full size on disks that have no room for it",
-              "node/LedgerMachine",
-              "Math.clamp(roomForFeedBytes(), 0, node.cluster().feedBytes())",
-              "node.cluster().feedBytes()",
+              "node/feed/FeedRoom",
+              "Math.clamp(Math.max(roomBytes - marginBytes, roomBytes / 2), 0, wantedBytes)",
+              "wantedBytes",
               FEED));
 
   private FeedBugs() {}
