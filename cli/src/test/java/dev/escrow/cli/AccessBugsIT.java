@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Code;
+import dev.escrow.api.EventQuery;
 import dev.escrow.api.Reply;
 import dev.escrow.bugs.KnownBug;
 import dev.escrow.client.EscrowClient;
@@ -17,18 +18,20 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open bugs of tokens and of waiting reads, against a secured node. */
+/** Bugs of tokens and of waiting reads, against a secured node. */
 final class AccessBugsIT {
-  /** Twice as many as a node keeps open. */
+  /** Twice as many as a node keeps open for one token. */
   private static final int READS = 512;
 
   @AutoClose private final Installation cluster;
@@ -48,7 +51,6 @@ final class AccessBugsIT {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aWaitingReadGetsNoEventThatIsMadeAfterItsTokenWasRevoked() throws Exception {
     String token = issue(Role.READ);
     try (Socket read = beginWaitingRead(token)) {
@@ -60,23 +62,45 @@ final class AccessBugsIT {
       cluster.buy("iad-0", "quiet", 7);
 
       String response = new String(read.getInputStream().readAllBytes(), UTF_8);
-      KnownBug.showsIf(response.contains("\"opening\""), "the revoked token reads the purchase");
-      assertThat(response).contains("HTTP/1.1 401");
+      assertThat(response).doesNotContain("\"opening\"").contains("HTTP/1.1 401");
     }
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
+  void oneTokensWaitingReadsLeaveRoomForOthersAndEndWithTheirClient() throws Exception {
+    String token = issue(Role.READ);
+    var wait = EventQuery.fromOldest().withAccount("quiet").withPatience(Duration.ofSeconds(60));
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        EscrowClient greedy =
+            EscrowClient.builder("iad", List.of(cluster.member("iad-0").grpc().toString()))
+                .tls(cluster.dir.resolve("tls/ca.pem"))
+                .token(token)
+                .build()) {
+      for (int read = 0; read < READS / 2; read++) {
+        threads.execute(() -> greedy.events(wait));
+      }
+      SharedDemo.await("the token has no place left", () -> readWith(token).status() == 429);
+
+      assertThat(readWith(issue(Role.ARCHIVE)).status()).isEqualTo(200);
+    }
+    Instant closed = Instant.now();
+    SharedDemo.await("its places are free", () -> readWith(token).status() == 200);
+    assertThat(Instant.now()).isBefore(closed.plusSeconds(30));
+  }
+
+  private Http.Response readWith(String token) throws InterruptedException {
+    return cluster.send(
+        cluster.request(port, "/v1/events").setHeader("Authorization", "Bearer " + token));
+  }
+
+  @Test
   void waitingReadsWhoseCallerHasGoneShutNoOtherReaderOut() throws Exception {
     String token = issue(Role.READ);
     for (int read = 0; read < READS; read++) {
       Socket abandoned = beginWaitingRead(token);
-      Http.Response response = cluster.get(port, "/v1/events");
+      Http.Response response = readWith(token);
       abandoned.close();
 
-      KnownBug.showsIf(
-          response.status() == 429 && response.body().contains("reads of its feed open"),
-          "the abandoned reads still count");
       assertThat(response.status()).isEqualTo(200);
     }
   }

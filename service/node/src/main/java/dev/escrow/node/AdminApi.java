@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +92,15 @@ public interface AdminApi {
 
   Survey writtenOff(long from);
 
-  /** Reads the site's feed. The reply may come on any thread. */
-  void events(EventQuery query, Consumer<FeedReply> done);
+  /**
+   * Reads the site's feed, and waits for events only while the read is awaited. That question and
+   * the reply may come on any thread.
+   */
+  void events(EventQuery query, BooleanSupplier isAwaited, Consumer<FeedReply> done);
+
+  default void events(EventQuery query, Consumer<FeedReply> done) {
+    events(query, () -> true, done);
+  }
 
   /** Lists the accounts that the site has heard of. The reply may come on any thread. */
   void accounts(long from, Consumer<FeedReply> done);

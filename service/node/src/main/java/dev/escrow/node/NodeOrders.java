@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -142,8 +143,8 @@ record NodeOrders(
   }
 
   @Override
-  public void events(EventQuery query, Consumer<FeedReply> done) {
-    feed.events(query, done);
+  public void events(EventQuery query, BooleanSupplier isAwaited, Consumer<FeedReply> done) {
+    feed.events(query, isAwaited, done);
   }
 
   @Override

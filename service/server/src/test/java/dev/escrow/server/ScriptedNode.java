@@ -35,6 +35,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -251,7 +252,7 @@ public final class ScriptedNode implements Backend, AdminApi {
   }
 
   @Override
-  public void events(EventQuery query, Consumer<FeedReply> done) {
+  public void events(EventQuery query, BooleanSupplier isAwaited, Consumer<FeedReply> done) {
     var event =
         new Event("iad", 8, Instant.EPOCH, Event.Type.REDEMPTION, "acme", "job-1", "5c1e", 3, 0);
     done.accept(

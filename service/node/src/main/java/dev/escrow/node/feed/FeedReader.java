@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  * each page off the loop, so that the receiver may take its time to encode it.
  */
 public final class FeedReader {
-  private static final int MOST_OPEN_READS = 256;
   private static final int ACCOUNTS_PER_PAGE = 1_000;
 
   /** How many events one turn searches for those of one account. */
@@ -58,7 +57,6 @@ public final class FeedReader {
   private final Consumer<Consumer<Boolean>> catchUp;
   private final EventTexts texts;
   private final ReadQueue queue;
-  private final AtomicInteger openReads = new AtomicInteger();
 
   /**
    * @param catchUp has the site commit an entry, and tells whether this node has applied it in time
@@ -78,41 +76,31 @@ public final class FeedReader {
     queue = new ReadQueue(loop);
   }
 
-  public void events(EventQuery query, Consumer<FeedReply> done) {
-    admit(query.problem(), done, answer -> new EventRead(query, answer).begin());
+  /**
+   * @param isAwaited asked on any thread. Once it is false, the read waits for no more events
+   */
+  public void events(EventQuery query, BooleanSupplier isAwaited, Consumer<FeedReply> done) {
+    String problem = query.problem();
+    if (problem != null) {
+      done.accept(new Failure(Code.INVALID, problem));
+    } else {
+      new EventRead(query, isAwaited, done).begin();
+    }
   }
 
   public void accounts(long from, Consumer<FeedReply> done) {
-    admit(
-        from < 0 ? "from must be a whole number from 0" : null,
-        done,
-        answer ->
-            catchUp.accept(
-                isCurrent -> {
-                  if (isCurrent) {
-                    queue.add(() -> prepareAccounts(from, answer));
-                  } else {
-                    answer.accept(BEHIND);
-                  }
-                }));
-  }
-
-  private void admit(
-      @Nullable String problem, Consumer<FeedReply> done, Consumer<Consumer<FeedReply>> read) {
-    if (problem != null) {
-      done.accept(new Failure(Code.INVALID, problem));
-    } else if (openReads.get() >= MOST_OPEN_READS) {
-      done.accept(
-          new Failure(
-              Code.OVERLOADED, "this node has " + MOST_OPEN_READS + " reads of its feed open"));
-    } else {
-      openReads.incrementAndGet();
-      read.accept(
-          reply -> {
-            openReads.decrementAndGet();
-            done.accept(reply);
-          });
+    if (from < 0) {
+      done.accept(new Failure(Code.INVALID, "from must be a whole number from 0"));
+      return;
     }
+    catchUp.accept(
+        isCurrent -> {
+          if (isCurrent) {
+            queue.add(() -> prepareAccounts(from, done));
+          } else {
+            done.accept(BEHIND);
+          }
+        });
   }
 
   private ReadQueue.Work prepareAccounts(long from, Consumer<FeedReply> answer) {
@@ -172,14 +160,20 @@ public final class FeedReader {
   /** One query, from its arrival to its answer. */
   private final class EventRead {
     private final Consumer<FeedReply> answer;
+    private final BooleanSupplier isAwaited;
     private final long deadlineNanos;
     private EventQuery query;
     private boolean isCurrent = true;
 
-    EventRead(EventQuery query, Consumer<FeedReply> answer) {
+    EventRead(EventQuery query, BooleanSupplier isAwaited, Consumer<FeedReply> answer) {
+      this.isAwaited = isAwaited;
       this.query = query;
       this.answer = answer;
       deadlineNanos = loop.nanos() + TimeUnit.SECONDS.toNanos(query.waitSeconds());
+    }
+
+    private boolean mayWait() {
+      return loop.nanos() - deadlineNanos < 0 && isAwaited.getAsBoolean();
     }
 
     private long after() {
@@ -305,7 +299,7 @@ public final class FeedReader {
               .filter(event -> query.account() == null || event.account().equals(query.account()))
               .limit(query.limit())
               .toList();
-      if (events.isEmpty() && loop.nanos() - deadlineNanos < 0) {
+      if (events.isEmpty() && mayWait()) {
         return () ->
             loop.schedule(excerpt.more ? 0 : POLL_NANOS, () -> awaitEventAfter(excerpt.next));
       }
@@ -330,7 +324,7 @@ public final class FeedReader {
     }
 
     private void awaitEventAfter(long seq) {
-      if (feed.get().lastSeq() > seq || loop.nanos() - deadlineNanos >= 0) {
+      if (feed.get().lastSeq() > seq || !mayWait()) {
         query = query.withAfter(seq);
         begin();
       } else {

@@ -34,6 +34,8 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
   /** What the call's token is worth at the moment of asking. */
   static final Context.Key<Supplier<Access>> ACCESS = Context.key("access");
 
+  static final Context.Key<String> AUTHORIZATION = Context.key("authorization");
+
   /** The standing of the call's connection. */
   static final Context.Key<ConnectionLimit.Place> PLACE = Context.key("place");
 
@@ -111,7 +113,9 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
       case Access.Granted grant -> {
         calls.take(grant.id(), 1);
         Context.current().addListener(_ -> calls.take(grant.id(), -1), Runnable::run);
-        Context context = Context.current().withValues(ACCESS, access, PLACE, place);
+        Context context =
+            Context.current()
+                .withValues(ACCESS, access, PLACE, place, AUTHORIZATION, authorization);
         yield Contexts.interceptCall(context, call, headers, next);
       }
     };

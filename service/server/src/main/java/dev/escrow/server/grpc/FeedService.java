@@ -13,12 +13,11 @@ import dev.escrow.api.v1.ListAccountsRequest;
 import dev.escrow.api.v1.ListAccountsResponse;
 import dev.escrow.api.v1.ListEventsRequest;
 import dev.escrow.api.v1.ListEventsResponse;
-import dev.escrow.node.AdminApi;
+import dev.escrow.server.ingress.FeedReads;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.View;
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ final class FeedService extends FeedGrpc.FeedImplBase {
   @Override
   public void listEvents(ListEventsRequest request, StreamObserver<ListEventsResponse> out) {
     answer(
-        (node, done) -> node.events(FeedMessages.toQuery(request), done),
+        (node, isAwaited, done) -> node.events(FeedMessages.toQuery(request), isAwaited, done),
         reply -> FeedMessages.toMessage((FeedReply.Events) reply),
         out);
   }
@@ -41,7 +40,7 @@ final class FeedService extends FeedGrpc.FeedImplBase {
   @Override
   public void listAccounts(ListAccountsRequest request, StreamObserver<ListAccountsResponse> out) {
     answer(
-        (node, done) -> node.accounts(request.getFrom(), done),
+        (node, _, done) -> node.accounts(request.getFrom(), done),
         reply -> FeedMessages.toMessage((FeedReply.Accounts) reply),
         out);
   }
@@ -87,25 +86,21 @@ final class FeedService extends FeedGrpc.FeedImplBase {
 
   /** A page is encoded on the thread that read it, and not on one that carries redemptions. */
   private <T> void answer(
-      BiConsumer<AdminApi, Consumer<FeedReply>> read,
-      Function<FeedReply, T> toMessage,
-      StreamObserver<T> out) {
-    Reply.Problem objection = Credentials.ACCESS.get().get().objectionToWatching();
-    if (objection != null) {
-      out.onError(Messages.toError(objection));
-      return;
-    }
-    ingress.order(
-        node ->
-            read.accept(
-                node,
-                reply -> {
-                  if (reply instanceof FeedReply.Failure failure) {
-                    out.onError(FeedMessages.toError(failure));
-                  } else {
-                    out.onNext(toMessage.apply(reply));
-                    out.onCompleted();
-                  }
-                }));
+      FeedReads.Read read, Function<FeedReply, T> toMessage, StreamObserver<T> out) {
+    Context call = Context.current();
+    ingress
+        .feedReads()
+        .read(
+            Credentials.AUTHORIZATION.get(),
+            read,
+            () -> !call.isCancelled(),
+            reply -> {
+              if (reply instanceof FeedReply.Failure failure) {
+                out.onError(FeedMessages.toError(failure));
+              } else {
+                out.onNext(toMessage.apply(reply));
+                out.onCompleted();
+              }
+            });
   }
 }

@@ -4,13 +4,9 @@ import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
-import dev.escrow.node.AdminApi;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Duration;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** The requests that read a site's events and list its accounts. */
 final class FeedRoutes {
@@ -19,7 +15,7 @@ final class FeedRoutes {
 
   private FeedRoutes() {}
 
-  static Router.Errand events(String queryText, HttpHeaders headers)
+  static Router.FeedRead events(String queryText, HttpHeaders headers)
       throws InvalidRequestException {
     var parameters = new Parameters(queryText, "after", "last", "limit", "account");
     var query =
@@ -30,29 +26,17 @@ final class FeedRoutes {
             parameters.text("account"),
             Duration.ofNanos(RequestHeaders.waitNanos(headers.getAll("prefer"))));
     int answerBytes = Math.clamp(query.limit(), 1, EventQuery.MAX_LIMIT) * BYTES_PER_EVENT;
-    return new Read((node, done) -> node.events(query, done), answerBytes);
+    return new Router.FeedRead(
+        (node, isAwaited, done) -> node.events(query, isAwaited, done), answerBytes);
   }
 
-  static Router.Errand accounts(String queryText) throws InvalidRequestException {
+  static Router.FeedRead accounts(String queryText) throws InvalidRequestException {
     long from = new Parameters(queryText, "from").number("from").orElse(0);
-    return new Read((node, done) -> node.accounts(from, done), BYTES_PER_PAGE_OF_ACCOUNTS);
+    return new Router.FeedRead(
+        (node, _, done) -> node.accounts(from, done), BYTES_PER_PAGE_OF_ACCOUNTS);
   }
 
-  /** A page is encoded on the thread that read it, and not on one that carries redemptions. */
-  private record Read(BiConsumer<AdminApi, Consumer<FeedReply>> read, int answerBytes)
-      implements Router.Errand {
-    @Override
-    public void run(AdminApi node, Consumer<Supplier<FullHttpResponse>> respond) {
-      read.accept(
-          node,
-          reply -> {
-            FullHttpResponse response = responseTo(reply);
-            respond.accept(() -> response);
-          });
-    }
-  }
-
-  private static FullHttpResponse responseTo(FeedReply reply) {
+  static FullHttpResponse responseTo(FeedReply reply) {
     return switch (reply) {
       case FeedReply.Failure(Reply.Problem problem, long oldest) ->
           problem.code() == Code.EXPIRED

@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.server.ingress.BufferAge;
+import dev.escrow.server.ingress.FeedReads;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.LookupHorizon;
 import dev.escrow.server.machine.Arrivals;
@@ -115,7 +117,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private long answerBytes;
   private boolean paused;
   private boolean ending;
-  private boolean inputEnded;
+  private volatile boolean inputEnded;
   private boolean lingering;
   private boolean flushing;
   private boolean answeredLately;
@@ -226,6 +228,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
               }
             });
       }
+      case Router.FeedRead(FeedReads.Read read, int bytes) -> {
+        turn.answerBytes = bytes;
+        answerBytes += bytes;
+        readFeed(turn, authorization, read);
+      }
       case Router.ToNode(Call call) -> {
         turn.kind = call.kind();
         turnByTag[tag] = turn;
@@ -248,6 +255,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         }
       }
     }
+  }
+
+  /** A page is encoded on the thread that read it, and not on one that carries redemptions. */
+  private void readFeed(Turn turn, @Nullable String authorization, FeedReads.Read read) {
+    ingress
+        .feedReads()
+        .read(
+            authorization,
+            (node, isAwaited, done) -> {
+              if (socket.isActive()) {
+                read.begin(node, isAwaited, done);
+              } else {
+                done.accept(new FeedReply.Failure(Code.UNAVAILABLE, "the connection is closed"));
+              }
+            },
+            () -> socket.isActive() && !inputEnded,
+            reply -> {
+              FullHttpResponse response = FeedRoutes.responseTo(reply);
+              respondLater(turn, () -> response);
+            });
   }
 
   private void respondLater(Turn turn, Supplier<FullHttpResponse> response) {

@@ -5,6 +5,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.IdsInPaths;
 import dev.escrow.api.Reply;
 import dev.escrow.node.AdminApi;
+import dev.escrow.server.ingress.FeedReads;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.Metrics;
 import dev.escrow.server.ingress.View;
@@ -34,6 +35,9 @@ final class Router {
 
   /** The door itself, which makes the response only once there is room to send it. */
   record Page(Supplier<FullHttpResponse> response) implements Route {}
+
+  /** The node's feed. See {@link Errand#answerBytes}. */
+  record FeedRead(FeedReads.Read read, int answerBytes) implements Route {}
 
   /** The node's {@link AdminApi}, on its loop. */
   non-sealed interface Errand extends Route {

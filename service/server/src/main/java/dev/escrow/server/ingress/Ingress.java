@@ -70,6 +70,7 @@ public final class Ingress {
   private final Supplier<View> view;
   private final HotAccounts hotAccounts;
   private final Shares openCalls = new Shares(MAX_OPEN_CALLS);
+  private final FeedReads feedReads = new FeedReads(this);
   private final Map<ScheduledExecutorService, Laps> lapsByThread = new ConcurrentHashMap<>();
   private final long process = new SecureRandom().nextLong();
   private volatile boolean draining;
@@ -115,6 +116,10 @@ public final class Ingress {
   /** Runs an operator's errand on the loop. Its right to has been checked. */
   public void order(Consumer<AdminApi> errand) {
     loop.execute(() -> errand.accept(backend.orders()));
+  }
+
+  public FeedReads feedReads() {
+    return feedReads;
   }
 
   public long nanos() {

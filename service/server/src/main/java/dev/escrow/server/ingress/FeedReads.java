@@ -1,0 +1,67 @@
+package dev.escrow.server.ingress;
+
+import dev.escrow.api.Code;
+import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
+import dev.escrow.node.AdminApi;
+import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Guard;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Admits reads of the feed from both doors, and shares the places for them among the tokens. */
+public final class FeedReads {
+  /** One token gets at most half. */
+  private static final int PLACES = 512;
+
+  private static final FeedReply TOO_MANY =
+      new FeedReply.Failure(Code.OVERLOADED, "this token has too many reads of the feed open here");
+
+  /** A call of {@link AdminApi#events} or {@link AdminApi#accounts}. */
+  public interface Read {
+    void begin(AdminApi node, BooleanSupplier isAwaited, Consumer<FeedReply> done);
+  }
+
+  private final Ingress ingress;
+  private final Shares places = new Shares(PLACES);
+
+  FeedReads(Ingress ingress) {
+    this.ingress = ingress;
+  }
+
+  /**
+   * The token is checked again with the reply, since it may have been revoked during a wait. Both
+   * the call and the reply may be on any thread.
+   */
+  public void read(
+      @Nullable String authorization,
+      Read read,
+      BooleanSupplier isAwaited,
+      Consumer<FeedReply> done) {
+    Guard.Checker checker = ingress.guard().newChecker();
+    Access access = checker.check(authorization);
+    Reply.Problem objection = access.objectionToWatching();
+    if (objection != null) {
+      done.accept(new FeedReply.Failure(objection, 0));
+      return;
+    }
+    String token = ((Access.Granted) access).id();
+    ingress.order(
+        node -> {
+          if (!places.hasRoomFor(token, 0)) {
+            done.accept(TOO_MANY);
+            return;
+          }
+          places.take(token, 1);
+          read.begin(
+              node,
+              isAwaited,
+              reply -> {
+                places.take(token, -1);
+                Reply.Problem late = checker.check(authorization).objectionToWatching();
+                done.accept(late == null ? reply : new FeedReply.Failure(late, 0));
+              });
+        });
+  }
+}
