@@ -144,7 +144,26 @@ record Coverage(Database database) {
     database.update("UPDATE progress SET listed_gaps = ?", gaps);
   }
 
-  void markUnreconciled(String account) {
+  /** When the earliest of those gaps began. */
+  long unlistedSinceMillis() {
+    return database.number(
+        "SELECT min(since_ms) FROM gaps WHERE rowid > (SELECT listed_gaps FROM progress)");
+  }
+
+  /** Whether lost events may make the account's balance wrong at either time, or between them. */
+  boolean isInDoubt(String account, long sinceMillis, long untilMillis) {
+    return (hasUnlistedGaps() && unlistedSinceMillis() < untilMillis)
+        || database.number(
+                "SELECT count(*) FROM doubts WHERE account = ? AND since_ms < ? AND (until_ms IS NULL OR until_ms >= ?)",
+                account,
+                untilMillis,
+                sinceMillis)
+            > 0;
+  }
+
+  /** The account's events may not add up from that time on. */
+  void markUnreconciled(String account, long sinceMillis) {
+    database.update("INSERT OR REPLACE INTO doubts VALUES (?, ?, NULL)", account, sinceMillis);
     database.update("INSERT OR IGNORE INTO unreconciled VALUES (?)", account);
   }
 
@@ -156,6 +175,10 @@ record Coverage(Database database) {
   }
 
   void markReconciled(String account) {
+    database.update(
+        "UPDATE doubts SET until_ms = ? WHERE account = ? AND until_ms IS NULL",
+        throughMillis(),
+        account);
     database.update("DELETE FROM unreconciled WHERE account = ?", account);
   }
 

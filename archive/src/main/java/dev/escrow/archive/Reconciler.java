@@ -61,7 +61,11 @@ final class Reconciler implements Task {
       if (!(site.accounts(from.getAsLong()) instanceof FeedReply.Accounts page)) {
         return false;
       }
-      archive.change(tables -> page.accounts().forEach(tables.coverage()::markUnreconciled));
+      archive.change(
+          tables -> {
+            long sinceMillis = tables.coverage().unlistedSinceMillis();
+            page.accounts().forEach(each -> tables.coverage().markUnreconciled(each, sinceMillis));
+          });
       from = page.next();
     }
     return true;

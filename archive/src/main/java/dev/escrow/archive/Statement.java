@@ -68,7 +68,8 @@ record Statement(Cursor cursor, List<Event> events, @Nullable Cursor next) {
         new Cursor(
             history.balanceAt(sinceMillis),
             history.balanceAt(untilMillis),
-            tables.coverage().isComplete(sinceMillis, untilMillis),
+            tables.coverage().isComplete(sinceMillis, untilMillis)
+                && !tables.coverage().isInDoubt(account, sinceMillis, untilMillis),
             history.lastPosition(),
             untilMillis,
             History.Place.before(sinceMillis)));

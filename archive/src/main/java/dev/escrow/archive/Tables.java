@@ -24,7 +24,7 @@ record Tables(Database database) implements AutoCloseable {
       }
       if (event.type() == Event.Type.WRITE_OFF) {
         // It can come after an adjustment that has already taken its units off.
-        coverage().markUnreconciled(event.account());
+        coverage().markUnreconciled(event.account(), event.time().toEpochMilli());
       }
     }
   }

@@ -37,6 +37,17 @@ CREATE TABLE IF NOT EXISTS rises (
   time_ms INTEGER NOT NULL -- The event's time, but always after the account's as_of_ms.
 ) STRICT;
 
+CREATE TABLE IF NOT EXISTS doubts (
+  account TEXT NOT NULL, -- For this time, lost events may make its balance wrong.
+  since_ms INTEGER NOT NULL,
+  until_ms INTEGER, -- NULL until the account has been reconciled.
+  PRIMARY KEY (account, since_ms)
+) STRICT, WITHOUT ROWID;
+
+INSERT OR REPLACE INTO doubts
+SELECT account, (SELECT coalesce(min(since_ms), 0) FROM gaps), NULL FROM unreconciled
+WHERE NOT EXISTS (SELECT 1 FROM doubts WHERE doubts.account = unreconciled.account AND until_ms IS NULL);
+
 CREATE TRIGGER IF NOT EXISTS fill_hours AFTER INSERT ON minutes BEGIN
   INSERT INTO hours VALUES (new.minute / 60, new.account) ON CONFLICT DO NOTHING;
 END;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -164,7 +166,7 @@ class ArchiveTest {
   }
 
   @Test
-  void aGapLeavesOnlyItsOwnTimeIncompleteAndTheExportToo() {
+  void aGapLeavesStatementsIncompleteUpToItsAdjustmentAndTheExportToo() {
     west.throughMillis = 1_000;
     west.copyTo(archive);
     east.add(100, PURCHASE, "acme", "order", 10);
@@ -181,8 +183,27 @@ class ArchiveTest {
 
     assertThat(statement("acme", 0, 101).cursor().complete()).isTrue();
     assertThat(statement("acme", 150, 250).cursor().complete()).isFalse();
-    assertThat(statement("acme", 301, 1_000).cursor().complete()).isTrue();
+    assertThat(statement("acme", 301, 1_000).cursor().complete()).as("it opens with 9").isFalse();
     assertThat(Balances.export(folder, _ -> {}).complete()).isFalse();
+
+    archive.change(
+        tables -> {
+          tables.coverage().markUnreconciled("acme", tables.coverage().unlistedSinceMillis());
+          tables.coverage().noteListed(1);
+          tables.events().addToTotals();
+        });
+    assertThat(statement("acme", 301, 1_000).cursor().complete()).isFalse();
+    archive.change(tables -> Reconciler.adjust(tables, "acme", new Reply.Balance(10, 2, Map.of())));
+    for (FakeFeed feed : List.of(east, west)) {
+      feed.throughMillis = 2_000;
+      feed.copyTo(archive);
+    }
+
+    assertThat(statement("acme", 0, 101).cursor().complete()).isTrue();
+    assertThat(statement("acme", 1_000, 2_000).cursor().complete()).isFalse();
+    assertThat(statement("acme", 1_001, 2_000).cursor())
+        .extracting(Statement.Cursor::opening, Statement.Cursor::complete)
+        .containsExactly(8L, true);
   }
 
   @Test

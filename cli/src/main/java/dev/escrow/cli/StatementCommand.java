@@ -154,7 +154,7 @@ final class StatementCommand implements Callable<Integer> {
             .formatted(
                 account, statement.path("closing").asLong(), statement.path("until").asText()));
     if (!statement.path("complete").asBoolean()) {
-      text.add("This is incomplete: the archive lacks some of that time's events.");
+      text.add("This is incomplete: the archive lacks some events that bear on it.");
     }
     return text.toString();
   }
