@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archiver runs while fra retires. See journal/bug-archive-amid-a-retirement.md. */
 final class ArchiveAmidARetirementIT {
