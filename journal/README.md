@@ -427,7 +427,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Events were dropped before they were archived](bug-events-dropped-unarchived.md) | Fixed |
 | Bug: [A waiting read of the feed outlived its token and its caller](bug-waiting-reads-of-the-feed.md) | Fixed |
 | Bug: [A statement after a gap was complete, with wrong balances](bug-complete-statement-after-a-gap.md) | Fixed |
-| Bug: [A retiring site delays expiry, and its removal can leave a false gap](bug-archive-amid-a-retirement.md) | Open |
+| Bug: [A retiring site delays expiry, and its removal can leave a false gap](bug-archive-amid-a-retirement.md) | Fixed |
 | Bug: [A leader whose disk stalls keeps the lead after a recent change of leader](bug-stalling-leader-keeps-the-lead.md) | Open |
 | Bug: [By default, every node could sign tokens](bug-every-node-could-sign-tokens.md) | Fixed |
 | Bug: [An ordinary identity provider's keys and tokens were refused](bug-identity-providers-refused.md) | Fixed |

@@ -11,10 +11,6 @@
 
 `SiteWatch` learns where a site's feed ends only by polling it once a second while it is `closed`. `--remove` waits for that stage and leaves at once, so the poll can miss it, and `Coverage.noteFence` then records a gap.
 
-**Fix.** No fix has been tried yet.
+**Fix of the gap.** A retiring site now [waits for its archivers, and tells the other sites where its feed ends](bug-events-dropped-unarchived.md). The archiver reads that number from any member, so it need not see the stage `closed`.
 
-**Test.** The two tests of `ArchiveAmidARetirementIT` are expected to fail. The second pauses the archiver, so that it always loses the race.
-
-## The false gap is fixed
-
-A retiring site now [waits for its archivers, and tells the other sites where its feed ends](bug-events-dropped-unarchived.md). The archiver reads that number from any member, so it need not see the stage `closed`. `statementsStayCompleteThoughTheSiteLeavesBetweenTwoPolls` is now a plain test, and `aSiteIsNotRemovedBeforeItsEventsAreArchived` covers a real backlog. A cluster at version 11 still has the race.
+**Test.** `ArchiveAmidARetirementIT.statementsStayCompleteThoughTheSiteLeavesBetweenTwoPolls` is now a plain test, and `aSiteIsNotRemovedBeforeItsEventsAreArchived` covers a real backlog. A cluster at version 11 still has the race.
