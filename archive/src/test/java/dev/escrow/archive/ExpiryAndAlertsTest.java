@@ -152,7 +152,7 @@ class ExpiryAndAlertsTest {
     west.trimmed = 1;
     copyThrough(20);
     archive.change(tables -> tables.coverage().noteListed(1));
-    archive.change(tables -> tables.coverage().markUnreconciled(ACME));
+    archive.change(tables -> tables.coverage().markUnreconciled(ACME, 0));
 
     for (int jobs = 1; jobs <= 10; jobs++) {
       long position = archive.call(tables -> tables.events().lastPosition());

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Keyring;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bugs of tokens and of waiting reads, against a secured node. */
 final class AccessBugsIT {
