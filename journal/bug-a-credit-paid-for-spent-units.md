@@ -37,3 +37,7 @@ A steward's own queue moves in a cut, since it is never out of its own reach, an
 A queue now moves only while its reports would reach another site, which for a steward is its heir (`SpendingReports.canLeave`). That alone would not do: a steward goes on reporting to itself for placement, so the account either was never queued or had no news left when its turn came.
 So such an account is queued in a cut too, and its turn sends the heir the totals even if the steward's own book has them. The marker now precedes a batch, since a steward's copies leave only at the end of the entry.
 That costs one more small message for each queued account of a steward's own that was reported meanwhile. Both cases of `norIsAStewardsSpendingFromACutThatHasHealed` fail without it.
+
+**Another tester broke it with own IDs.** A steward spent 1.57 million units in a cut of a minute, and was lost 2 s after the heal. Its charge stream had not caught up, so the credit gave back 982,720 spent units, and the printed time vouched for them.
+An own ID now queues its account too while reports cannot leave, so the cut's totals precede the marker. That costs one report for each account that a cut has touched, at the same bounded rate.
+`spendingUnderOwnIdsInACutIsReportedThoughItsChargesLagBehind` fails without it. By reading, the marker still overlooks own IDs that are charged after the heal and wait behind that backlog.

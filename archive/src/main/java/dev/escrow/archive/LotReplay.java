@@ -67,11 +67,14 @@ final class LotReplay {
     use(openUnits - balance, _ -> true);
   }
 
-  /** Two archivers agree on how many units are due, but may take them in the name of one lot. */
+  /**
+   * An expiry can exceed its lot. Two archivers may take the units that are due in the name of one
+   * lot, and a capture may have been booked on units that the expiry was already holding.
+   */
   private void expire(Event withdrawal) {
     long rest = openUnits - withdrawal.units();
     use(withdrawal.units(), lot -> withdrawal.id().startsWith(lot.expiryId()));
-    use(openUnits - rest, lot -> lot.expiresMillis() <= withdrawal.time().toEpochMilli());
+    use(openUnits - rest, _ -> true);
     use(openUnits, lot -> lot.expiryId().equals(withdrawal.id()));
   }
 

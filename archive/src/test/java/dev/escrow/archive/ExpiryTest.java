@@ -84,6 +84,19 @@ class ExpiryTest {
   }
 
   @Test
+  void aCaptureJustBeforeTheWithdrawalComesOffTheNextLot() {
+    acme.buyUntil(100_000, "next lot", 100);
+    acme.add(PURCHASE, "lasting", 1_000);
+    List<Expiry> held = hold(acme::answer);
+    catchUp();
+    acme.feed.addCapture(acme.feed.throughMillis, FakeAccount.NAME, "job", 10);
+    Expirer.finish(archive, held, Expirer.dueLots(archive, ACCOUNTS));
+    acme.feed.throughMillis += 100_000;
+
+    assertThatItEndsWith(1_000);
+  }
+
+  @Test
   void anIdleAccountsLotIsWithdrawnUnderItsOwnId() {
     acme.add(PURCHASE, "lasting", 900);
 

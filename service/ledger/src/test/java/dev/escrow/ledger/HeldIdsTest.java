@@ -162,6 +162,19 @@ class HeldIdsTest {
     assertThat(sites.settle(SITE, Redeem.hold(ACME, neighbour(), 1, 60))).isInstanceOf(Yes.class);
   }
 
+  @Test
+  void aMomentOfAFastClockAfterTheUpgradeExpiresNoFreshHold() {
+    hold();
+    upgrade();
+    sites.wallErrorMillis[SITE] = 2_000L * DAY;
+    sites.elapse(2_000);
+    sites.wallErrorMillis[SITE] = 0;
+    sites.elapse(2_000);
+
+    var fresh = Redeem.hold(ACME, sites.minted("fresh", SITE), 1, 60);
+    assertThat(sites.settle(SITE, fresh)).isInstanceOf(Yes.class);
+  }
+
   private void assertThatItMakesNoSecondHoldWithin(int seconds) {
     for (int step = 0; step < 72; step++) {
       sites.elapse(1000L * seconds / 72);

@@ -95,6 +95,19 @@ class SpendingReportsTest extends LossStories {
   }
 
   @Test
+  void spendingUnderOwnIdsInACutIsReportedThoughItsChargesLagBehind() {
+    sites.settle(EAST, mintedOrder(EAST, BOUGHT));
+    sites.isolate(EAST);
+    assertThat(sites.send(EAST, new Redeem(ACME, Sites.own("job"), 10)).isYes()).isTrue();
+    pass(5_000);
+    sites.stoppedIndexes = ~0;
+    sites.heal();
+    pass(1_000);
+
+    assertThat(reportedAccounts(List.of(ACME))).isOne();
+  }
+
+  @Test
   void norIsSpendingFromBeforeAnUpgrade() {
     sites.version = ProtocolVersion.FIRST;
     buyAndSpendTenAt(EAST);

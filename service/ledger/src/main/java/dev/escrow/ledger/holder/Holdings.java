@@ -283,7 +283,8 @@ public final class Holdings implements Component {
   }
 
   private void reportSoon(Request.Redeem charge, Row row) {
-    if (charge.id().minted() && reports.areInForce()) {
+    if (reports.areInForce()
+        && (charge.id().minted() || !reports.canLeave(site.topology.slotOf(charge.account())))) {
       queue(charge.account(), row);
     }
   }

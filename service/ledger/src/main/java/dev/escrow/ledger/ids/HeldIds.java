@@ -50,8 +50,10 @@ public final class HeldIds {
     if (newestUntrackedMillis == 0) {
       newestUntrackedMillis = holds.hasRecords() ? minted.latestMillis() : 1;
     }
-    expiredUntrackedMillis =
-        Math.clamp(minted.expiryMillis(), expiredUntrackedMillis, newestUntrackedMillis);
+    if (!site.wallClock.mayBeFarAhead()) {
+      expiredUntrackedMillis =
+          Math.clamp(minted.expiryMillis(), expiredUntrackedMillis, newestUntrackedMillis);
+    }
   }
 
   /** Whether a capture may need any of the minted IDs' records, however old. */
