@@ -29,6 +29,7 @@ public class Model {
     SETTLED_AHEAD_OF_SWEEP, FORGET_ONE_EARLY, FORGET_BY_GENERATION, HEARD_BEFORE_RESTATED, SELL_WITHOUT_TOKEN, TOKEN_AHEAD_OF_IDS,
     WRITE_OFF_OMITS_DUE, GRANT_AND_ITS_COPY, RESTATE_BEFORE_COPIES,
     REFUND_ADDS, REFUND_AT_ONE_PAYER, REFUND_UNANNOUNCED, REFUND_ANY_USE, REPORT_LEAVES_TICK, RECALL_TO_REFUSE,
+    YES_WITH_A_WITNESS_TOO_FEW, FENCED_WITNESS_COUNTS,
     REPLAYS_NOT_RECOVERED, LOST_REFUNDS_FROM_TOTALS, REFUNDS_NOT_PASSED_ON, PAYER_KEEPS_ITS_PART, VOID_KEEPS_ITS_PART, PART_OMITS_EARLIER_PAYER, SHARED_PART_IS_LOST, NEWEST_SITE_STATES_REFUNDS,
     NO_READING_ON, EVICT_WITHOUT_READING_ON, EVICT_ONE_EARLY, EVICT_BEFORE_MATCHES_ARE_LOGGED, EVICT_BEFORE_RECOUNT, PASS_OUTLIVES_STORING, EVICTION_OUTLIVES_CONFIG, CURSOR_OUTLIVES_SHEDDING, MATCH_LEAVES_TWINS, PAST_CEILING_KEEPS_A_GRANT, REFERRAL_ENDS_ANY_ASK
   }
@@ -98,6 +99,8 @@ public class Model {
   record Restated(int settled, int lostNet, Totals[] totals) implements Message {}
   record Token(int saleIds) implements Message {}
   record Sale(int sold, int saleIds) implements Message {}
+  /** The sender has this sale or refund. */
+  record Witnessed(Message news) implements Message {}
   record Ask(int barrier, int asker, int steward, int id, int units, boolean bound, long ghostCharges, int[] ghostUnannounced) implements Message {}
   record Withdraw(Ask ask) implements Message {}
   record Recall(int units) implements Message {}
@@ -418,6 +421,7 @@ public class Model {
         case Refund r -> { // 13
           record(r.news, r);
           ghostOrders.add(r);
+          witness(from, r);
           for (Charge c : stream)
             if (duplicates(c, r.of) && !r.news.parts.containsAll(partsOf(c, r.upTo)) && bug != Bug.PAYER_KEEPS_ITS_PART) tellAll(BULK, new Parts(me, partsOf(c, r.upTo)));
           for (Charge c : stream)
@@ -435,7 +439,8 @@ public class Model {
           for (int s = 0; s < SITES; s++) learn(s, r.totals[s]);
         }
         case Token t -> { saleIds |= t.saleIds; token = true; }
-        case Sale s -> { saleIds |= s.saleIds; learn(from, new Totals(s.sold, 0, 0, 0, 0, new TreeMap<>(), 0)); }
+        case Sale s -> { saleIds |= s.saleIds; learn(from, new Totals(s.sold, 0, 0, 0, 0, new TreeMap<>(), 0)); witness(from, s); }
+        case Witnessed w -> { witnesses.computeIfPresent(w.news, (_, at) -> at | 1 << from); acknowledge(); }
         case Ask a -> {
           if (config.steward() != me) break;
           Open o = new Open();
@@ -760,6 +765,7 @@ public class Model {
       Refund r = new Refund(c, total, new Parts(me, c.payer == me ? partsOf(c, total) : List.of(new Part(c, 0, total))), refunds.size());
       refunds.add(r);
       refundAppliedAt.add(now);
+      witnesses.put(r, 0);
       if (bug == Bug.REFUND_AT_ONE_PAYER) send(c.payer, URGENT, r);
       else tellAll(URGENT, r);
     }
@@ -824,7 +830,26 @@ public class Model {
       saleIds |= 1 << id;
       release((sold += units) + refunded);
       tellAll(BULK, new Sale(sold, saleIds));
+      witnesses.put(new Sale(sold, saleIds), 0);
       advance();
+    }
+
+    /** The sales and refunds that have had no yes, with the sites that are known to have each. */
+    final Map<Message, Integer> witnesses = new LinkedHashMap<>();
+    final Set<Message> ghostWitnessed = new HashSet<>();
+    void witness(int origin, Message news) { ghostWitnessed.add(news); send(origin, URGENT, new Witnessed(news)); }
+    /** A yes needs two other members, or one in a cluster of two or three. */
+    void acknowledge() {
+      int needed = Math.min(2, (others().length + 1) / 2) - (bug == Bug.YES_WITH_A_WITNESS_TOO_FEW ? 1 : 0);
+      int counted = (bug == Bug.FENCED_WITNESS_COUNTS ? ~0 : config.members()) & ~(1 << me);
+      witnesses.entrySet().removeIf(call -> {
+        if (Integer.bitCount(call.getValue() & counted) < needed) return false;
+        int holders = 1, members = others().length + 1;
+        for (int s : others()) if (sites[s].ghostWitnessed.contains(call.getKey())) holders++;
+        check(holders > (members > 3 ? 2 : members > 1 ? 1 : 0), "lost: a yes would not outlive its site");
+        count("witnessed sales and refunds");
+        return true;
+      });
     }
 
     void adopt(Config next) { // 10: a fence, a join and a move are all this.

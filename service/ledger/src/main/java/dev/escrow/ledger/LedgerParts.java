@@ -267,7 +267,8 @@ final class LedgerParts {
             holdLimits);
     RefundDebts refundDebts =
         components.add(
-            "refund debts", new RefundDebts(site, redemptionIds.refundRecords, refundBroadcast));
+            "refund debts",
+            new RefundDebts(site, books, redemptionIds.refundRecords, refundBroadcast));
     var refundPromises =
         components.add(
             "refund promises",

@@ -137,6 +137,7 @@ record MessageRouter(
       case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
       case Message.ChargeRefunded m -> refunds.onReply(from, m);
       case Message.RefundOwed m -> refundDebts.onStatement(from, m);
+      case Message.MintedRefunds m -> refundDebts.onMintedRefunds(from, m);
       case Message.Prolong m -> {
         if (refundPayer.onProlong(m)) {
           retirement.stayThrough(m.later().generation());
@@ -152,7 +153,7 @@ record MessageRouter(
       case Message.WriteOffListed m -> writeOffEvents.onListed(m);
       case Message.SetFreeze m -> freezes.onSetFreeze(from, m);
       case Message.FreezeState m -> freezes.onFreezeState(from, m);
-      case Message.Attest m -> sales.onAttest(m);
+      case Message.Attest m -> sales.onAttest(from, m);
       case Message.Sale m -> sales.learn(m);
       case Message.Copy m -> sales.onCopy(from, m);
       case Message.BookCopy m -> {

@@ -100,7 +100,11 @@ record RequestRouter(
         site.answer(ticket, new Answer.Yes(threshold.units(), site.self, false));
       }
       case Request.Freeze freeze -> freezes.decide(ticket, freeze);
-      case Request.PurchaseLookup lookup when ours -> site.answer(ticket, lookUp(lookup));
+      case Request.PurchaseLookup lookup when ours -> {
+        if (!purchases.holdForWitnesses(ticket, lookup)) {
+          site.answer(ticket, lookUp(lookup));
+        }
+      }
       case Request.Purchase purchase when ours -> purchase(ticket, purchase, disksFull);
       case Request.Credit credit when ours -> headroom.purchase(ticket, credit, disksFull);
       case Request.Fence fence ->

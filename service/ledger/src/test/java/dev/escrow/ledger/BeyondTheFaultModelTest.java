@@ -33,33 +33,6 @@ class BeyondTheFaultModelTest extends LossStories {
 
   @Test
   @ExpectedToFail(
-      value = "No copy of the purchase ever left the lost site",
-      withExceptions = KnownBug.class)
-  void aPurchaseThatASiteAcknowledgedWhileCutOffFromAllOthersOutlivesIt() {
-    cutTheStewardOffAndSend(mintedOrder(STEWARD, 40));
-
-    assertThat(KnownBug.showsAs(100L, purchased())).isEqualTo(140);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "No word of the refund ever left the lost site",
-      withExceptions = KnownBug.class)
-  void aRefundThatASiteAcknowledgedWhileCutOffFromAllOthersOutlivesIt() {
-    sites = new Sites(4, 50, new NoLoans());
-    sites.settle(STEWARD, order("order", 100));
-    sites.settle(EAST, redeem("job", 10));
-    sites.isolate(EAST);
-    Answer refund = sites.settle(EAST, new Request.Refund(ACME, Sites.own("job"), 4));
-    Invariants.check(refund instanceof Answer.Refunded, "a site that is alone says yes");
-    fence(EAST);
-
-    var balance = (Answer.Balance) requireNonNull(sites.settle(STEWARD, new Request.Balance(ACME)));
-    assertThat(KnownBug.showsAs(100L, balance.purchased())).isEqualTo(104);
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "To the survivors the ID is new, and an empty account must refuse a new ID",
       withExceptions = KnownBug.class)
   void anIdThatASiteChargedWhileCutOffFromAllOthersIsNotToldInsufficient() {
@@ -74,29 +47,12 @@ class BeyondTheFaultModelTest extends LossStories {
       value = "The heir cannot tell it from the retry of a purchase that was credited and spent",
       withExceptions = KnownBug.class)
   void aNewPurchaseUnderAnOwnIdIsCreditedBeforeTheAccountIsReopened() {
-    cutTheStewardOffAndSend(order("last order", 40));
+    sites.settle(STEWARD, order("order", 100));
+    sites.send(STEWARD, order("last order", 40));
+    fence(STEWARD);
 
     assertThat(KnownBug.showsAs(No.SUSPENDED, sites.settle(HEIR, order("new order", 40))))
         .isInstanceOf(Yes.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "The two lost sites were cut off from all others, so no copy of the purchase ever left them",
-      withExceptions = KnownBug.class)
-  void aPurchaseOutlivesItsSellerAndItsWitness() {
-    sites = new Sites(4, 50, new NoLoans());
-    sites.settle(STEWARD, order("order", 100));
-    sites.cutOff(1 << HEIR | 1 << EAST);
-    Answer topUp = sites.settle(STEWARD, order("top-up", 40));
-    Invariants.check(topUp instanceof Yes, "one witness is enough");
-    sites.cutOff(1 << STEWARD | 1 << WEST);
-    sites.send(HEIR, new Request.Fence(STEWARD, true));
-    sites.send(HEIR, new Request.Fence(WEST, true));
-    sites.runUntilSettled();
-
-    assertThat(KnownBug.showsAs(100L, purchased())).isEqualTo(140);
   }
 
   @Test

@@ -163,9 +163,11 @@ class CreditsTest {
   }
 
   @Test
-  void aRepeatWaitsForAWitnessIfTheStewardWasAloneAtFirst() {
+  void aLoneStewardCreditsNothingAndTheRepeatWaitsForWitnesses() {
     sites.cutOff(gone | 1 << STEWARD);
-    assertThat(sites.send(STEWARD, credit(5)).isYes()).isTrue();
+    assertThat(sites.send(STEWARD, credit(5)).answer).isEqualTo(No.UNDECIDED);
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
+        .containsExactly(new Loss("acme", 20, 0));
     sites.cutOff(gone | 1 << HEIR);
     Pending repeat = sites.send(STEWARD, credit(5));
     assertThat(repeat.answer).isNull();

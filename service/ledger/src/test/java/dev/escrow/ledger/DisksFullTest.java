@@ -70,9 +70,9 @@ class DisksFullTest {
 
   @Test
   void anIdThatALostSiteMayHaveCountedIsAnsweredAsUsual() {
+    sites.send(STEWARD, purchase("unheard"));
     sites.isolate(STEWARD);
     var job = new Redeem(ACME, sites.minted("job", STEWARD), 1);
-    assertThat(sites.send(STEWARD, purchase("unheard")).isYes()).isTrue();
     assertThat(sites.send(STEWARD, job).isYes()).isTrue();
     sites.send(HEIR, new Request.Fence(STEWARD, false));
     sites.runUntilSettled();

@@ -25,9 +25,10 @@ class LeasesTest {
   private static final int DECIDER = 1;
   private static final int FORWARDER = 2;
   private static final int AWAY = 3;
+  private static final int WITNESS = 4;
   private static final Key ACME = Sites.key("acme");
 
-  private Sites sites = new Sites(4, 250, new EvenSplit());
+  private Sites sites = new Sites(5, 250, new EvenSplit());
   private final Redeem job = new Redeem(ACME, sites.minted("job", DECIDER), 10);
   private final Redeem forwarded = new Redeem(ACME, job.id(), 10, true);
 
@@ -44,6 +45,14 @@ class LeasesTest {
         site, new Request.Purchase(ACME, "acme", sites.minted(id, site), units, site));
   }
 
+  /** The forwarder, which is not to hear anything, falls silent so that another site is asked. */
+  private void hearTheWitnesses() {
+    sites.see(DECIDER, 1 << FORWARDER, 1 << AWAY);
+    sites.see(DECIDER, 0, 1 << AWAY);
+    roundTrip(DECIDER, STEWARD);
+    roundTrip(DECIDER, WITNESS);
+  }
+
   private void roundTrip(int from, int to) {
     sites.deliver(from, to, Lane.URGENT);
     sites.deliver(to, from, Lane.URGENT);
@@ -53,7 +62,7 @@ class LeasesTest {
   void aTopUpAndAChargeWaitUntilTheLeaseIsGivenUp() {
     lease();
     Pending purchase = topUp(DECIDER, "order", 10);
-    roundTrip(DECIDER, STEWARD);
+    hearTheWitnesses();
     Pending direct = sites.send(DECIDER, job);
     sites.reload(DECIDER);
     assertThat(purchase.answer).isNull();
@@ -70,7 +79,7 @@ class LeasesTest {
   void aTopUpAndAChargeWaitAtMostUntilTheLeaseRunsOut() {
     lease();
     Pending purchase = topUp(DECIDER, "order", 10);
-    roundTrip(DECIDER, STEWARD);
+    hearTheWitnesses();
     sites.elapse(HeldLeases.TERM_MILLIS);
     assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
     assertThat(purchase.answer).isNull();
@@ -84,7 +93,7 @@ class LeasesTest {
   void aHolderThatMissesTheRevocationCannotProlongTheWait() {
     lease();
     Pending purchase = topUp(DECIDER, "order", 10);
-    roundTrip(DECIDER, STEWARD);
+    hearTheWitnesses();
     for (int tick = 0; tick < 5; tick++) {
       sites.elapse(Ledger.TICK_MILLIS);
       sites.deliver(FORWARDER, DECIDER, Lane.URGENT);
@@ -100,7 +109,7 @@ class LeasesTest {
     sites.elapse(Ledger.TICK_MILLIS);
     sites.deliver(FORWARDER, DECIDER, Lane.URGENT);
     Pending purchase = topUp(DECIDER, "order", 10);
-    roundTrip(DECIDER, STEWARD);
+    hearTheWitnesses();
     sites.elapseUnevenly(FORWARDER, 2_000, 0);
     assertThat(purchase.isYes()).isTrue();
     assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
@@ -189,7 +198,7 @@ class LeasesTest {
   void aTopUpThatIsTooSmallEndsNoLease() {
     lease();
     Pending purchase = topUp(DECIDER, "order", 9);
-    roundTrip(DECIDER, STEWARD);
+    hearTheWitnesses();
     assertThat(purchase.isYes()).isTrue();
     sites.runUntilQuiet();
     assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.CUT_OFF);
@@ -200,7 +209,7 @@ class LeasesTest {
     lease();
     Pending purchase = topUp(DECIDER, "order", 5);
     sites.send(DECIDER, new Redeem(ACME, job.id(), 1));
-    roundTrip(DECIDER, STEWARD);
+    hearTheWitnesses();
     assertThat(purchase.isYes()).isTrue();
   }
 

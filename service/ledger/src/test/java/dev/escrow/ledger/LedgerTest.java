@@ -241,7 +241,9 @@ class LedgerTest {
     sites.isolate(WEST);
     assertThat(sites.settle(WEST, redeem(id, 40))).isEqualTo(No.UNDECIDED);
 
+    sites.see(WEST, 1 << EAST, 1 << STEWARD); // A site that is alone would sell nothing.
     sites.settle(WEST, purchase(sites.minted("order", WEST), 50));
+    sites.isolate(WEST);
     assertThat(sites.settle(WEST, redeem(id, 40))).isEqualTo(new Yes(40, WEST, false));
     sites.heal();
     sites.runUntilQuiet();
@@ -282,9 +284,10 @@ class LedgerTest {
   @Test
   void aPurchaseMadeDuringACutIsHeardOfBeforeAnyoneIsToldInsufficient() {
     sites.meet();
-    sites.isolate(WEST);
+    sites.isolate(STEWARD);
     assertThat(sites.settle(WEST, purchase(sites.minted("order", WEST), 9)))
         .isInstanceOf(Yes.class);
+    sites.isolate(WEST);
     assertThat(sites.settle(EAST, redeem(own("a"), 9))).isEqualTo(No.CUT_OFF);
     sites.heal();
     assertThat(sites.settle(STEWARD, redeem(own("a"), 9))).isInstanceOf(Yes.class);

@@ -8,6 +8,7 @@ import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
+import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
@@ -211,10 +212,10 @@ class MostUnitsTest {
     int newcomer = joinUntilItServes(sites);
     Pending first = sites.send(newcomer, order(sites, "first", newcomer, 1));
     sites.runUntilSettled();
-    sites.isolate(newcomer);
+    sites.isolate(STEWARD);
 
     assertThat(first.isYes()).isTrue();
-    assertThat(sites.send(newcomer, order(sites, "second", newcomer, 1)).isYes()).isTrue();
+    assertThat(sites.settle(newcomer, order(sites, "second", newcomer, 1))).isInstanceOf(Yes.class);
   }
 
   @Test
@@ -224,9 +225,9 @@ class MostUnitsTest {
     int newcomer = joinUntilItServes(sites);
     sites.deliver(STEWARD, newcomer, Lane.URGENT);
     Invariants.check(sites.ledger(newcomer).isCounting(), "the site is still joining");
-    sites.isolate(newcomer);
+    sites.isolate(STEWARD);
 
-    assertThat(sites.send(newcomer, order(sites, "first", newcomer, 1)).isYes()).isTrue();
+    assertThat(sites.settle(newcomer, order(sites, "first", newcomer, 1))).isInstanceOf(Yes.class);
   }
 
   @Test

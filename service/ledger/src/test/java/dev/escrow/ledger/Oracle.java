@@ -112,6 +112,7 @@ final class Oracle {
   boolean aGrantWasCopied;
 
   private final TrueCancels cancels;
+  private final TrueCopies trueCopies;
   private final Sites sites;
   private final Key account;
   private final FaultyIndexes indexes;
@@ -131,6 +132,7 @@ final class Oracle {
     this.account = account;
     this.indexes = indexes;
     this.counts = counts;
+    trueCopies = new TrueCopies(sites, account);
     cancels = new TrueCancels(this::count, this::isFenced, () -> sites.wallMillis);
     for (int site = 0; site < TrueBooks.SITES; site++) {
       open.add(new LinkedHashMap<>());
@@ -236,6 +238,7 @@ final class Oracle {
       billing.onFreed(id, units);
       if (chargePosition == Position.START) {
         books.freedOfMinted[site] += units;
+        trueCopies.onMintedRefund(id, billing.freedOf(id), site, books.freedOfMinted[site]);
         return;
       }
       Fact fact =
@@ -410,6 +413,7 @@ final class Oracle {
             "overspent: a purchase was credited twice");
         calls.forEach(call -> call.isSold = true);
         books.sold[site] += units;
+        trueCopies.onSale(id, site, books.sold[site]);
         expected += units;
       }
     }
@@ -492,6 +496,7 @@ final class Oracle {
       billing.judge(call.site, redeem, answer, call.wasFrozen);
     }
     cancels.judge(call.site, call.request, answer);
+    trueCopies.judge(call.site, call.request, answer);
     switch (call.request) {
       case Request.Purchase purchase when isFreshYes(call) -> acknowledged += purchase.units();
       case Request.Redeem redeem when call.answer instanceof Yes yes ->

@@ -534,7 +534,7 @@ final class OracleGame {
         "books: what is neither held nor charged is not written off");
     if (steward.site.generations.current() <= ChargeRecord.WINDOW
         && members()[0] < steward.topology().founders()) {
-      long minted = totals.stream().mapToLong(Totals::mintedRefunds).sum();
+      long minted = IntStream.range(0, sites.count()).mapToLong(book::mintedRefunds).sum();
       oracle.billing.checkAfterFences(destroyed, balance.refunded() - minted);
     }
   }

@@ -88,6 +88,7 @@ class ReturnedUnitsTest {
   @Test
   void oneThatNeedsAPurchaseFromTheCutWaitsForThatToo() {
     sites.cutOff(1 << WEST | 1 << DOWN);
+    sites.see(WEST, 1 << EAST | 1 << DOWN, 1 << STEWARD); // It has proven only one cut so far.
     sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("more", WEST), 9_000, WEST));
     sites.isolate(DOWN);
     sites.elapse(1_000);

@@ -269,9 +269,15 @@ class SilencesInTurnTest {
   }
 
   private void buyWithoutTheSteward(int site) {
-    sites.see(site, 0, 0b1111 & ~(1 << site));
+    sites.see(site, 0, 1 << steward);
     var order = new Request.Purchase(ACME, "acme", sites.minted("order", site), 1, site);
-    assertThat(sites.send(site, order).isYes()).isTrue();
+    Pending purchase = sites.send(site, order);
+    for (int witness : new int[] {ASKER, WEST}) {
+      sites.deliver(site, witness, Lane.URGENT);
+      sites.deliver(witness, site, Lane.URGENT);
+    }
+    assertThat(purchase.isYes()).isTrue();
+    sites.see(site, 0, 0b1111 & ~(1 << site));
   }
 
   private Pending ask(String id) {

@@ -375,6 +375,13 @@ public final class Sites {
     elapse(0);
   }
 
+  /** These sites reach each other, and so do the rest. */
+  public void split(int side) {
+    for (int site = 0; site < count(); site++) {
+      see(site, 0, ((side >> site & 1) == 0 ? side : ~side) & ((1 << count()) - 1));
+    }
+  }
+
   /** Changes what one site alone believes. */
   public void see(int site, int notUp, int cut) {
     views.set(site, new View(notUp | cut, cut, 0, 0));

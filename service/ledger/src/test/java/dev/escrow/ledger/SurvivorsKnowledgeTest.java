@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.placement.Layered;
 import java.util.List;
@@ -22,7 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A fence must lose what only the lost site could know. It need not lose what another site knows,
- * or what the lost site was connected for long enough to tell.
+ * or what the lost site was connected for long enough to tell. The stories in which a yes has too
+ * few witnesses are of the first version, and {@link EnoughWitnessesTest} has today's rule.
  */
 class SurvivorsKnowledgeTest extends LossStories {
   private void deliverEachLinkOnce() {
@@ -433,6 +435,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   /** See journal/bug-purchase-through-a-new-site.md. */
   @Test
   void aStewardThatIsAloneSaysNoYesThroughASiteThatHasYetToJoin() {
+    sites.version = ProtocolVersion.FIRST;
     sites.isolate(STEWARD);
     var forwarded = new Request.Purchase(ACME, "acme", own("order"), 100, sites.count());
 
@@ -545,6 +548,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @Test
   void aStewardThatIsAloneSaysYesAtOnceButItsReplayWaitsForAWitnessInReach() {
+    sites.version = ProtocolVersion.FIRST;
     sites.settle(STEWARD, order("order", 100));
     sites.isolate(STEWARD);
     assertThat(sites.send(STEWARD, order("top-up", 40)).isYes()).isTrue();
@@ -570,6 +574,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   @ValueSource(booleans = {false, true})
   void aHoldersSaleOutlivesItThoughItsStewardWasCutOff(boolean stewardIsLostToo) {
     sites = new Sites(4, 50, new NoLoans());
+    sites.version = ProtocolVersion.FIRST;
     sites.settle(STEWARD, order("order", 100));
     sites.cutOff(1 << STEWARD | 1 << HEIR);
     assertThat(sites.settle(WEST, mintedOrder(WEST, 40))).isInstanceOf(Yes.class);
@@ -822,6 +827,7 @@ class SurvivorsKnowledgeTest extends LossStories {
 
   @Test
   void aSaleThatAHolderMadeAloneOutlivesItIfAnySiteThenCameIntoReach() {
+    sites.version = ProtocolVersion.FIRST;
     sites.settle(STEWARD, order("order", 100));
     sites.settle(WEST, new Request.Purchase(ACME, "acme", sites.minted("first", WEST), 2, WEST));
     sites.isolate(WEST);
@@ -839,6 +845,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whatAStewardSoldAloneDoesNotWaitBehindTheBacklogOfIds(boolean minted) {
+    sites.version = ProtocolVersion.FIRST;
     sites.settle(STEWARD, order("order", 100));
     sites.isolate(STEWARD);
     Request topUp = minted ? mintedOrder(STEWARD, 40) : order("top-up", 40);
@@ -860,6 +867,7 @@ class SurvivorsKnowledgeTest extends LossStories {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPurchaseThatOnlyItsWitnessHasOutlivesItsStewardAndItsHeir(boolean minted) {
+    sites.version = ProtocolVersion.FIRST;
     int successor = WEST;
     int witness = EAST;
     sites.see(STEWARD, 1 << HEIR | 1 << successor, 0);

@@ -99,7 +99,7 @@ final class TrueBilling {
     count.accept(charged == null ? "own IDs refunded" : "minted IDs refunded");
   }
 
-  private long freedOf(Key id) {
+  long freedOf(Key id) {
     return freed.getOrDefault(id, 0L);
   }
 

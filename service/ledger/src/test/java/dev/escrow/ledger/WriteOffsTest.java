@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -172,8 +173,12 @@ class WriteOffsTest extends LossStories {
     assertThat(heldBySurvivors() + writtenOff()).isEqualTo(95);
   }
 
+  /** Only under the first version can a credit have a yes before it has witnesses. */
   @Test
   void aCreditThatSurvivorsKnowOnlyFromALaterSaleIsNotGivenAgain() {
+    sites = new Sites(4, 50, new EvenSplit());
+    sites.version = ProtocolVersion.FIRST;
+    buy();
     fence(EAST);
     sites.cutOff(lost | 1 << STEWARD);
     assertThat(sites.send(STEWARD, new Request.Credit(ACME, 20)).isYes()).isTrue();

@@ -3,6 +3,7 @@ package dev.escrow.ledger.billing;
 import com.google.protobuf.ByteString;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Key;
@@ -17,11 +18,19 @@ final class RefundCall {
   /** A site that takes longer is behind a backlog, and is waited for only if it is needed. */
   private static final long PATIENCE_MILLIS = 1_000;
 
+  static final long NO_GENERATION = -1;
+
   final long ticket;
   final Key account;
   final Key id;
+  final long totalUnits;
 
-  private final long totalUnits;
+  /** That of the order, if there is one and its yes needs witnesses. */
+  long generation = NO_GENERATION;
+
+  /** Whether this site is the only payer, and the others that were told are only witnesses. */
+  private final boolean isPaidHere;
+
   private final long sinceMillis;
 
   /** What this site had recorded of the ID's refunds as the call began. */
@@ -43,6 +52,7 @@ final class RefundCall {
       long ticket,
       Key account,
       Key id,
+      boolean isPaidHere,
       long totalUnits,
       RefundParts parts,
       RefundParts recorded,
@@ -51,6 +61,7 @@ final class RefundCall {
     this.ticket = ticket;
     this.account = account;
     this.id = id;
+    this.isPaidHere = isPaidHere;
     this.totalUnits = totalUnits;
     this.parts = parts;
     this.recorded = recorded;
@@ -77,6 +88,12 @@ final class RefundCall {
     return parts;
   }
 
+  /** The same call for a higher total, of which those sites are told afresh. */
+  RefundCall raisedTo(long total, long nowMillis, int sites) {
+    return new RefundCall(
+        ticket, account, id, isPaidHere, total, parts.with(recorded), recorded, nowMillis, sites);
+  }
+
   void awaitOnly(int sites) {
     awaitedSites &= sites;
   }
@@ -91,9 +108,15 @@ final class RefundCall {
    *
    * @param isInDoubt whether a member that has not replied may fail to pay its part
    */
-  @Nullable Answer answer(long nowMillis, Topology topology, boolean isInDoubt) {
-    boolean isCopied = Integer.bitCount(repliedSites) > 1;
-    if (awaitedSites != 0 && !(isCopied && isOverdue(nowMillis) && isCovered() && !isInDoubt)) {
+  @Nullable Answer answer(LedgerContext site, boolean isInDoubt) {
+    boolean isWitnessed = !site.areTooFewWitnesses(repliedSites);
+    if (isPaidHere) {
+      return answerAsOnlyPayer(site.self, isWitnessed);
+    }
+    Topology topology = site.topology;
+    boolean isCopied = isWitnessed && Integer.bitCount(repliedSites) > 1;
+    if (awaitedSites != 0
+        && !(isCopied && isOverdue(site.nowMillis) && isCovered() && !isInDoubt)) {
       return null;
     }
     if (isFull) {
@@ -103,12 +126,26 @@ final class RefundCall {
     if (!isCovered() || isInDoubt) {
       return allHaveReplied ? No.NOT_REFUNDABLE : No.UNDECIDED;
     }
+    if (!isWitnessed) {
+      return No.UNDECIDED;
+    }
     // The recorder's reply speaks for the fenced payers.
     boolean lacksRecorder = (unrepliedSites >> topology.refundRecorderOf(account) & 1) != 0;
     int unheard = unrepliedSites | (lacksRecorder ? topology.roster().fenced() : 0);
     long earlier = Math.max(earlierTotal, recorded.highestAt(unheard));
     return new Answer.Refunded(
         Math.max(totalUnits, earlier), allHaveReplied, earlier >= totalUnits);
+  }
+
+  private @Nullable Answer answerAsOnlyPayer(int self, boolean isWitnessed) {
+    if ((awaitedSites & (isWitnessed || isFull ? 1 << self : ~0)) != 0) {
+      return null;
+    }
+    if (isFull || !isWitnessed) {
+      return isFull ? No.ACCOUNT_FULL : No.UNDECIDED;
+    }
+    return new Answer.Refunded(
+        Math.max(totalUnits, earlierTotal), /* complete= */ true, earlierTotal >= totalUnits);
   }
 
   private boolean isCovered() {
@@ -120,6 +157,8 @@ final class RefundCall {
         .setTicket(ticket)
         .setAccount(account.toProto())
         .setId(id.toProto())
+        .setGeneration(generation + 1)
+        .setIsPaidHere(isPaidHere)
         .setTotalUnits(totalUnits)
         .setParts(Encoder.pack(parts::encode))
         .setRecorded(
@@ -140,11 +179,13 @@ final class RefundCall {
             saved.getTicket(),
             Key.of(saved.getAccount()),
             Key.of(saved.getId()),
+            saved.getIsPaidHere(),
             saved.getTotalUnits(),
             unpack(saved.getParts()),
             unpack(saved.getRecorded()),
             saved.getSinceMillis(),
             saved.getUnrepliedSites());
+    call.generation = saved.getGeneration() - 1;
     call.awaitedSites = saved.getAwaitedSites();
     call.repliedSites = saved.getRepliedSites();
     call.earlierTotal = saved.getEarlierTotal();

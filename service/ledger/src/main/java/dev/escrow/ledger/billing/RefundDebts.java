@@ -11,7 +11,9 @@ import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Message.BookCopy;
+import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.LostRefunds;
+import dev.escrow.ledger.model.Message.MintedRefunds;
 import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.RefundOwed;
@@ -21,6 +23,7 @@ import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Restatement;
 import dev.escrow.ledger.state.Table;
+import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Voids;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -31,6 +34,8 @@ import java.util.function.IntPredicate;
  * <p>A lost site's totals cannot say which refunds it had applied. So every member keeps this
  * record, and after a fence the units that only fenced sites owe take the place of what their
  * totals show. See journal/refunds-after-a-fence.md.
+ *
+ * <p>A minted ID has one payer and no voids, so for those the members keep only each payer's sum.
  */
 public final class RefundDebts implements Component {
   // An account's row repeats these columns for each set of payers, and ends at an empty set.
@@ -39,6 +44,7 @@ public final class RefundDebts implements Component {
   private static final int COLUMNS = 2;
 
   private final LedgerContext site;
+  private final Books books;
   private final RefundRecords records;
   private final LazyBroadcast broadcast;
   private final Table sums = new Table();
@@ -46,8 +52,10 @@ public final class RefundDebts implements Component {
   /** By ID, the units of fenced sites' debt that a member's duplicate has taken over for now. */
   private final Table takenOver = new Table();
 
-  public RefundDebts(LedgerContext site, RefundRecords records, LazyBroadcast broadcast) {
+  public RefundDebts(
+      LedgerContext site, Books books, RefundRecords records, LazyBroadcast broadcast) {
     this.site = site;
+    this.books = books;
     this.records = records;
     this.broadcast = broadcast;
   }
@@ -66,6 +74,15 @@ public final class RefundDebts implements Component {
 
   public void onStatement(int from, RefundOwed owed) {
     take(from, owed, owed);
+  }
+
+  public void onMintedRefunds(int from, MintedRefunds news) {
+    books.open(news.account()).learnMintedRefunds(news.payer(), news.units());
+    var _ = sums.findOrAdd(news.account()); // So that the account is restated.
+    if (news.ticket() != RefundCharge.NO_REPLY) {
+      site.send(
+          from, new ChargeRefunded(news.ticket(), 0, 0, /* isFull= */ false, RefundParts.NONE));
+    }
   }
 
   /** Returns what was known of the ID before the order. */
@@ -237,6 +254,14 @@ public final class RefundDebts implements Component {
 
   /** A fenced site's totals may show a refund that has since turned out to be a member's. */
   private void restate(Key account) {
+    for (int rest = site.requiresWitnesses() ? fenced() : 0; rest != 0; rest &= rest - 1) {
+      int payer = Integer.numberOfTrailingZeros(rest);
+      long units = books.read(account).mintedRefunds(payer);
+      if (units > 0) {
+        site.sendToAll(
+            site.others(), new MintedRefunds(account, payer, units, RefundCharge.NO_REPLY));
+      }
+    }
     if (speaksForFenced(account)) {
       tellSteward(account);
     }

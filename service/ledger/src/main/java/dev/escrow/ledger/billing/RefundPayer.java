@@ -12,6 +12,7 @@ import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
+import dev.escrow.ledger.model.Message.MintedRefunds;
 import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.ProtocolVersion;
@@ -55,6 +56,10 @@ public final class RefundPayer implements Component {
         new ChargeRefunded(
             ticket, effect.earlierTotal(), effect.share(), effect.isFull(), RefundParts.NONE);
     conclude(account, request.id(), effect, new Reply(site.self, reply));
+    if (site.requiresWitnesses()) {
+      long inAll = holdings.totals(account).mintedRefunds();
+      site.sendToAll(site.uncutOthers(), new MintedRefunds(account, site.self, inAll, ticket));
+    }
   }
 
   public void onRefundCharge(int from, RefundCharge order) {
@@ -66,6 +71,9 @@ public final class RefundPayer implements Component {
     RefundParts corrections = order.owed().parts().includes(own) ? RefundParts.NONE : own;
     debts.tellAll(account, order.id(), corrections);
     long earlierTotal = Math.max(effect.earlierTotal(), earlierTotalOfAbsent(from, order, known));
+    if (earlierTotal > order.totalUnits() && site.requiresWitnesses()) {
+      corrections = corrections.with(known.ofUse(order.generation())); // The call will rise to it.
+    }
     var reply =
         new ChargeRefunded(
             order.ticket(), earlierTotal, effect.share(), effect.isFull(), corrections);

@@ -1,5 +1,7 @@
 package dev.escrow.ledger.billing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.Entry;
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * knows of none for an own ID, the call goes to the steward, which looks the ID up. Any site may
  * have a duplicate of that charge, and which of them stands may not be known yet. So every member
  * is told to refund its own, and the call waits for those in reach. See journal/refunds.md.
+ *
+ * <p>A yes must outlive this site, so it needs the replies of as many other sites as a purchase
+ * does. A site that reaches too few begins no refund.
  */
 public final class Refunds implements Component {
   public final RefundPromises promises;
@@ -73,10 +78,10 @@ public final class Refunds implements Component {
    * @param found the answer to a lookup of the ID
    */
   public void refundMinted(long ticket, Refund request, Answer found) {
+    int told = site.requiresWitnesses() ? site.uncutSites() : 1 << site.self;
     if (!(found instanceof Answer.Yes charge)) {
       site.answer(ticket, found);
-    } else if (begin(
-        ticket, request, charge.units(), RefundParts.NONE, RefundParts.NONE, 1 << site.self)) {
+    } else if (begin(ticket, request, charge.units(), RefundParts.NONE, RefundParts.NONE, told)) {
       payer.refundMinted(ticket, request);
     }
   }
@@ -119,11 +124,16 @@ public final class Refunds implements Component {
       site.answer(ticket, No.UNDECIDED);
     } else if (begin(ticket, request, charge.units(), parts, recorded(request, charge), members)) {
       site.observer.refundOrdered(ticket);
-      RefundOwed owed = debts.state(request.account(), request.id().key(), parts);
-      var order = new RefundCharge(owed, charge.generation(), request.totalUnits(), ticket);
-      site.sendInBulk(site.uncutSites(), order);
-      site.sendInBulk(members & ~site.uncutSites(), order.withoutReply());
+      order(requireNonNull(open.get(ticket)), charge.generation());
     }
+  }
+
+  private void order(RefundCall call, long generation) {
+    call.generation = site.requiresWitnesses() ? generation : RefundCall.NO_GENERATION;
+    RefundOwed owed = debts.state(call.account, call.id, call.parts());
+    var order = new RefundCharge(owed, generation, call.totalUnits, call.ticket);
+    site.sendInBulk(site.uncutSites(), order);
+    site.sendInBulk(site.topology.roster().members() & ~site.uncutSites(), order.withoutReply());
   }
 
   /**
@@ -173,7 +183,7 @@ public final class Refunds implements Component {
       RefundParts recorded,
       int sites) {
     No objection =
-        request.totalUnits() > chargedUnits ? No.EXCEEDS_CHARGE : lackOfRoom(request.account());
+        request.totalUnits() > chargedUnits ? No.EXCEEDS_CHARGE : objectionTo(request.account());
     if (objection != null) {
       site.answer(ticket, objection);
       return false;
@@ -183,6 +193,7 @@ public final class Refunds implements Component {
             ticket,
             request.account(),
             request.id().key(),
+            request.id().minted() && site.requiresWitnesses(),
             request.totalUnits(),
             parts,
             recorded,
@@ -193,7 +204,10 @@ public final class Refunds implements Component {
     return true;
   }
 
-  private @Nullable No lackOfRoom(Key account) {
+  private @Nullable No objectionTo(Key account) {
+    if (site.lacksWitnesses()) {
+      return No.UNDECIDED;
+    }
     if (site.disks != Entry.Disks.AMPLE) {
       return No.DISKS_FULL;
     }
@@ -245,15 +259,30 @@ public final class Refunds implements Component {
 
   private void answerIfDue(RefundCall call) {
     boolean isInDoubt = isInDoubt(call.account, call.parts(), call.unrepliedSites());
-    Answer answer = call.answer(site.nowMillis, site.topology, isInDoubt);
-    if (answer != null) {
-      open.remove(call.ticket);
-      quota.release(call.account);
-      if (answer instanceof Answer.Refunded yes && !yes.complete()) {
+    Answer answer = call.answer(site, isInDoubt);
+    if (answer == null) {
+      return;
+    }
+    open.remove(call.ticket);
+    quota.release(call.account);
+    if (answer instanceof Answer.Refunded yes) {
+      if (yes.totalUnits() > call.totalUnits && call.generation != RefundCall.NO_GENERATION) {
+        raise(call, yes.totalUnits());
+        return;
+      }
+      if (!yes.complete()) {
         promises.add(call.account, yes.totalUnits(), call.unrepliedSites() & site.others());
       }
-      site.answer(call.ticket, answer);
     }
+    site.answer(call.ticket, answer);
+  }
+
+  /** A yes would state another call's higher total, which may have had no witnesses yet. */
+  private void raise(RefundCall call, long total) {
+    RefundCall raised = call.raisedTo(total, site.nowMillis, site.topology.roster().members());
+    raised.awaitOnly(site.uncutSites());
+    add(raised);
+    order(raised, call.generation);
   }
 
   @Override

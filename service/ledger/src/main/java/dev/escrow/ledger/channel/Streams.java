@@ -133,6 +133,11 @@ public final class Streams implements Component {
         .putIfAbsent(id, cursor(seller, Lane.URGENT) - 1);
   }
 
+  public boolean holdsYes(int seller, Key id) {
+    SequencedMap<Key, Long> held = heldYeses.get(seller);
+    return held != null && held.containsKey(id);
+  }
+
   public void releaseYes(Key id) {
     if (!heldYeses.isEmpty()) {
       heldYeses.values().removeIf(held -> held.remove(id) != null && held.isEmpty());

@@ -6,6 +6,7 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Topology;
@@ -107,6 +108,25 @@ public final class LedgerContext {
   /** The same without this one. A silent site may only be electing a leader. */
   public int uncutOthers() {
     return uncutSites() & ~(1 << self);
+  }
+
+  /** Under the first version a yes waits only for the witnesses that are at hand. */
+  public boolean requiresWitnesses() {
+    return upgrade.active() >= ProtocolVersion.SECOND;
+  }
+
+  public int witnessesNeeded() {
+    return requiresWitnesses() ? topology.roster().witnessesNeeded() : 0;
+  }
+
+  /** Whether no purchase or refund may have a yes if only these sites have it. */
+  public boolean areTooFewWitnesses(int sites) {
+    return Integer.bitCount(sites & others()) < witnessesNeeded();
+  }
+
+  /** Whether so many sites are cut off that this one records no purchase and no refund. */
+  public boolean lacksWitnesses() {
+    return areTooFewWitnesses(uncutSites());
   }
 
   /**

@@ -86,6 +86,12 @@ public final class PurchaseIds implements Component {
     return isNoted(soleCopyKey(id));
   }
 
+  /** Whether this site has had witnesses' replies for a purchase that it replayed. */
+  public boolean isWitnessed(Key id) {
+    Charge note = charges.get(soleCopyKey(id));
+    return note != null && note.units() == CLEARED;
+  }
+
   private void note(Key key, boolean isSet) {
     charges.put(key, new Charge(isSet ? SET : CLEARED, site.self, site.nowSecond()));
   }

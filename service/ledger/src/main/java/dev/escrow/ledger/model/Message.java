@@ -1058,6 +1058,22 @@ public sealed interface Message {
   /** To every member: the feeds have had events for so many units of the account's write-off. */
   record WriteOffListed(Key account, long units) implements About, Leisurely {}
 
+  /**
+   * All that a site has refunded under minted IDs, so that the figure outlives it.
+   *
+   * @param ticket for the {@link ChargeRefunded}, or {@link RefundCharge#NO_REPLY}
+   */
+  record MintedRefunds(Key account, int payer, long units, long ticket)
+      implements About, Leisurely {
+    public void encode(Encoder out) {
+      out.count(payer).count(units).count(ticket);
+    }
+
+    public static MintedRefunds decode(Key account, Decoder in) {
+      return new MintedRefunds(account, in.below(Topology.MAX_SITES), in.count(), in.count());
+    }
+  }
+
   /** To the steward: these fenced sites together owe so many units of own IDs' refunds. */
   record LostRefunds(Key account, int fenced, long units) implements About, Leisurely {
     public void encode(Encoder out) {

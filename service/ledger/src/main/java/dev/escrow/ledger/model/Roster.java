@@ -31,6 +31,14 @@ public record Roster(int size, int fenced) {
     return margin > 0 || (margin == 0 && (sites & Integer.lowestOneBit(members())) != 0);
   }
 
+  /**
+   * How many other members must have a purchase or a refund before its yes. Among three it is only
+   * one, since any cut would otherwise stop all sales.
+   */
+  public int witnessesNeeded() {
+    return Math.min(2, Integer.bitCount(members()) / 2);
+  }
+
   public Roster fencing(int site) {
     return new Roster(Math.max(size, site + 1), fenced | 1 << site);
   }

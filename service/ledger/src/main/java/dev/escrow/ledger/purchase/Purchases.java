@@ -47,11 +47,14 @@ import java.util.Map;
  *
  * <p>A yes must also outlive this site, even if another is lost with it. So it waits until two
  * others have the sale: the steward if that has been told, and for the rest a <em>witness</em>, the
- * nearest site that is up, which passes the sale on to the steward and its heir. One is enough if
- * no other is up and {@linkplain Witnesses prompt}, or if the distances or a partition leave no
- * time for two. Only a site that is cut off from all others says yes to a purchase of which it has
- * the sole copy, and a replay of that yes waits for witnesses if there are any by then. The yes
- * does not wait for the {@link SaleCopies} that all the other sites are sent.
+ * nearest site that is up, which passes the sale on to the steward and its heir. In a cluster of
+ * two or three sites, one is enough if no other is up and {@linkplain Witnesses prompt}, or if
+ * there is no time for two. A site that reaches too few records no purchase. A replay or a lookup
+ * waits likewise, unless this site knows that the purchase has had its witnesses. The yes does not
+ * wait for the {@link SaleCopies} that all the other sites are sent.
+ *
+ * <p>Under the first version one witness can be enough in any cluster, and a site that is alone
+ * says yes to its sole copy.
  *
  * <p>A site that has forwarded the purchase is a witness, which saves a second round trip. It is
  * answered at once, and must keep that yes from its caller until its own log has the {@link Attest}
@@ -125,11 +128,18 @@ public final class Purchases implements Component {
     Answer settled = ids.settled(request.id(), request.units());
     Key id = request.id().key();
     boolean needsWitness =
-        settled instanceof Answer.Yes
+        settled instanceof Answer.Yes yes
             && !unheard.containsKey(id)
-            && (!isAlone() || isForwarded(request) || isFromNewSite(request))
-            && ids.isSoleCopy(id);
+            && (site.requiresWitnesses()
+                || !isAlone()
+                || isForwarded(request)
+                || isFromNewSite(request))
+            && mayLackWitnesses(id, yes.site());
     boolean waits = settled == null || needsWitness || unheard.containsKey(id);
+    if (waits && site.lacksWitnesses()) {
+      site.answer(ticket, Answer.No.UNDECIDED);
+      return;
+    }
     if (waits && !quota.hasRoomFor(request.account())) {
       // A retry is of a purchase that has been credited, so it cannot be called turned away.
       site.answer(ticket, settled == null ? Answer.No.OVERLOADED : Answer.No.UNDECIDED);
@@ -144,11 +154,8 @@ public final class Purchases implements Component {
       site.answer(ticket, silent ? Answer.No.UNDECIDED : Answer.No.OVERLOADED);
       return;
     }
-    if (needsWitness) {
-      unheard.put(
-          id,
-          new Unheard(
-              saleOf(request, holdings.addSold(request.account(), 0)), true, wantedCopies()));
+    if (needsWitness && settled instanceof Answer.Yes yes) {
+      witnessAgain(request, yes.site());
     }
     Answer answer = settled != null ? settled : credit(request, disksFull);
     Unheard waiting = unheard.get(id);
@@ -178,6 +185,24 @@ public final class Purchases implements Component {
     }
   }
 
+  /** A former steward may have been lost, or have moved the account, before it had its replies. */
+  private boolean mayLackWitnesses(Key id, int seller) {
+    return site.requiresWitnesses() && seller != site.self
+        ? !ids.isWitnessed(id)
+        : ids.isSoleCopy(id);
+  }
+
+  private Unheard witnessAgain(Purchase request, int seller) {
+    Key account = request.account();
+    Sale sale =
+        seller == site.self || !site.requiresWitnesses()
+            ? saleOf(request, site.self, holdings.addSold(account, 0))
+            : saleOf(request, seller, books.read(account).totals(seller).sold());
+    var purchase = new Unheard(sale, true, wantedCopies());
+    unheard.put(sale.id(), purchase);
+    return purchase;
+  }
+
   /**
    * A credit states a total, so that it counts once however late it is repeated. A repeat waits for
    * a witness too, since the first yes may have had none.
@@ -189,7 +214,7 @@ public final class Purchases implements Component {
     if (objection == null && more > 0 && disksFull) {
       objection = Answer.No.DISKS_FULL;
     }
-    if (objection != null || !quota.hasRoomFor(account)) {
+    if (objection != null || !quota.hasRoomFor(account) || site.lacksWitnesses()) {
       site.answer(ticket, objection != null ? objection : Answer.No.UNDECIDED);
       return;
     }
@@ -213,6 +238,7 @@ public final class Purchases implements Component {
     return site.backpressure.admits(1 << site.topology.stewardOf(account), quota.isModest(account));
   }
 
+  /** How many witnesses there is time for. A yes waits for those that it needs in any case. */
   private int wantedCopies() {
     return witnesses.twoFitInTime() ? 2 : 1;
   }
@@ -226,7 +252,7 @@ public final class Purchases implements Component {
     return request.madeAt() >= site.topology.roster().size();
   }
 
-  private Sale saleOf(Purchase request, long sold) {
+  private Sale saleOf(Purchase request, int seller, long sold) {
     RequestId id = request.id();
     return new Sale(
         request.account(),
@@ -234,7 +260,7 @@ public final class Purchases implements Component {
         id.key(),
         id.minted() ? Sale.Kind.MINTED_ID : Sale.Kind.OWN_ID,
         request.units(),
-        site.self,
+        seller,
         sold,
         losses.credited(request.account()));
   }
@@ -263,7 +289,7 @@ public final class Purchases implements Component {
       return Answer.No.ACCOUNT_FULL;
     }
 
-    Sale sale = saleOf(request, holdings.addSold(account, units));
+    Sale sale = saleOf(request, site.self, holdings.addSold(account, units));
     Unheard purchase = new Unheard(sale, false, wantedCopies());
     unheard.put(sale.id(), purchase);
     if (minted) {
@@ -338,10 +364,7 @@ public final class Purchases implements Component {
   private void advance(Unheard purchase, boolean askAnother) {
     holdings.open(
         purchase.sale.account()); // An heir hears of it now, however long restating takes.
-    if (purchase.forwarders != 0
-        && areEnough(purchase, purchase.copiedAt | Integer.lowestOneBit(purchase.forwarders))) {
-      releaseForwarders(purchase);
-    }
+    releaseForwarders(purchase, forwardersWithEnough(purchase));
     if (awaitsSteward(purchase)) {
       askWitnesses(purchase, 1 << purchase.steward, /* askAnother= */ false);
     } else if (!areEnough(purchase, purchase.copiedAt)) {
@@ -351,8 +374,21 @@ public final class Purchases implements Component {
     }
   }
 
+  /** The forwarders at which the purchase will have enough copies once it has their own. */
+  private int forwardersWithEnough(Unheard purchase) {
+    int found = 0;
+    for (int rest = purchase.forwarders; rest != 0; rest &= rest - 1) {
+      int counted = Integer.lowestOneBit(site.requiresWitnesses() ? rest : purchase.forwarders);
+      found |= areEnough(purchase, purchase.copiedAt | counted) ? Integer.lowestOneBit(rest) : 0;
+    }
+    return found;
+  }
+
   /** Whether a yes may rest on copies at these other sites. */
   private boolean areEnough(Unheard purchase, int copies) {
+    if (site.areTooFewWitnesses(copies)) {
+      return false;
+    }
     return copies == 0
         ? isAlone() && !purchase.askedByNewSite
         : Integer.bitCount(copies) >= purchase.wantedCopies || (witnesses.prompt() & ~copies) == 0;
@@ -368,9 +404,10 @@ public final class Purchases implements Component {
     }
   }
 
-  private void releaseForwarders(Unheard purchase) {
-    for (; purchase.forwarders != 0; purchase.forwarders &= purchase.forwarders - 1) {
-      int forwarder = Integer.numberOfTrailingZeros(purchase.forwarders);
+  private void releaseForwarders(Unheard purchase, int forwarders) {
+    purchase.forwarders &= ~forwarders;
+    for (int rest = forwarders; rest != 0; rest &= rest - 1) {
+      int forwarder = Integer.numberOfTrailingZeros(rest);
       site.send(forwarder, new Message.Heard(purchase.sale.id()));
       site.streams.rush(forwarder, 0);
     }
@@ -385,19 +422,18 @@ public final class Purchases implements Component {
       purchase.witnesses = 0; // They are asked again, ahead of the bulk lane.
     }
     int prompt = witnesses.prompt();
-    int sure = purchase.copiedAt | told;
+    int sure = (purchase.copiedAt | told) & (site.requiresWitnesses() ? site.others() : ~0);
     witnesses.await(purchase.witnesses & ~sure & prompt);
     for (boolean more = askAnother; ; more = false) {
       int expected = sure | (purchase.witnesses & prompt);
-      // The first copy is waited for, however long it takes.
+      // The copies that a yes needs are waited for, however long they take.
+      boolean isShort = expected == 0 || site.areTooFewWitnesses(expected);
       int unasked = ~sure & ~purchase.witnesses;
       int candidates =
           unasked
-              & (expected == 0 && (unasked & prompt) == 0
-                  ? site.upSites() & ~(1 << site.self)
-                  : prompt);
+              & (isShort && (unasked & prompt) == 0 ? site.upSites() & ~(1 << site.self) : prompt);
       boolean wantsSpare = lane == Lane.URGENT && (expected & ~sure & witnesses.lagging()) != 0;
-      int wanted = purchase.wantedCopies + (wantsSpare ? 1 : 0);
+      int wanted = Math.max(purchase.wantedCopies, site.witnessesNeeded()) + (wantsSpare ? 1 : 0);
       if (candidates == 0 || (!more && Integer.bitCount(expected) >= wanted)) {
         return;
       }
@@ -420,16 +456,39 @@ public final class Purchases implements Component {
     copies.onAttested(purchase.sale, witness);
   }
 
+  /** Tells whether the lookup now waits, since its purchase must first have witnesses. */
+  public boolean holdForWitnesses(long ticket, Request.PurchaseLookup lookup) {
+    RequestId id = lookup.id();
+    Charge credit = ids.find(id);
+    if (credit == null
+        || unheard.containsKey(id.key())
+        || mayBeShown(id.key(), credit)
+        || site.lacksWitnesses()
+        || !quota.hasRoomFor(lookup.account())) {
+      return false;
+    }
+    var repeat = new Purchase(lookup.account(), "", id, credit.units(), site.self);
+    Unheard waiting = witnessAgain(repeat, credit.site());
+    hold(waiting, ticket, Answer.replay(credit, credit.units()));
+    advance(waiting, /* askAnother= */ false);
+    return true;
+  }
+
   /**
    * A purchase is not shown before its yes may be given, since it could yet be lost with this site.
    */
+  private boolean mayBeShown(Key id, Charge credit) {
+    return !unheard.containsKey(id)
+        && !(site.requiresWitnesses() && mayLackWitnesses(id, credit.site()));
+  }
+
   public Answer lookUp(Request.PurchaseLookup lookup) {
     RequestId id = lookup.id();
     Charge credit = ids.find(id);
     if (credit != null) {
-      return unheard.containsKey(id.key())
-          ? Answer.No.UNDECIDED
-          : Answer.replay(credit, credit.units());
+      return mayBeShown(id.key(), credit)
+          ? Answer.replay(credit, credit.units())
+          : Answer.No.UNDECIDED;
     }
     if (ids.expired(id)) {
       return Answer.No.EXPIRED;
@@ -476,7 +535,7 @@ public final class Purchases implements Component {
   private void acknowledge(Unheard purchase) {
     unheard.remove(purchase.sale.id());
     books.onWitnessed(purchase.sale.account());
-    releaseForwarders(purchase);
+    releaseForwarders(purchase, purchase.forwarders);
     urgentCount -= purchase.urgent ? 1 : 0;
     if (purchase.steward != Topology.NOBODY) {
       stopAwaitingSteward(purchase);

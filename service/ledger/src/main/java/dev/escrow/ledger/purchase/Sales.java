@@ -62,10 +62,12 @@ public final class Sales {
    * A witness passes the sale on to the steward and its heir. A minted sale stands in for this
    * site's {@link Copy}, and so it also goes to every member that is cut off.
    */
-  public void onAttest(Attest request) {
+  public void onAttest(int from, Attest request) {
     Sale sale = request.sale();
     learn(sale);
-    copies.keep(request);
+    if (from == sale.seller()) {
+      copies.keep(request);
+    }
     int slot = site.topology.slotOf(sale.account());
     int sites = 1 << site.topology.stewardOfSlot(slot) | site.topology.heirsOf(1 << slot);
     if (sale.minted()) {
@@ -74,10 +76,10 @@ public final class Sales {
     for (int rest = sites & site.others() & ~(1 << sale.seller()); rest != 0; rest &= rest - 1) {
       deferrals.passOn(Integer.numberOfTrailingZeros(rest), sale);
     }
-    int waiting = 1 << sale.seller() | request.forwarders();
+    int waiting = 1 << from | request.forwarders();
     if ((request.forwarders() >> site.self & 1) != 0) {
-      site.streams.holdYes(sale.seller(), sale.id());
-      waiting = 1 << sale.seller();
+      site.streams.holdYes(from, sale.id());
+      waiting = 1 << from;
     }
     for (; waiting != 0; waiting &= waiting - 1) {
       site.send(Integer.numberOfTrailingZeros(waiting), new Heard(sale.id()));

@@ -88,6 +88,9 @@ public final class Book {
   private static final int OWING_SITES = 0;
   private static final int OWED_UNITS = 1;
 
+  /** From here on, one column for each site: see {@link #mintedRefunds}. */
+  private static final int WITNESSED = 2;
+
   public final Key account;
   public final Table.Row row;
   private final LedgerContext site;
@@ -437,8 +440,25 @@ public final class Book {
     return reportedRefunds() + unpaidRefunds();
   }
 
+  /** All that the site has refunded under minted IDs, by its totals or by its word to witnesses. */
+  public long mintedRefunds(int payer) {
+    return Math.max(
+        get(MINTED_REFUNDS, payer), books.lostRefunds.findOrBlank(account).get(WITNESSED + payer));
+  }
+
+  public void learnMintedRefunds(int payer, long units) {
+    if (units > mintedRefunds(payer)) {
+      books.lostRefunds.findOrAdd(account).set(WITNESSED + payer, units);
+    }
+  }
+
+  /** The refunds of fenced sites' minted IDs that are later than their last known totals. */
+  private long witnessedRefunds() {
+    return sum(site.topology.roster().fenced(), at -> mintedRefunds(at) - get(MINTED_REFUNDS, at));
+  }
+
   private long reportedRefunds() {
-    return sum((1 << sites()) - 1, at -> get(REFUNDED, at));
+    return sum((1 << sites()) - 1, at -> get(REFUNDED, at)) + witnessedRefunds();
   }
 
   void setLostRefunds(int fenced, long units) {
@@ -495,7 +515,9 @@ public final class Book {
   }
 
   private long lostByTotals() {
-    return sum(site.topology.roster().fenced(), at -> totals(at).unspent()) - netFromFenced();
+    return sum(site.topology.roster().fenced(), at -> totals(at).unspent())
+        + witnessedRefunds()
+        - netFromFenced();
   }
 
   private long netFromFenced() {

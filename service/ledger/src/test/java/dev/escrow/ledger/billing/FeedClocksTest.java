@@ -82,7 +82,9 @@ class FeedClocksTest {
   void itAlsoDoesIfTheSitesWereCutOffForLongerThanTheError() {
     sites.isolate(SPENDER);
     sites.wallErrorMillis[SELLER] = 5_000;
+    sites.see(SELLER, 1 << SPENDER, 0); // It sells only until it has proven the cut.
     long bought = buyALot();
+    sites.isolate(SPENDER);
     long spent = spend();
     sites.elapse(HOUR);
     sites.heal();

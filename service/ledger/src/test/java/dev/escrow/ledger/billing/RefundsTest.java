@@ -99,7 +99,9 @@ class RefundsTest {
   @CsvSource({"10, 10, 4, 4", "10, 6, 8, 5", "6, 10, 5, 8", "6, 10, 6, 2"})
   void anIdThatIsChargedAndRefundedOnBothSidesOfACutCostsItsLargestChargeLessItsLargestRefund(
       long east, long west, long eastRefund, long westRefund) {
-    sites.isolate(WEST);
+    sites = new Sites(6, 50, new NoLoans());
+    buyFiftyUnitsAtEastAndAtWest();
+    sites.split(0b111 << WEST);
     sites.settle(EAST, new Redeem(ACME, JOB, east));
     sites.settle(WEST, new Redeem(ACME, JOB, west));
 

@@ -6,6 +6,7 @@ import dev.escrow.ledger.EvenSplit;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.channel.Streams;
+import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
@@ -55,8 +56,8 @@ class BackpressureTest {
     assertThat(sites.send(EAST, purchase()).answer).isEqualTo(No.OVERLOADED);
     assertThat(sites.send(EAST, orders.getFirst()).answer).isNull();
 
-    sites.isolate(EAST);
-    assertThat(sites.send(EAST, purchase()).isYes()).isTrue();
+    sites.isolate(STEWARD);
+    assertThat(sites.settle(EAST, purchase())).isInstanceOf(Answer.Yes.class);
   }
 
   @Test

@@ -77,16 +77,16 @@ class DeferralsTest {
     assertThat(sites.settle(1, redemption(ACCOUNT, 1, 300))).isInstanceOf(Answer.Yes.class);
   }
 
-  /** Rows never go, and a site that is alone has news for every other. */
+  /** Rows never go, and a side of three has news for all the others. */
   @Test
   void aSaleThatWaitsForManySitesTakesNoMoreMemoryThanOneThatWaitsForOne() {
-    assertThat(rowBytesAfterSellingInACutOf(SELLER))
-        .isCloseTo(rowBytesAfterSellingInACutOf(OTHER), withinPercentage(10));
+    assertThat(rowBytesAfterSellingInACutOf(0b111 << SELLER))
+        .isCloseTo(rowBytesAfterSellingInACutOf(~(1 << OTHER)), withinPercentage(10));
   }
 
-  private long rowBytesAfterSellingInACutOf(int lonely) {
+  private long rowBytesAfterSellingInACutOf(int side) {
     var twelve = new Sites(12, 20, new EvenSplit());
-    twelve.isolate(lonely);
+    twelve.split(side);
     twelve.sendAll(SELLER, IntStream.range(0, 2_000).mapToObj(i -> purchase("a" + i, 5)).toList());
     return twelve.ledger(SELLER).imageBytes();
   }

@@ -45,11 +45,15 @@ class BarriersTest {
         .isInstanceOf(Yes.class);
   }
 
-  /** The steward sees no cut, and has not been sent the news. */
+  /** The steward sees no cut, and the news waits in the witness's bulk lane. */
   private void buyAtWestWithoutTheSteward(Key account) {
     sites.meet();
+    sites.see(WEST, 0, 1 << STEWARD);
+    RequestId id = sites.minted("order" + orders++, WEST);
+    Pending purchase = sites.send(WEST, new Request.Purchase(account, "name", id, 10, WEST));
+    deliver(WEST, EAST, WEST);
+    assertThat(purchase.isYes()).isTrue();
     sites.see(WEST, 0, 1 << STEWARD | 1 << EAST);
-    buy(WEST, account, 10);
   }
 
   private void deliver(int... route) {
@@ -91,6 +95,7 @@ class BarriersTest {
     RequestId id = minted ? sites.minted("job", EAST) : own("job");
 
     Pending call = sites.send(EAST, new Redeem(ACME, id, 10));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.runUntilQuiet();
     assertThat(call.answer).isNull();
     sites.heal();

@@ -29,12 +29,13 @@ class SuspensionsTest {
 
   private final Sites sites = new Sites(4, 50, new EvenSplit());
 
-  /** The heir hears of one purchase. The other is made and spent while the steward is cut off. */
+  /** The heir hears of one purchase. The other meets a cut, gets no answer, and is spent. */
   @BeforeEach
   void loseTheSteward() {
     sites.settle(STEWARD, purchase("heard", 4));
+    sites.see(STEWARD, 0b1110, 0);
+    sites.send(STEWARD, purchase("unheard", 100));
     sites.isolate(STEWARD);
-    assertThat(sites.send(STEWARD, purchase("unheard", 100)).isYes()).isTrue();
     assertThat(sites.send(STEWARD, new Request.Redeem(ACME, own("job"), 100)).isYes()).isTrue();
     sites.send(HEIR, new Request.Fence(STEWARD, false));
     sites.runUntilSettled();
@@ -91,7 +92,8 @@ class SuspensionsTest {
     int witness = 3;
     Sites four = new Sites(4, 50, new EvenSplit());
     four.cutOff(1 << HEIR | 1 << NEXT_HEIR);
-    assertThat(four.settle(STEWARD, purchase("order", 40))).isInstanceOf(Yes.class);
+    four.see(STEWARD, 1 << HEIR | 1 << NEXT_HEIR, 0);
+    assertThat(four.settle(STEWARD, purchase("order", 40))).isNull();
     four.cutOff(1 << STEWARD | 1 << witness);
     four.send(HEIR, new Request.Fence(STEWARD, true));
     four.runUntilSettled();

@@ -39,6 +39,17 @@ public record UnavailableDetail(
           + " later, or at a site that can reach it"
           + (ownPurchase ? "; other purchases can go ahead here under minted IDs" : "");
     }
+    int needed = ledger.topology().roster().witnessesNeeded();
+    int othersUp = ledger.topology().roster().members() & ~view.notUp() & ~(1 << here);
+    if (needsWitnesses(request) && Integer.bitCount(othersUp) < needed) {
+      return "this call must be recorded at "
+          + (needed == 1 ? "another site" : "two other sites")
+          + ", and too many are out of reach ("
+          + sitesNotUp()
+          + ")"
+          + retry
+          + " later";
+    }
     boolean asksEverySite =
         (request instanceof Request.Lookup lookup && !lookup.id().minted())
             || (request instanceof Request.Refund refund && !refund.id().minted());
@@ -68,6 +79,12 @@ public record UnavailableDetail(
         + ", which "
         + state
         + retryOrWait;
+  }
+
+  private static boolean needsWitnesses(Request request) {
+    return request instanceof Request.Purchase
+        || request instanceof Request.Refund
+        || request instanceof Request.Credit;
   }
 
   private String site(int site) {

@@ -220,6 +220,24 @@ final class RemoteCalls implements Attempt.Origin {
     while (!unwitnessed.isEmpty() && unwitnessed.getFirst().urgentEnd <= streams.witnessed(site)) {
       receive(unwitnessed.removeFirst().yes, nowNanos);
     }
+    for (var rest = unwitnessed.iterator(); rest.hasNext(); ) {
+      Unwitnessed held = rest.next();
+      if (isWitnessedReplay(held.yes, held.urgentEnd)) {
+        rest.remove();
+        receive(held.yes, nowNanos);
+      }
+    }
+  }
+
+  /** A replay need not wait behind another purchase, whose witnesses may be beyond a cut. */
+  private boolean isWitnessedReplay(Answered news, long urgentEnd) {
+    Sent call = sent.get(news.number());
+    return news.answer() instanceof Answer.Yes yes
+        && yes.replayed()
+        && call != null
+        && call.attempt.request instanceof Request.Purchase purchase
+        && urgentEnd <= streams.cursor(site, Lane.URGENT)
+        && !streams.holdsYes(site, purchase.id().key());
   }
 
   private void receive(News news, long nowNanos) {

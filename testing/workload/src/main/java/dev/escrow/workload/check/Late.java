@@ -5,6 +5,7 @@ import static dev.escrow.workload.check.Limits.CONNECTED_NANOS;
 import static dev.escrow.workload.check.Limits.FETCH_NANOS;
 import static dev.escrow.workload.check.Limits.PARTITIONED_NANOS;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -114,12 +115,22 @@ final class Late {
     if (Stretch.has(end.era.outOfReach(site), attempt.answeringSite())) {
       return Excuse.DECIDER_OUT_OF_REACH;
     }
+    if (needsWitnesses(attempt) && end.era.lacksWitnesses(attempt.answeringSite())) {
+      return Excuse.TOO_FEW_WITNESSES;
+    }
     boolean fetching =
         attempt.endedNanos - attempt.sentNanos >= FETCH_NANOS
             && end.era.reachesAnother(site)
             && (attempt.mayNeedOthers() || attempt.decidingSite() != site)
             && !fetchIsOverdue(attempt, end, allowedNanos);
     return fetching ? Excuse.FETCHING_RIGHTS : null;
+  }
+
+  private static boolean needsWitnesses(Attempt attempt) {
+    return attempt.call().kind() == Call.Kind.REFUND
+        || (attempt.call().kind() == Call.Kind.PURCHASE
+            && attempt.request.earliest(other -> other.isYes() && other.endedBefore(attempt))
+                == null);
   }
 
   /** Whether an earlier attempt at this site began a fetch that has had its time, undisturbed. */

@@ -135,6 +135,16 @@ public final class Era {
     return Long.bitCount(outOfReach[site]) < wan.size() - 1;
   }
 
+  /**
+   * Whether the site reaches too few others for a purchase or a refund to outlive it. That takes
+   * two, or one in a cluster of two or three sites.
+   */
+  public boolean lacksWitnesses(int site) {
+    int others = wan.size() - Long.bitCount(absent | 1L << site);
+    int inReach = others - Long.bitCount(outOfReach[site] & ~absent & ~(1L << site));
+    return inReach < (others >= 3 ? 2 : Math.min(1, others));
+  }
+
   /** The sites whose packets the links could bring to this one by any path, itself included. */
   public long audible(int site) {
     return audible[site];
