@@ -100,6 +100,6 @@ def low_balance_alerts(c: Cluster) -> None:
         c.surely(c.buy, "acme", "more", 60)
         time.sleep(5)
         with c.cut("sin"):
-            c.surely(c.buy, "acme", minted("sin"), 100, "sin")
+            c.surely(c.buy, "acme", minted("iad"), 100, "iad")
             c.surely(c.call, "PUT", "/v1/accounts/acme/threshold", "sin", body='{"units": 300}')
             expect(until(lambda: alerted()[1:], 5) == [250], "once it has recovered, another comes in a cut", alerts(c))

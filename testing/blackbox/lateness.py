@@ -19,7 +19,8 @@ def judge(attempts, timeline):
     asked_at, put_off_at = {}, {}
     for call in attempts:
         request = call["site"], call["units"]
-        outcome = outcome_of(call, timeline)
+        is_repeat = call["op"] == "buy" and any(c["code"] == "yes" and c["got"] < call["sent"] for c in attempts)
+        outcome = outcome_of(call, timeline, needs_witnesses=call["op"] == "buy" and not is_repeat)
         waited_for_a_reply = call["got"] - asked_at.setdefault(request, call["sent"])
         if outcome == NO_REPLY and waited_for_a_reply < NO_REPLY_S:
             outcome = "late_partitioned_gave_up_early"
@@ -55,7 +56,7 @@ def note_local_rights(calls):
                 call["had_rights"] = True
 
 
-def outcome_of(call, timeline):
+def outcome_of(call, timeline, needs_witnesses=False):
     """Judges the attempt by itself. Whether NO_REPLY stands depends on the earlier attempts too."""
     site, sent, waited = call["site"], call["sent"], call["got"] - call["sent"]
     if is_verdict(call) and waited <= PARTITIONED_S:
@@ -99,6 +100,8 @@ def outcome_of(call, timeline):
         return "excused: a cut's first second"
     if unavailable and any(deciders(call, timeline) - m.reach[site] - {site} for m in during):
         return "excused: the deciding site was out of reach"
+    if unavailable and needs_witnesses and any(deciders(call, timeline) & m.lacks_witnesses for m in during):
+        return "excused: the purchase's site reached too few others"
     if unavailable and any(m.reach[site] for m in during):
         return NO_REPLY
     return "late_partitioned_undecided"

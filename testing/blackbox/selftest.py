@@ -527,6 +527,16 @@ class UnavailableWhilePartitioned(unittest.TestCase):
         self.assertEqual(self.undecided((12, 0.1), op="buy", cluster=CLUSTER | {"stewards": ["b"]}),
                          {"late_partitioned_gave_up_early"})
 
+    def test_it_is_an_answer_to_a_new_purchase_at_a_site_that_reaches_too_few_others(self):
+        self.assertEqual(self.undecided((12, 0.01), op="buy", site="c"), set())
+        self.assertEqual(self.undecided((12, 0.21), op="buy", site="c"), {"late_partitioned_slow"})
+        repeat = call(5, "buy", "c", "q", 9), call(12, "buy", "c", "q", 9, "unavailable")
+        self.assertEqual(broken_by(*repeat, faults=CUT), {"late_partitioned_undecided"})
+        four = CLUSTER | {"sites": dict.fromkeys("abcd", CLUSTER["sites"]["a"])}
+        for side, found in ("cd", set()), ("bcd", {"late_partitioned_gave_up_early"}):
+            cut = [CUT[0] | dict(a=list(side), b=sorted(set("abcd") - set(side)))]
+            self.assertEqual(self.undecided((12, 0.01), op="buy", site="c", cluster=four, faults=cut), found)
+
     def test_a_reachable_site_gets_150_ms_to_reply(self):
         self.assertEqual(self.undecided((12, 0.14)), {"late_partitioned_gave_up_early"})
         self.assertEqual(self.undecided((12, 0.16), (12.2, 0.01)), set())

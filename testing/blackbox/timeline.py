@@ -61,6 +61,8 @@ class Moment:
         self.outside = {f["site"] for f in faults if f["do"] == "outside"}
         members = set(sizes) - {f["site"] for f in faults if f["do"] in ("lose", "outside")}
         self.reach, self.dead_members = reach(self.dead), self.dead & members
+        witnesses = 2 if len(members) > 3 else min(1, len(members) - 1)
+        self.lacks_witnesses = {s for s in members if len(self.reach[s] & members) < witnesses}
         self.partitioned, self.partitioned_by_cuts = (
             {s for s in sizes if members - reaches[s] - {s}} for reaches in (self.reach, reach(self.dead - members)))
 

@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import dev.escrow.api.Code;
 import static dev.escrow.cli.Http.json;
 import static dev.escrow.cli.SharedDemo.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -119,14 +120,18 @@ class BillingIT {
     String account = demo.accountSpreadWith(3_000_000);
     List<String> ids = IntStream.range(0, 300).mapToObj(job -> "job-" + job).toList();
     demo.cutOff("sin");
-    for (String site : List.of("fra", "sin")) {
+    for (String site : List.of("sin", "iad")) {
       assertThat(send(site, ids, id -> Call.redeem(account, id, 10)))
           .allMatch(reply -> reply.join() instanceof Reply.Yes);
     }
 
-    var replies = new ArrayList<>(send("sin", ids, id -> Call.refund(account, id, 7)));
-    demo.cluster().leader("sin").orElseThrow().kill();
-    replies.addAll(send("fra", ids, id -> Call.refund(account, id, 4)));
+    Call alone = Call.refund(account, ids.getFirst(), 10);
+    assertThat(demo.client("sin").call(alone, Duration.ofMillis(500)))
+        .extracting("code")
+        .isEqualTo(Code.UNAVAILABLE);
+    var replies = new ArrayList<>(send("iad", ids, id -> Call.refund(account, id, 7)));
+    demo.cluster().leader("iad").orElseThrow().kill();
+    replies.addAll(send("iad", ids, id -> Call.refund(account, id, 4)));
     assertThat(replies)
         .map(CompletableFuture::join)
         .allMatch(reply -> reply instanceof Reply.Refund refund && !refund.complete());

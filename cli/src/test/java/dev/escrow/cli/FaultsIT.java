@@ -104,11 +104,14 @@ class FaultsIT {
     long held = demo.held("sin", account);
     assertThat(sin.redeem(account, "all-it-holds", held)).isInstanceOf(Reply.Yes.class);
     assertThat(code(sin.redeem(account, "one-more", 1))).isEqualTo(Code.CUT_OFF);
-    assertThat(sin.purchase(account, sin.newId(), 50)).isInstanceOf(Reply.Yes.class);
-    assertThat(sin.redeem(account, "one-more", 1)).isInstanceOf(Reply.Yes.class);
+    Call topUp = Call.purchase(account, sin.newId(), 50);
+    assertThat(code(sin.call(topUp, Duration.ofMillis(500)))).isEqualTo(Code.UNAVAILABLE);
+    assertThat(code(sin.redeem(account, "one-more", 1))).isEqualTo(Code.CUT_OFF);
     assertThat(iad.redeem(account, iad.newId(), 5)).isInstanceOf(Reply.Yes.class);
 
     demo.mend();
+    assertThat(sin.call(topUp, SharedDemo.PATIENCE)).isInstanceOf(Reply.Yes.class);
+    assertThat(sin.redeem(account, "one-more", 1)).isInstanceOf(Reply.Yes.class);
     long remaining = 950 - held - 1 - 5;
     assertThat(code(sin.redeem(account, "the-rest", remaining + 1))).isEqualTo(Code.INSUFFICIENT);
     assertThat(sin.redeem(account, "the-rest", remaining)).isInstanceOf(Reply.Yes.class);

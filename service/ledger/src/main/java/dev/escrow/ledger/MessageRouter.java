@@ -137,7 +137,7 @@ record MessageRouter(
       case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
       case Message.ChargeRefunded m -> refunds.onReply(from, m);
       case Message.RefundOwed m -> refundDebts.onStatement(from, m);
-      case Message.MintedRefunds m -> refundDebts.onMintedRefunds(from, m);
+      case Message.RefundedInAll m -> refundDebts.onRefundedInAll(from, m);
       case Message.Prolong m -> {
         if (refundPayer.onProlong(m)) {
           retirement.stayThrough(m.later().generation());

@@ -38,17 +38,20 @@ final class RefundsAcrossFence implements Histories.Reader {
   }
 
   void noteYesFromSurvivor(Call refund) {
-    MintedId minted = MintedId.parse(refund.id());
-    if (minted == null || !minted.site().equals(lostName)) {
-      acknowledged.merge(
-          List.of(refund.account(), refund.id()),
-          refund,
-          (one, other) -> one.units() >= other.units() ? one : other);
-    }
+    acknowledged.merge(
+        List.of(refund.account(), refund.id()),
+        refund,
+        (one, other) -> one.units() >= other.units() ? one : other);
   }
 
+  /** Those that a survivor can be asked for again. */
   List<Call> acknowledged() {
-    return List.copyOf(acknowledged.values());
+    return acknowledged.values().stream().filter(call -> !namesTheLostSite(call)).toList();
+  }
+
+  private boolean namesTheLostSite(Call refund) {
+    MintedId minted = MintedId.parse(refund.id());
+    return minted != null && minted.site().equals(lostName);
   }
 
   long asked(Key account) {

@@ -51,7 +51,7 @@ class EncodingsTest {
           Request.Acknowledge.class,
           Request.ReleaseArchiver.class,
           Message.Prolong.class,
-          Message.MintedRefunds.class,
+          Message.RefundedInAll.class,
           Message.WriteOffListed.class,
           Message.Reported.class);
 

@@ -26,8 +26,8 @@ class BusyMachinesTest {
 
   @Test
   void aSlowCommitThatNeedsNoOtherSiteIsStillWaitedFor() {
-    var story = partitioned("iad", "syd");
-    story.buy("syd", story.mintedId("syd"), 1).gets("yes", 20);
+    var story = partitioned("iad", "syd", "sin");
+    story.buy("syd", story.mintedId("syd"), 1).gets("yes", 200);
     story.pass(1000);
     Story.Asked asked = story.redeem("syd", story.mintedId("syd"), 1);
     story.pass(1);

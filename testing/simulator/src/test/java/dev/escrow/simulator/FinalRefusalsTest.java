@@ -41,11 +41,11 @@ class FinalRefusalsTest {
 
   @Test
   void aForwardThatACutHeldBackIsNotChargedAfterItsRetryWasCutOff() {
-    var story = new Story(3, "iad", "sin");
+    var story = new Story(3, "iad", "sin", "pnq");
     story.buy("iad", story.ownId(), 1000).answer();
     story.pass(1000);
     String id = story.mintedId("sin");
-    Wires.Fault cut = story.isolate("sin");
+    Wires.Fault cut = story.isolate("iad");
     story.redeem("iad", id, 900).gets("unavailable", 300);
     story.pass(800);
     story.redeem("sin", id, 900).gets("cut_off", 200);
@@ -72,7 +72,7 @@ class FinalRefusalsTest {
 
   @Test
   void aFollowersSlowForwardIsNotChargedAfterItsRetryWasCutOff() {
-    var story = new Story(3, "iad", "sin");
+    var story = new Story(3, "iad", "sin", "ord");
     story.isolate("sin");
     story.pass(2000);
     NodeRef follower = story.follower("iad", 1);
@@ -339,7 +339,7 @@ class FinalRefusalsTest {
 
   @Test
   void anAttemptDoesNotEnterAfterItsDeadlineThoughASuspendedSiteWakesWithoutItsLeader() {
-    var story = new Story(3, "iad", "fra");
+    var story = new Story(3, "iad", "fra", "ord");
     String id = story.mintedId("iad");
     NodeRef holder = story.follower("fra", 1);
     NodeRef leader = story.leader("fra");
@@ -624,7 +624,7 @@ class FinalRefusalsTest {
 
   /** All of fra's machines are suspended, as if they had one host. */
   private static String afterASuspensionAtAnotherSite(Consumer<Story> meanwhile) {
-    var story = new Story(3, "iad", "fra");
+    var story = new Story(3, "iad", "fra", "ord");
     String id = story.mintedId("iad");
     List<Runnable> wakes =
         List.of(

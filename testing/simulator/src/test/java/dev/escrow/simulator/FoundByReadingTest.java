@@ -29,7 +29,7 @@ class FoundByReadingTest {
 
   @Test
   void aStewardThatWasNotBackedCatchesUpBeforeItRefuses() {
-    var story = new Story(3, "iad", "syd");
+    var story = new Story(3, "iad", "syd", "sin");
     NodeRef starting = story.follower("iad", 1);
     NodeRef other = story.follower("iad", 2);
     story.cluster.stop(starting, false);

@@ -127,8 +127,8 @@ final class SlipsInAddingASiteTest {
 
   @Test
   void aTrueFounderSellsInACutThatComesBeforeAnyCall() {
-    Rig fresh = new Rig(1, List.of(3, 3), "iad", "fra");
-    fresh.world.wires().unplug(id -> id.site() == 1);
+    Rig fresh = new Rig(1, List.of(3, 3, 3), "iad", "fra", "dub");
+    fresh.world.wires().unplug(id -> id.site() == 0);
     fresh.pass(3000);
     String id = MintedId.mint("fra", fresh.world.wallMillis(), fresh.world.splitRandom());
 
@@ -140,8 +140,8 @@ final class SlipsInAddingASiteTest {
       value = "it sees just what a new site sees whose file wrongly calls it a founder",
       withExceptions = KnownBug.class)
   void aTrueFounderThatIsCutOffFromItsFirstStartSells() {
-    Rig fresh = new Rig(1, List.of(3, 3), "iad", "fra");
-    fresh.world.wires().unplug(id -> id.site() == 1);
+    Rig fresh = new Rig(1, List.of(3, 3, 3), "iad", "fra", "dub");
+    fresh.world.wires().unplug(id -> id.site() == 0);
     foundAfresh(fresh);
     String id = MintedId.mint("fra", fresh.world.wallMillis(), fresh.world.splitRandom());
 

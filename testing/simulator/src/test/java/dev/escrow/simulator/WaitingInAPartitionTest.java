@@ -24,7 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** How long a call waits while some site is cut off, and what its caller is then told. */
 class WaitingInAPartitionTest {
   /** The steward is iad. It is 121 ms from gru and back, and 236 ms from sin. */
-  private final Story story = new Story(3, "iad", "gru", "sin", "jnb");
+  private Story story = new Story(3, "iad", "gru", "sin", "jnb");
 
   /** See journal/bug-cut-off-with-enough-in-reach.md. */
   @ParameterizedTest
@@ -52,6 +52,7 @@ class WaitingInAPartitionTest {
 
   @Test
   void aStewardThatRepliesWithin150MsIsWaitedFor() {
+    story = new Story(3, "iad", "gru", "jnb");
     cutOff("jnb");
     for (NodeRef node : leaderAndFollower("gru")) {
       story.ask(node, purchase()).gets("yes", 150);
@@ -60,6 +61,7 @@ class WaitingInAPartitionTest {
 
   @Test
   void aCallerWhoAwaitsADecisionGetsAFarSitesYesOrRefusal() {
+    addASiteNearTheSteward();
     cutOff("jnb");
     for (NodeRef node : leaderAndFollower("sin")) {
       story.ask(node, purchase()).gets("unavailable", 200);
@@ -74,11 +76,12 @@ class WaitingInAPartitionTest {
   @ParameterizedTest
   @CsvSource({"jnb, iad", "jnb, gru", "iad, gru"})
   void aRefusalThatCameTooLateIsNotRepeatedAfterATopUpElsewhere(String away, String seller) {
+    addASiteNearTheSteward();
     cutOff(away);
     String id = story.ownId();
     story.redeem("sin", id, 10).gets("unavailable", 200);
     story.pass(1000);
-    // Without iad, the nearest site that can witness gru's sale is over 150 ms away.
+    // Without iad, the second witness of gru's sale is over 150 ms away.
     Call topUp = Call.purchase(ACCOUNT, story.mintedId(seller), 10).awaitingDecision();
     story.ask(story.leader(seller), topUp).gets("yes", away.equals("iad") ? 400 : 200);
     story.pass(250);
@@ -114,11 +117,11 @@ class WaitingInAPartitionTest {
     assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
   }
 
-  /** The seller's witness is 27 ms away, so its yes would be 106 ms ahead of its news. */
+  /** The seller's witnesses are within 95 ms, so its yes would be 38 ms ahead of its news. */
   @ParameterizedTest
   @CsvSource({"fra", "dub"})
   void aKeptRefusalIsNotRepeatedRightAfterATopUpThatANearSiteHasWitnessed(String takenAt) {
-    var near = new Story(3, "dub", "fra", "syd", "jnb");
+    var near = new Story(3, "dub", "fra", "syd", "jnb", "iad");
     near.isolate("jnb");
     near.pass(2000);
     near.redeem("syd", "job", 10);
@@ -144,6 +147,7 @@ class WaitingInAPartitionTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 20, 60, 150, 250})
   void underALastingDelayARetryIsRefusedInTimeButNotAfterATopUp(int millis) {
+    addASiteNearTheSteward();
     cutOff("jnb");
     story.delayOneWay("gru", "sin", millis);
     story.pass(2000);
@@ -168,6 +172,7 @@ class WaitingInAPartitionTest {
 
   @Test
   void aRefusalIsNotRepeatedWhileTheNewsOfATopUpIsLost() {
+    addASiteNearTheSteward();
     cutOff("jnb");
     story.redeem("sin", "job", 10);
     story.pass(1200);
@@ -216,7 +221,7 @@ class WaitingInAPartitionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLeasedRefusalIsNotRepeatedAfterASuspensionAndATopUp(boolean packetsAreLost) {
-    var small = new Story(1, "iad", "gru", "sin", "jnb");
+    var small = new Story(1, "iad", "gru", "sin", "jnb", "ord");
     small.isolate("jnb");
     small.pass(2000);
     String id = small.mintedId("sin");
@@ -461,6 +466,11 @@ class WaitingInAPartitionTest {
     }
     assertThat(story.ask(story.leader("jnb"), purchase()).detail())
         .contains("site iad must decide", "out of reach", "minted IDs");
+  }
+
+  /** A top-up in a cut then has two witnesses that are not far. */
+  private void addASiteNearTheSteward() {
+    story = new Story(3, "iad", "gru", "sin", "jnb", "ord");
   }
 
   private Wires.Fault cutOff(String site) {

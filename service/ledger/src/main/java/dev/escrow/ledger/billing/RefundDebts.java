@@ -13,7 +13,7 @@ import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.Message.BookCopy;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.LostRefunds;
-import dev.escrow.ledger.model.Message.MintedRefunds;
+import dev.escrow.ledger.model.Message.RefundedInAll;
 import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.RefundOwed;
@@ -76,7 +76,7 @@ public final class RefundDebts implements Component {
     take(from, owed, owed);
   }
 
-  public void onMintedRefunds(int from, MintedRefunds news) {
+  public void onRefundedInAll(int from, RefundedInAll news) {
     books.open(news.account()).learnMintedRefunds(news.payer(), news.units());
     var _ = sums.findOrAdd(news.account()); // So that the account is restated.
     if (news.ticket() != RefundCharge.NO_REPLY) {
@@ -259,7 +259,7 @@ public final class RefundDebts implements Component {
       long units = books.read(account).mintedRefunds(payer);
       if (units > 0) {
         site.sendToAll(
-            site.others(), new MintedRefunds(account, payer, units, RefundCharge.NO_REPLY));
+            site.others(), new RefundedInAll(account, payer, units, RefundCharge.NO_REPLY));
       }
     }
     if (speaksForFenced(account)) {

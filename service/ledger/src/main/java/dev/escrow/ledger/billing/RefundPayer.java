@@ -12,7 +12,7 @@ import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
-import dev.escrow.ledger.model.Message.MintedRefunds;
+import dev.escrow.ledger.model.Message.RefundedInAll;
 import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.ProtocolVersion;
@@ -58,7 +58,7 @@ public final class RefundPayer implements Component {
     conclude(account, request.id(), effect, new Reply(site.self, reply));
     if (site.requiresWitnesses()) {
       long inAll = holdings.totals(account).mintedRefunds();
-      site.sendToAll(site.uncutOthers(), new MintedRefunds(account, site.self, inAll, ticket));
+      site.sendToAll(site.uncutOthers(), new RefundedInAll(account, site.self, inAll, ticket));
     }
   }
 

@@ -1063,14 +1063,14 @@ public sealed interface Message {
    *
    * @param ticket for the {@link ChargeRefunded}, or {@link RefundCharge#NO_REPLY}
    */
-  record MintedRefunds(Key account, int payer, long units, long ticket)
+  record RefundedInAll(Key account, int payer, long units, long ticket)
       implements About, Leisurely {
     public void encode(Encoder out) {
       out.count(payer).count(units).count(ticket);
     }
 
-    public static MintedRefunds decode(Key account, Decoder in) {
-      return new MintedRefunds(account, in.below(Topology.MAX_SITES), in.count(), in.count());
+    public static RefundedInAll decode(Key account, Decoder in) {
+      return new RefundedInAll(account, in.below(Topology.MAX_SITES), in.count(), in.count());
     }
   }
 

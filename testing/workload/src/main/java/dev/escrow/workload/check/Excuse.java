@@ -5,7 +5,7 @@ public enum Excuse {
   // While partitioned, `unavailable` in time is an answer in these cases.
   FIRST_SECOND_OF_CUT,
   DECIDER_OUT_OF_REACH,
-  /** A refund, or a purchase that has had no yes, at a site that reaches too few others. */
+  /** A purchase that has had no yes, and whose deciding site reaches too few others. */
   TOO_FEW_WITNESSES,
   FETCHING_RIGHTS,
   /** Those of {@link #FETCHING_RIGHTS} whose retry was refused after all. */

@@ -127,10 +127,8 @@ final class Late {
   }
 
   private static boolean needsWitnesses(Attempt attempt) {
-    return attempt.call().kind() == Call.Kind.REFUND
-        || (attempt.call().kind() == Call.Kind.PURCHASE
-            && attempt.request.earliest(other -> other.isYes() && other.endedBefore(attempt))
-                == null);
+    return attempt.call().kind() == Call.Kind.PURCHASE
+        && attempt.request.earliest(other -> other.isYes() && other.endedBefore(attempt)) == null;
   }
 
   /** Whether an earlier attempt at this site began a fetch that has had its time, undisturbed. */

@@ -108,6 +108,31 @@ class LateTest {
   }
 
   @Test
+  void onlyASiteThatReachesTooFewOthersMayPutAPurchaseOff() {
+    var h = new History(isolate(FAR));
+    h.buyMinted(FAR, 1).at(FAR, 12_000).gets(UNAVAILABLE, 5);
+    h.buy(1).at(FAR, 12_000).stewardedBy(FAR).gets(UNAVAILABLE, 5);
+    h.buyMinted(WEST, 1).at(WEST, 13_000).gets(UNAVAILABLE, 5);
+    h.isLateOnlyLast(Excuse.TOO_FEW_WITNESSES);
+  }
+
+  @Test
+  void aLoneSiteMustPutAPurchaseOffInTime() {
+    var h = new History(isolate(FAR));
+    h.buyMinted(FAR, 1).at(FAR, 12_000).gets(UNAVAILABLE, 201);
+    h.isLateOnlyLast();
+  }
+
+  @Test
+  void aLoneSiteMustReplayAPurchase() {
+    var h = new History(isolate(FAR));
+    var order = h.buyMinted(FAR, 1);
+    order.at(FAR, 5_000).yes(300);
+    order.at(FAR, 12_000).gets(UNAVAILABLE, 5);
+    h.isLateOnlyLast();
+  }
+
+  @Test
   void aRedemptionFromLocalRightsHasAskedNoOtherSite() {
     var h = new History(isolate(FAR));
     h.redeem(1).at(EAST, 12_000).withLocalRights().gets(UNAVAILABLE, 180);
