@@ -1,12 +1,12 @@
 package dev.escrow.cli;
 
-import dev.escrow.api.Code;
 import static dev.escrow.cli.Http.json;
 import static dev.escrow.cli.SharedDemo.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
+import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
