@@ -130,10 +130,11 @@ public final class Refunds implements Component {
 
   private void order(RefundCall call, long generation) {
     call.generation = site.requiresWitnesses() ? generation : RefundCall.NO_GENERATION;
+    int members = site.topology.roster().members();
     RefundOwed owed = debts.state(call.account, call.id, call.parts());
     var order = new RefundCharge(owed, generation, call.totalUnits, call.ticket);
     site.sendInBulk(site.uncutSites(), order);
-    site.sendInBulk(site.topology.roster().members() & ~site.uncutSites(), order.withoutReply());
+    site.sendInBulk(members & ~site.uncutSites(), order.withoutReply());
   }
 
   /**

@@ -68,6 +68,13 @@ final class BillingBugs {
               "false",
               BILLING_ORACLE),
           new Bug(
+              "one-witness-is-enough",
+              "A purchase or a refund has its yes with one witness in a large cluster",
+              "ledger/model/Roster",
+              "Math.min(2, Integer.bitCount(members()) / 2)",
+              "Math.min(1, Integer.bitCount(members()) / 2)",
+              BILLING_ORACLE),
+          new Bug(
               "refund-skips-cut-sites",
               "A payer that is cut off never hears of a refund",
               "ledger/billing/Refunds",
@@ -141,7 +148,7 @@ final class BillingBugs {
               "refund-uncopied",
               "A refund is acknowledged while only its own site has recorded it",
               "ledger/billing/RefundCall",
-              "Integer.bitCount(repliedSites) > 1",
+              "isWitnessed && Integer.bitCount(repliedSites) > 1",
               "true",
               REFUNDS),
           new Bug(
