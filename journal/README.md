@@ -42,7 +42,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A fresh yes could not be refunded](bug-refund-of-a-late-retry.md) | Fixed |
 | Bug: [As a cut began, a repeated refund had too low a total](bug-refund-total-falls.md) | Fixed |
 | Bug: [Refunds and purchases together passed the most that an account may buy](bug-refunds-pass-the-most-units.md) | Fixed in part |
-| Bug: [A refund that only a lost site knew of counts as a sale](bug-lost-refund-counts-as-a-sale.md) | Open |
+| Bug: [A refund that only a lost site knew of counts as a sale](bug-lost-refund-counts-as-a-sale.md) | Fixed in part |
 | [A cancel is a tombstone under the ID, and waits for parked attempts](cancel.md) | Stands |
 | [A withdrawal is a redemption, and a freeze takes two rounds](withdrawals-and-freezes.md) | Stands |
 | [Gathering rights within 500 ms](gathering-rights.md) | Stands |

@@ -1,6 +1,6 @@
 # A refund that only a lost site knew of counts as a sale
 
-Status: open.
+Status: current.
 
 **Who found it.** Game 9336 of `BillingOracleTest`.
 
@@ -10,6 +10,25 @@ Status: open.
 
 **The cause.** Such rights are booked as a forgotten sale (`Book.forgottenSales`), since nothing says where they came from. So `purchased` and `remaining` are right, and `refunded` is too low. No right is made.
 
-**Why it is open.** The survivors cannot tell the two origins apart. A cure must keep a refund's rights at their site until other sites have recorded the refund, or send totals with every transfer. Neither has been tried.
+**The fix.** A payer sends its sum of refunds to every site in reach, in the urgent lane, so the figure is ahead of any rights that follow (`RefundedInAll`). After a fence, rights that nothing else explains count as refunds up to that sum, and only beyond it as sales.
+The sum cannot simply be added, as a minted ID's is, since a void may have taken the refund back.
 
-**The test** is `InexactWriteOffsTest.aLostSitesRefundIsNotCountedAsASale`, which is expected to fail.
+**Options that lost** (argued). Keeping a refund's rights at their site until it is recorded needs a second kind of rights. Sending totals with every transfer would put bytes on the redemption's path.
+
+**What it cost.** Each paid refund of an own ID sends one more small message to each site in reach. It needs protocol version 12.
+
+**The test** is `InexactWriteOffsTest.aLostSitesRefundIsNotCountedAsASale`.
+
+## A repeat after a join
+
+This is open. A new site starts from the older sites' sums, and has no record of their IDs. So it adds a repeated refund a second time, which shows once every older site has been lost.
+`InexactWriteOffsTest.aRefundThatIsRepeatedAfterAJoinCountsOnceWhenOnlyTheNewSiteIsLeft` is expected to fail.
+
+Two cures were worked through, and not built, since each can lose an acknowledged refund where today one counts twice.
+
+| Cure | Why it fails |
+|---|---|
+| Take the larger of the starting sum and the records, instead of adding them | An old refund of 4 and a new one of 3 then count as 4 |
+| Let the order say what its site had recorded before, and count only the rise | That record may be of a refund since the join, whose own order is still on its way to the new site |
+
+An exact cure must copy the records to the new site, and stored IDs cannot be listed.

@@ -22,7 +22,7 @@ In one scene the ID had been retried twice, and its first charge was forgotten. 
 |---|---|
 | Say yes if the absent payer's charge is young and the account is small | No age is safe, since the order can wait behind a cut's backlog while generations pass |
 | Need every member's reply for every refund | One dead site would stop all refunds of own IDs until its fence |
-| Make a payer ignore its room for an order with no reply | Undecided calls send such orders too, so nothing would bound `purchased` |
+| Make a payer ignore its room for any order with no reply | Undecided calls send such orders too, and so does a site that passes on a refused one after a fence. Nothing would bound `purchased` |
 
 **What it cost.** While the site that paid for an ID is out of reach, its refund is `unavailable` at a site that knows so, where it used to be an incomplete yes. That includes a repeat. The rule needs protocol version 12.
 
@@ -32,4 +32,16 @@ A second reader found that the spot `refund_of_a_fenced_sites_charge` had begun 
 That reader also found that two scenes of `RefundsTest` had been rewritten for version 12, so their old bodies now run under version 11 as well.
 The same reader found that an ordered, undecided call raised only the oracle's upper bound, so it could hide another ID's lost refund. If its site survives, it now raises the lower bound too.
 
-**What is left.** An unknown payer can still fail in two ways. It may have used up its share by refunds of hundreds of trillions of units, of which the called site has not heard. Or its charge may be from before a migration, which no site refunds.
+## Three more ways for an unknown payer to fail
+
+A second reader found these after that fix.
+
+| The payer beyond the cut | The fix | The test |
+|---|---|---|
+| It has used up its share for refunds, of which the called site has not heard | Room is set aside. While a site has recorded at most `Units.BINDING_SHARE` of an account's refunds, open calls included, its orders are *binding*, and a payer ignores its share. Any other order needs every member's reply | `RoomForRefundsTest.aRefundInACutIsPaidThoughItsUnknownPayerHasUsedUpItsShareMeanwhile` |
+| It has used the ID anew, so the order finds only the new charge. `Prolong` brought the old one back too late | On `Prolong`, the payer pays what its record shows for the duplicate | `RefundsOfDuplicatesTest.aRefundInACutIsPaidThoughItsUnknownPayerHasUsedTheIdAnew` |
+| Its charge is from before a migration, which no site refunds. This needs no cut, but only a void that comes after the refund | A charge that is young enough to duplicate an imported one is refunded only after a lookup at every site | `AfterAMigrationTest.theUnnoticedDuplicateOfAnImportedChargeIsNotRefunded` |
+
+**What it cost.** Once trillions of an account's units have been refunded under own IDs, further such refunds are `unavailable` in any cut. So are the refunds of own IDs that were charged in the first 27 hours after a migration.
+
+**What is left,** by reading. An imported charge can still void a refund through a chain: the ID is charged at a second site within a day of the migration and at a third more than 27 hours after it, and is refunded there before its void.

@@ -18,5 +18,6 @@ They travel ahead of the markers for which a new steward waits, so neither assum
 
 **Tests.** The stories of `WriteOffEventsTest` fail under version 11.
 
-**What is left.** A steward can be lost after an event and before its heir has the total. The heir then repeats the event, since it cannot know that there was one. Telling the heir first would instead lose events.
-Where another survivor has the total, it could pass that on, which is not built. `WriteOffEventsTest.soItDoesIfItHasNotHeardOfTheStewardsLastEvent` shows that case, and is expected to fail.
+**It came back** when the heir was cut off as the steward listed its last event. Other survivors had the total, but nobody passed it on. Every member now restates its totals to each new steward, and `WriteOffEventsTest.soItDoesIfItHasNotHeardOfTheStewardsLastEvent` shows that.
+
+**What is left.** A steward can be lost after an event and before any survivor has the total. The heir then repeats the event, since it cannot know that there was one. Telling the others first would instead lose events.

@@ -56,6 +56,7 @@ import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Components;
 import dev.escrow.ledger.state.DigestedStorage;
 import dev.escrow.ledger.state.LedgerStorage;
+import dev.escrow.ledger.state.Restatement;
 import dev.escrow.ledger.state.RunningDigest;
 import dev.escrow.ledger.state.Snapshots;
 import dev.escrow.ledger.state.Spools;
@@ -72,6 +73,7 @@ import dev.escrow.ledger.steward.Steward;
 import dev.escrow.ledger.steward.UnneededOffers;
 import dev.escrow.ledger.steward.Voids;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds the parts of one {@link Ledger}, and connects them to each other. */
 final class LedgerParts {
@@ -153,7 +155,7 @@ final class LedgerParts {
     components.add("listings", site.listings);
     quorum = components.add("quorum", new Quorum(site));
     membership = new Membership(site, components, quorum, this::flushSales, this::changeView);
-    restating = components.add("restating", new Restating(site, components::restatements));
+    restating = components.add("restating", new Restating(site, this::restatements));
     components.add("wall clock", site.wallClock);
     components.add("generations", site.generations);
     components.add("charge streams", site.chargeStreams);
@@ -389,5 +391,12 @@ final class LedgerParts {
 
   private LaneHeader headerFor(int receiver) {
     return membership.headerFor(receiver, retirement.hasLeft());
+  }
+
+  /** A checkpoint names a list by its position, so those of later versions come last. */
+  private List<Restatement> restatements() {
+    return Stream.concat(
+            components.restatements().stream(), Stream.of(writeOffEvents.restatement()))
+        .toList();
   }
 }

@@ -134,7 +134,9 @@ record MessageRouter(
         holds.onHeard(m.id());
         refundPayer.onHeard(m.id());
       }
-      case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m);
+      case Message.RefundCharge m -> refundPayer.onRefundCharge(from, m, /* isBinding= */ false);
+      case Message.BindingRefund m ->
+          refundPayer.onRefundCharge(from, m.order(), /* isBinding= */ true);
       case Message.ChargeRefunded m -> refunds.onReply(from, m);
       case Message.RefundOwed m -> refundDebts.onStatement(from, m);
       case Message.RefundedInAll m -> refundDebts.onRefundedInAll(from, m);

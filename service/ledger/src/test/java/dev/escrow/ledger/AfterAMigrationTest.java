@@ -96,6 +96,23 @@ class AfterAMigrationTest {
 
   @ParameterizedTest
   @EnumSource
+  void theUnnoticedDuplicateOfAnImportedChargeIsNotRefunded(History history) {
+    migrateWithTheJob(history);
+    upgrade();
+    sites.settle(LAST, new Request.Purchase(ACME, "acme", sites.minted("order", LAST), 7, LAST));
+    sites.stoppedIndexes = 1 << STEWARD;
+    sites.isolate(PAYER);
+    assertThat(sites.settle(LAST, JOB)).isEqualTo(new Answer.Yes(7, LAST, false));
+    var refund = new Request.Refund(ACME, JOB.id(), 4);
+
+    assertThat(sites.settle(LAST, refund)).isEqualTo(No.UNDECIDED);
+    sites.heal();
+    assertThat(sites.settle(LAST, refund)).isEqualTo(No.FOR_THE_STEWARD);
+    assertThat(sites.settle(STEWARD, refund)).isEqualTo(No.NOT_REFUNDABLE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aNewSiteAsTheStewardRefusesNoRetryBeforeItHasTheImportedCharges(History history) {
     migrateWithTheJob(history);
     int newcomer = join();

@@ -39,7 +39,8 @@ class LedgerImportTest {
     assertThat(sites.settle(0, refund)).isEqualTo(Answer.No.NOT_REFUNDABLE);
     assertThat(sites.settle(1, refund)).isEqualTo(Answer.No.NOT_REFUNDABLE);
     sites.settle(3, JOB);
-    assertThat(sites.settle(3, refund)).isEqualTo(Answer.No.NOT_REFUNDABLE);
+    assertThat(sites.settle(3, refund)).isEqualTo(Answer.No.FOR_THE_STEWARD);
+    assertThat(sites.settle(0, refund)).isEqualTo(Answer.No.NOT_REFUNDABLE);
 
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(40);
   }

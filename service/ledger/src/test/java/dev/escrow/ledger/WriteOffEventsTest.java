@@ -2,7 +2,6 @@ package dev.escrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.ledger.model.Answer;
@@ -13,7 +12,6 @@ import dev.escrow.ledger.model.Request;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All sites' write-off events add up to the write-off, whoever has been the steward. */
 class WriteOffEventsTest {
@@ -84,7 +82,6 @@ class WriteOffEventsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void soItDoesIfItHasNotHeardOfTheStewardsLastEvent() {
     sellAndLoseASite();
     sites.settle(WEST, new Request.Redeem(ACME, Sites.own("job"), 10));
@@ -94,7 +91,6 @@ class WriteOffEventsTest {
 
     fence(STEWARD);
 
-    KnownBug.showsIf(listed() == 98, "the last event is repeated");
     assertListed(94);
   }
 

@@ -52,6 +52,7 @@ class EncodingsTest {
           Request.ReleaseArchiver.class,
           Message.Prolong.class,
           Message.RefundedInAll.class,
+          Message.BindingRefund.class,
           Message.WriteOffListed.class,
           Message.Reported.class);
 

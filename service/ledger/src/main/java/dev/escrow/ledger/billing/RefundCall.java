@@ -28,6 +28,9 @@ final class RefundCall {
   /** That of the order, if there is one and its yes needs witnesses. */
   long generation = NO_GENERATION;
 
+  /** Whether no payer can turn the order down for lack of room. */
+  boolean isBinding;
+
   /** Whether this site is the only payer, and the others that were told are only witnesses. */
   private final boolean isPaidHere;
 
@@ -158,6 +161,7 @@ final class RefundCall {
         .setAccount(account.toProto())
         .setId(id.toProto())
         .setGeneration(generation + 1)
+        .setIsBinding(isBinding)
         .setIsPaidHere(isPaidHere)
         .setTotalUnits(totalUnits)
         .setParts(Encoder.pack(parts::encode))
@@ -186,6 +190,7 @@ final class RefundCall {
             saved.getSinceMillis(),
             saved.getUnrepliedSites());
     call.generation = saved.getGeneration() - 1;
+    call.isBinding = saved.getIsBinding();
     call.awaitedSites = saved.getAwaitedSites();
     call.repliedSites = saved.getRepliedSites();
     call.earlierTotal = saved.getEarlierTotal();

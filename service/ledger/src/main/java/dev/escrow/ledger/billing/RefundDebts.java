@@ -10,6 +10,7 @@ import dev.escrow.ledger.ids.RefundRecords;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
+import dev.escrow.ledger.model.Message.BindingRefund;
 import dev.escrow.ledger.model.Message.BookCopy;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.LostRefunds;
@@ -23,6 +24,7 @@ import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Restatement;
 import dev.escrow.ledger.state.Table;
+import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Voids;
 import java.util.List;
@@ -77,7 +79,7 @@ public final class RefundDebts implements Component {
   }
 
   public void onRefundedInAll(int from, RefundedInAll news) {
-    books.open(news.account()).learnMintedRefunds(news.payer(), news.units());
+    books.open(news.account()).learnRefunds(news.payer(), news.ofMintedIds(), news.ofOwnIds());
     var _ = sums.findOrAdd(news.account()); // So that the account is restated.
     if (news.ticket() != RefundCharge.NO_REPLY) {
       site.send(
@@ -86,8 +88,17 @@ public final class RefundDebts implements Component {
   }
 
   /** Returns what was known of the ID before the order. */
-  RefundParts onOrder(int from, RefundCharge order) {
-    return take(from, order.owed(), order.withoutReply());
+  RefundParts onOrder(int from, RefundCharge order, boolean isBinding) {
+    return take(from, order.owed(), messageOf(order.withoutReply(), isBinding));
+  }
+
+  static Message messageOf(RefundCharge order, boolean isBinding) {
+    return isBinding ? new BindingRefund(order) : order;
+  }
+
+  /** All that any payers are known to owe, or to have paid, of the account's own IDs' refunds. */
+  long recorded(Key account) {
+    return sum(account, _ -> true);
   }
 
   /** A repeat that was passed on is not kept, or each reconfiguration would multiply the copies. */
@@ -256,10 +267,12 @@ public final class RefundDebts implements Component {
   private void restate(Key account) {
     for (int rest = site.requiresWitnesses() ? fenced() : 0; rest != 0; rest &= rest - 1) {
       int payer = Integer.numberOfTrailingZeros(rest);
-      long units = books.read(account).mintedRefunds(payer);
-      if (units > 0) {
+      Book book = books.read(account);
+      long minted = book.mintedRefunds(payer);
+      long own = book.mostOwnIdRefunds(payer);
+      if (minted + own > 0) {
         site.sendToAll(
-            site.others(), new RefundedInAll(account, payer, units, RefundCharge.NO_REPLY));
+            site.others(), new RefundedInAll(account, payer, minted, own, RefundCharge.NO_REPLY));
       }
     }
     if (speaksForFenced(account)) {

@@ -14,12 +14,15 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
 import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
+import dev.escrow.ledger.model.Message.RefundOwed;
 import dev.escrow.ledger.model.Message.RefundedInAll;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.RefundParts;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Roster;
+import dev.escrow.ledger.model.Totals;
+import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.RefundPayerState;
 import dev.escrow.ledger.state.Component;
 import java.util.ArrayList;
@@ -56,16 +59,31 @@ public final class RefundPayer implements Component {
         new ChargeRefunded(
             ticket, effect.earlierTotal(), effect.share(), effect.isFull(), RefundParts.NONE);
     conclude(account, request.id(), effect, new Reply(site.self, reply));
+    tellWitnesses(account, ticket);
+  }
+
+  /** It travels ahead of any rights that the refunds have freed. */
+  private void tellWitnesses(Key account, long ticket) {
     if (site.requiresWitnesses()) {
-      long inAll = holdings.totals(account).mintedRefunds();
-      site.sendToAll(site.uncutOthers(), new RefundedInAll(account, site.self, inAll, ticket));
+      Totals totals = holdings.totals(account);
+      site.sendToAll(
+          site.uncutOthers(),
+          new RefundedInAll(
+              account, site.self, totals.mintedRefunds(), totals.ownIdRefunds(), ticket));
     }
   }
 
-  public void onRefundCharge(int from, RefundCharge order) {
+  public void onRefundCharge(int from, RefundCharge order, boolean isBinding) {
+    pay(from, order, debts.onOrder(from, order, isBinding), isBinding);
+  }
+
+  /**
+   * @param known this site's record of the ID before the order
+   */
+  private void pay(int from, RefundCharge order, RefundParts known, boolean isBinding) {
     Key account = order.account();
-    RefundParts known = debts.onOrder(from, order);
-    RefundEffect effect = ids.refundOwn(order, holdings.roomForRefunds(account));
+    RefundEffect effect =
+        ids.refundOwn(order, isBinding ? Units.MAX : holdings.roomForRefunds(account));
     RefundParts own =
         ids.partsOfRefund(account, order.id(), order.generation(), order.totalUnits());
     RefundParts corrections = order.owed().parts().includes(own) ? RefundParts.NONE : own;
@@ -78,6 +96,9 @@ public final class RefundPayer implements Component {
         new ChargeRefunded(
             order.ticket(), earlierTotal, effect.share(), effect.isFull(), corrections);
     conclude(account, RequestId.own(order.id()), effect, new Reply(from, reply));
+    if (effect.freed() > 0) {
+      tellWitnesses(account, RefundCharge.NO_REPLY);
+    }
   }
 
   /**
@@ -104,7 +125,24 @@ public final class RefundPayer implements Component {
   /** Returns whether this site has a charge that now lasts longer. */
   public boolean onProlong(Prolong news) {
     debts.onProlong(news);
-    return ids.prolong(news.earlier());
+    boolean hasCharge = ids.prolong(news.earlier());
+    if (hasCharge) {
+      payWhatIsRecorded(news);
+    }
+    return hasCharge;
+  }
+
+  /** The duplicate's refund may have come while a new charge stood in this one's place. */
+  private void payWhatIsRecorded(Prolong news) {
+    ChargeRecord charge = news.earlier();
+    long generation = news.later().generation();
+    RefundParts known = ids.refundRecords.get(charge.id());
+    long total = known.between(generation, generation).highestAt(1 << news.later().payer());
+    if (total > 0) {
+      var owed = new RefundOwed(charge.account(), charge.id(), known, site.self, 0, 0);
+      var order = new RefundCharge(owed, generation, total, RefundCharge.NO_REPLY);
+      pay(site.self, order, known, debts.recorded(charge.account()) <= Units.BINDING_SHARE);
+    }
   }
 
   private void conclude(Key account, RequestId id, RefundEffect effect, Reply reply) {

@@ -27,6 +27,7 @@ import dev.escrow.ledger.proto.RefundsState;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.steward.Books;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ public final class Refunds implements Component {
 
   /** By ticket, with the oldest first. */
   private final Map<Long, RefundCall> open = new LinkedHashMap<>();
+
+  /** By account, the totals of those calls, which its record may not show yet. */
+  private final Map<Key, Long> openUnits = new HashMap<>();
 
   public Refunds(
       LedgerContext site,
@@ -94,6 +98,7 @@ public final class Refunds implements Component {
     Charge known = ids.find(request.id());
     if (known != null
         && known.units() >= request.totalUnits()
+        && !mayDuplicateAnImport(known.generation())
         && (site.topology.roster().has(known.site()) || site.partitioned())) {
       var charge = new Cost(known.units(), known.site(), known.generation(), /* voided= */ false);
       onFound(ticket, request, charge, List.of(charge));
@@ -106,6 +111,13 @@ public final class Refunds implements Component {
     }
   }
 
+  /** No site refunds a charge from before a migration, so only a lookup can tell that one will. */
+  private boolean mayDuplicateAnImport(long generation) {
+    return site.generations.sharesImport()
+        && generation <= ChargeRecord.WINDOW
+        && !site.generations.isImported(generation);
+  }
+
   /**
    * Goes on with an own ID's refund.
    *
@@ -113,42 +125,54 @@ public final class Refunds implements Component {
    * @param found all of the ID's charges that were found
    */
   public void onFound(long ticket, Refund request, Cost charge, List<Cost> found) {
-    if (site.generations.isImported(charge.generation())) {
+    if (site.generations.isImported(charge.generation())
+        || (mayDuplicateAnImport(charge.generation())
+            && found.stream().anyMatch(each -> site.generations.isImported(each.generation())))) {
       // The earlier release let several sites record a charge for one shared grant.
       site.answer(ticket, No.NOT_REFUNDABLE);
       return;
     }
     int members = site.topology.roster().members();
     RefundParts parts = expectedParts(request, charge.generation(), found);
-    if (isInDoubt(request.account(), parts, ~site.uncutSites())) {
+    boolean isBinding = mayBind(request.account(), request.totalUnits());
+    if (isInDoubt(isBinding, parts, ~site.uncutSites())) {
       site.answer(ticket, No.UNDECIDED);
     } else if (begin(ticket, request, charge.units(), parts, recorded(request, charge), members)) {
       site.observer.refundOrdered(ticket);
-      order(requireNonNull(open.get(ticket)), charge.generation());
+      order(requireNonNull(open.get(ticket)), charge.generation(), isBinding);
     }
   }
 
-  private void order(RefundCall call, long generation) {
+  private void order(RefundCall call, long generation, boolean isBinding) {
+    call.isBinding = isBinding;
     call.generation = site.requiresWitnesses() ? generation : RefundCall.NO_GENERATION;
     int members = site.topology.roster().members();
     RefundOwed owed = debts.state(call.account, call.id, call.parts());
     var order = new RefundCharge(owed, generation, call.totalUnits, call.ticket);
-    site.sendInBulk(site.uncutSites(), order);
-    site.sendInBulk(members & ~site.uncutSites(), order.withoutReply());
+    site.sendInBulk(site.uncutSites(), RefundDebts.messageOf(order, isBinding));
+    site.sendInBulk(
+        members & ~site.uncutSites(), RefundDebts.messageOf(order.withoutReply(), isBinding));
+  }
+
+  /** Room is set aside for the first refunds that each site orders, unless the account is large. */
+  private boolean mayBind(Key account, long totalUnits) {
+    return site.requiresWitnesses()
+        && books.read(account).purchased() <= Units.FREE_SHARE
+        && debts.recorded(account) + openUnits.getOrDefault(account, 0L) + totalUnits
+            <= Units.BINDING_SHARE;
   }
 
   /**
    * Whether a yes needs the reply of a member among these sites. A known payer may have forgotten
    * its charge by the time that it hears of the refund. Any member may turn out to be the payer,
-   * and may have no room if the account is large.
+   * and may have no room unless the order is binding.
    */
-  private boolean isInDoubt(Key account, RefundParts parts, int unheard) {
+  private boolean isInDoubt(boolean isBinding, RefundParts parts, int unheard) {
     int members = unheard & site.topology.roster().members();
     int fenced = site.topology.roster().fenced();
     return members != 0
         && site.upgrade.active() >= ProtocolVersion.SECOND
-        && (parts.owedBy(members | fenced) > parts.owedBy(fenced)
-            || books.read(account).purchased() > Units.FREE_SHARE);
+        && (parts.owedBy(members | fenced) > parts.owedBy(fenced) || !isBinding);
   }
 
   private RefundParts recorded(Refund request, Cost charge) {
@@ -222,6 +246,14 @@ public final class Refunds implements Component {
   private void add(RefundCall call) {
     open.put(call.ticket, call);
     quota.take(call.account);
+    openUnits.merge(call.account, Math.min(call.totalUnits, Units.BINDING_SHARE), Long::sum);
+  }
+
+  private void remove(RefundCall call) {
+    open.remove(call.ticket);
+    quota.release(call.account);
+    openUnits.merge(call.account, -Math.min(call.totalUnits, Units.BINDING_SHARE), Long::sum);
+    openUnits.remove(call.account, 0L);
   }
 
   public void onReply(int from, ChargeRefunded reply) {
@@ -259,13 +291,12 @@ public final class Refunds implements Component {
   }
 
   private void answerIfDue(RefundCall call) {
-    boolean isInDoubt = isInDoubt(call.account, call.parts(), call.unrepliedSites());
+    boolean isInDoubt = isInDoubt(call.isBinding, call.parts(), call.unrepliedSites());
     Answer answer = call.answer(site, isInDoubt);
     if (answer == null) {
       return;
     }
-    open.remove(call.ticket);
-    quota.release(call.account);
+    remove(call);
     if (answer instanceof Answer.Refunded yes) {
       if (yes.totalUnits() > call.totalUnits && call.generation != RefundCall.NO_GENERATION) {
         raise(call, yes.totalUnits());
@@ -282,8 +313,9 @@ public final class Refunds implements Component {
   private void raise(RefundCall call, long total) {
     RefundCall raised = call.raisedTo(total, site.nowMillis, site.topology.roster().members());
     raised.awaitOnly(site.uncutSites());
+    boolean isBinding = mayBind(call.account, total);
     add(raised);
-    order(raised, call.generation);
+    order(raised, call.generation, isBinding);
   }
 
   @Override

@@ -172,6 +172,7 @@ public final class MessageCodec {
       case Message.LostRefunds m -> m.encode(begin(RARE, m).tag(53));
       case Message.RefundMarker m -> m.encode(begin(RARE, m).tag(57));
       case Message.RefundedInAll m -> m.encode(begin(RARE, m).tag(70));
+      case Message.BindingRefund m -> m.order().encode(begin(RARE, m).tag(71));
       case Message.Prolong m -> m.encode(out.tag(RARE).tag(58));
       case Message.WriteOffListed m -> begin(RARE, m).tag(59).count(m.units());
       case Message.HoldsUncounted m -> begin(RARE, m).tag(55);
@@ -347,11 +348,12 @@ public final class MessageCodec {
       case 57 -> Message.RefundMarker.decode(named(account), in);
       case 58 -> Message.Prolong.decode(in);
       case 59 -> new Message.WriteOffListed(named(account), in.count());
-      case 70 -> Message.RefundedInAll.decode(named(account), in);
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();
       case 63 -> new Message.ToppedUpEarlier(named(account), in.count());
+      case 70 -> Message.RefundedInAll.decode(named(account), in);
+      case 71 -> new Message.BindingRefund(Message.RefundCharge.decode(named(account), in));
       default -> throw new MalformedException("unknown kind of rare message");
     };
   }

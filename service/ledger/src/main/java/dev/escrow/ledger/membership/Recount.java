@@ -112,8 +112,9 @@ public final class Recount implements Component, RecountInput {
       return;
     }
     Book book = books.read(account);
-    if (-book.lost() > overdrafts.findOrBlank(account).get(0)) {
-      overdrafts.findOrAdd(account).set(0, -book.lost());
+    long overdraft = book.unrecordedRefunds() - book.lost();
+    if (overdraft > overdrafts.findOrBlank(account).get(0)) {
+      overdrafts.findOrAdd(account).set(0, overdraft);
     }
     for (int payer = 0; payer < book.sites(); payer++) {
       if (!site.topology.roster().isFenced(payer)) {

@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.WriteOffEventsState;
 import dev.escrow.ledger.state.Component;
+import dev.escrow.ledger.state.Restatement;
 import dev.escrow.ledger.state.Table;
 import dev.escrow.ledger.steward.Books;
 import java.util.List;
@@ -145,6 +146,17 @@ public final class WriteOffEvents implements Component {
 
   private boolean hasBooksToVisit() {
     return (unvisitedBooks > 0 || fenced != site.topology.roster().fenced()) && losses.areFinal();
+  }
+
+  /** A lost steward's last totals may have reached some members, but not its heir. */
+  public Restatement restatement() {
+    return listeners() == 0 ? Restatement.NONE : Restatement.of(table, this::restate);
+  }
+
+  private void restate(Key account) {
+    site.send(
+        site.topology.stewardOf(account),
+        new WriteOffListed(account, table.findOrBlank(account).get(LISTED)));
   }
 
   @Override

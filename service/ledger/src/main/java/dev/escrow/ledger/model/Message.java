@@ -1058,19 +1058,28 @@ public sealed interface Message {
   /** To every member: the feeds have had events for so many units of the account's write-off. */
   record WriteOffListed(Key account, long units) implements About, Leisurely {}
 
+  /** An order that its payer carries out even if it has used up its share for refunds. */
+  record BindingRefund(RefundCharge order) implements About, Leisurely {
+    @Override
+    public Key account() {
+      return order.account();
+    }
+  }
+
   /**
-   * All that a site has refunded under minted IDs, so that the figure outlives it.
+   * All that a site has refunded, so that the figures outlive it.
    *
    * @param ticket for the {@link ChargeRefunded}, or {@link RefundCharge#NO_REPLY}
    */
-  record RefundedInAll(Key account, int payer, long units, long ticket)
+  record RefundedInAll(Key account, int payer, long ofMintedIds, long ofOwnIds, long ticket)
       implements About, Leisurely {
     public void encode(Encoder out) {
-      out.count(payer).count(units).count(ticket);
+      out.count(payer).count(ofMintedIds).count(ofOwnIds).count(ticket);
     }
 
     public static RefundedInAll decode(Key account, Decoder in) {
-      return new RefundedInAll(account, in.below(Topology.MAX_SITES), in.count(), in.count());
+      return new RefundedInAll(
+          account, in.below(Topology.MAX_SITES), in.count(), in.count(), in.count());
     }
   }
 

@@ -11,6 +11,9 @@ public final class Units {
   /** What each site may sell an account without asking the others. */
   public static final long FREE_SHARE = MAX / (2 * Topology.MAX_SITES);
 
+  /** How much of an account's refunds each site may bind their payers to, whatever their room. */
+  public static final long BINDING_SHARE = FREE_SHARE / Topology.MAX_SITES;
+
   /** More than any account can have. */
   public static final long PLENTY = MAX * (Topology.MAX_SITES + 1);
 

@@ -187,7 +187,7 @@ public final class Purchases implements Component {
 
   /** A former steward may have been lost, or have moved the account, before it had its replies. */
   private boolean mayLackWitnesses(Key id, int seller) {
-    return site.requiresWitnesses() && seller != site.self
+    return (site.requiresWitnesses() && seller != site.self)
         ? !ids.isWitnessed(id)
         : ids.isSoleCopy(id);
   }

@@ -88,8 +88,9 @@ public final class Book {
   private static final int OWING_SITES = 0;
   private static final int OWED_UNITS = 1;
 
-  /** From here on, one column for each site: see {@link #mintedRefunds}. */
-  private static final int WITNESSED = 2;
+  // What a site has told its witnesses of its refunds. These two are repeated for each site.
+  private static final int WITNESSED_MINTED = 2;
+  private static final int WITNESSED_OWN = 3;
 
   public final Key account;
   public final Table.Row row;
@@ -422,12 +423,13 @@ public final class Book {
     return sales() + refunded();
   }
 
-  /** The most that one site may refund. It leaves room for all that can be sold unasked. */
+  /** The most that one site may refund. It leaves room for all that sites can add unasked. */
   public long shareForRefunds() {
     // Each site sells a share under minted IDs, and the steward one more under own IDs.
     long unasked =
         site.upgrade.active() >= ProtocolVersion.SECOND ? (sites() + 1) * Units.FREE_SHARE : 0;
-    return (Units.MAX - Math.max(sales(), unasked)) / sites();
+    long bound = unasked == 0 ? 0 : sites() * Units.BINDING_SHARE;
+    return (Units.MAX - Math.max(sales(), unasked + bound)) / sites();
   }
 
   /** What a further sale must leave of the limit, so that no site's refunds exceed its share. */
@@ -437,18 +439,31 @@ public final class Book {
   }
 
   public long refunded() {
-    return reportedRefunds() + unpaidRefunds();
+    return reportedRefunds() + unpaidRefunds() + unrecordedRefunds();
   }
 
   /** All that the site has refunded under minted IDs, by its totals or by its word to witnesses. */
   public long mintedRefunds(int payer) {
-    return Math.max(
-        get(MINTED_REFUNDS, payer), books.lostRefunds.findOrBlank(account).get(WITNESSED + payer));
+    return Math.max(get(MINTED_REFUNDS, payer), witnessed(WITNESSED_MINTED, payer));
   }
 
-  public void learnMintedRefunds(int payer, long units) {
-    if (units > mintedRefunds(payer)) {
-      books.lostRefunds.findOrAdd(account).set(WITNESSED + payer, units);
+  /** The same for own IDs. It is only a bound, since voids take such refunds back. */
+  public long mostOwnIdRefunds(int payer) {
+    return Math.max(totals(payer).ownIdRefunds(), witnessed(WITNESSED_OWN, payer));
+  }
+
+  public void learnRefunds(int payer, long ofMintedIds, long ofOwnIds) {
+    raiseWitnessed(WITNESSED_MINTED, payer, ofMintedIds);
+    raiseWitnessed(WITNESSED_OWN, payer, ofOwnIds);
+  }
+
+  private long witnessed(int column, int payer) {
+    return books.lostRefunds.findOrBlank(account).get(column + 2 * payer);
+  }
+
+  private void raiseWitnessed(int column, int payer, long units) {
+    if (units > witnessed(column, payer)) {
+      books.lostRefunds.findOrAdd(account).set(column + 2 * payer, units);
     }
   }
 
@@ -482,6 +497,13 @@ public final class Book {
     return Math.clamp(owed.get(OWED_UNITS) - paid, Math.min(0, -lostByTotals()), Math.max(0, room));
   }
 
+  /** Rights from lost sites that nothing else explains, as far as those told of refunds. */
+  public long unrecordedRefunds() {
+    int lost = site.topology.configuration().lost();
+    long told = sum(lost, at -> mostOwnIdRefunds(at) - totals(at).ownIdRefunds());
+    return told == 0 ? 0 : Math.max(0, Math.min(told, -lostByTotals()) - unpaidRefunds());
+  }
+
   public long withdrawn() {
     return sum((1 << sites()) - 1, at -> get(WITHDRAWN, at));
   }
@@ -511,7 +533,7 @@ public final class Book {
    * passed on more than they are known to have had.
    */
   public long lost() {
-    return lostByTotals() + unpaidRefunds();
+    return lostByTotals() + unpaidRefunds() + unrecordedRefunds();
   }
 
   private long lostByTotals() {

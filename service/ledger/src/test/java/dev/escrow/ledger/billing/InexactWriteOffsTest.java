@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Refunds that the books miscount once every site that had recorded them is lost. */
+/** How the books count a refund once every site that had recorded them is lost. */
 class InexactWriteOffsTest {
   private static final int STEWARD = 0;
   private static final int EAST = 1;
@@ -51,7 +51,6 @@ class InexactWriteOffsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aLostSitesRefundIsNotCountedAsASale() {
     sites.isolate(STEWARD);
     sites.send(EAST, REFUND);
@@ -63,7 +62,6 @@ class InexactWriteOffsTest {
 
     Answer.Balance balance = balanceAt(STEWARD);
     assertThat(balance.purchased()).isEqualTo(14);
-    KnownBug.showsIf(balance.refunded() == 0, "the refund counts as a sale");
     assertThat(balance.refunded()).isEqualTo(4);
   }
 

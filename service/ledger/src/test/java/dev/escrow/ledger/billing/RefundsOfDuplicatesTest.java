@@ -159,6 +159,23 @@ class RefundsOfDuplicatesTest {
   }
 
   @Test
+  void aRefundInACutIsPaidThoughItsUnknownPayerHasUsedTheIdAnew() {
+    charge(EAST);
+    passHours(20);
+    sites.stoppedIndexes = 1 << STEWARD;
+    charge(WEST);
+    passHours(8);
+    charge(EAST);
+    cut();
+
+    assertThat(refund(WEST, 4)).isEqualTo(new Refunded(4, false, false));
+    sites.heal();
+    sites.runUntilSettled();
+    sites.stoppedIndexes = 0;
+    assertPaidAfterAHeal(4);
+  }
+
+  @Test
   void aRefundInACutOutlivesTheVoidOfTheLastChargeOfAChain() {
     charge(EAST);
     passHours(20);

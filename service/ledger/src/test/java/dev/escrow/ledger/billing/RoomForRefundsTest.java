@@ -28,7 +28,7 @@ class RoomForRefundsTest {
   private static final long LOT = 100_000_000_000_000L;
   private static final Key ACME = Sites.key("acme");
 
-  private final Sites sites = new Sites(3, 50, new NoLoans());
+  private Sites sites = new Sites(3, 50, new NoLoans());
   private int ids;
 
   private RequestId newId(int site) {
@@ -90,12 +90,33 @@ class RoomForRefundsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aSiteBindsAbsentPayersToNoMoreThanItsShare() {
+    buy(WEST, LOT);
+    List<RequestId> jobs = List.of(Sites.own("first"), Sites.own("second"));
+    jobs.forEach(job -> sites.settle(WEST, new Request.Redeem(ACME, job, Units.BINDING_SHARE)));
+    sites.isolate(EAST);
+
+    List<Sites.Pending> calls =
+        sites.sendAll(
+            WEST,
+            jobs.stream()
+                .<Request>map(job -> new Request.Refund(ACME, job, Units.BINDING_SHARE))
+                .toList());
+    sites.reload(WEST);
+    sites.runUntilQuiet();
+
+    assertThat(calls)
+        .extracting(call -> call.answer)
+        .containsExactly(new Refunded(Units.BINDING_SHARE, false, false), No.UNDECIDED);
+  }
+
+  @Test
   void aRefundInACutIsPaidThoughItsUnknownPayerHasUsedUpItsShareMeanwhile() {
+    sites = new Sites(6, 50, new NoLoans());
     RequestId job = Sites.own("job");
     buy(EAST, LOT + 10);
     buy(WEST, 10);
-    sites.isolate(EAST);
+    sites.split(1 << EAST | 0b110000);
     sites.settle(EAST, new Request.Redeem(ACME, job, 10));
     for (long units = LOT / 2; units > 0; units /= 2) {
       refundUntilFull(EAST, units);
@@ -109,7 +130,7 @@ class RoomForRefundsTest {
     sites.runUntilSettled();
 
     assertThat(answer).isEqualTo(new Refunded(4, false, false));
-    KnownBug.showsIf(sites.heldEverywhere(ACME) == before, "the refund was taken back");
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(before + 4);
+    assertThat(purchased()).isLessThanOrEqualTo(Units.MAX);
   }
 }
