@@ -143,7 +143,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Losing a site, and adding one](losing-a-site.md) | Partly superseded by [reconfiguration](reconfiguration.md) |
 | [A census in a cut, and a join that invented a purchase](census-in-a-cut.md) | Superseded by [reconfiguration](reconfiguration.md) |
 | Bug: [An acknowledged purchase or refund was lost with its site](bug-a-yes-without-witnesses.md) | Fixed |
-| Bug: [What only a lost site knew](bug-what-only-a-lost-site-knew.md) | No fix is possible |
+| Bug: [What only a lost site knew](bug-what-only-a-lost-site-knew.md) | Fixed in part |
 | Bug: [A credit paid for spent units, and took silence for death](bug-a-credit-paid-for-spent-units.md) | Fixed in part |
 | Bug: [A fence made a 404 or a refusal untrue](bug-answers-after-a-fence.md) | Fixed |
 | Bug: [A fence stalled the surviving sites, and could fill their disks for good](bug-census-stall.md) | Superseded by [reconfiguration](reconfiguration.md) |

@@ -37,7 +37,7 @@ Raising the count was not enough. A search for other ways to a yes found five.
 - A minted ID's refund takes that round trip too, and two small messages for each site in reach. Each site keeps two small rows for an account that has had one.
 - A repeat of a refund needs witnesses again, and one with a lower total takes a second round.
 
-**Tests.** `EnoughWitnessesTest` has the stories. The oracle looks into the other ledgers at every yes (`TrueCopies`), and `one-witness-is-enough` is planted for it.
+**Tests.** `EnoughWitnessesTest` has the stories. The oracle looks into the other ledgers at every yes (`TrueCopies`), and `one-witness-is-enough` is planted for it. At first it also failed the replay of an old yes after its witness had gone and a site had joined, which breaks no rule. It now leaves those out.
 The model has the rule too. It passed 6,000 games, and caught a witness too few in game 0 and a fenced witness in game 1526.
 
 **The checks** allow one more `unavailable`: in time, for a purchase that has had no yes, whose deciding site reaches too few others. They already allowed it for any refund in a cut.

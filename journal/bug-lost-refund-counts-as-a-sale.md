@@ -11,7 +11,7 @@ Status: current.
 **The cause.** Such rights are booked as a forgotten sale (`Book.forgottenSales`), since nothing says where they came from. So `purchased` and `remaining` are right, and `refunded` is too low. No right is made.
 
 **The fix.** A payer sends its sum of refunds to every site in reach, in the urgent lane, so the figure is ahead of any rights that follow (`RefundedInAll`). After a fence, rights that nothing else explains count as refunds up to that sum, and only beyond it as sales.
-The sum cannot simply be added, as a minted ID's is, since a void may have taken the refund back.
+The sum cannot simply be added, as a minted ID's is, since a void may have taken the refund back. The first attempt lost those units altogether: the recount no longer saw an overdraft, and took them off the site's charges.
 
 **Options that lost** (argued). Keeping a refund's rights at their site until it is recorded needs a second kind of rights. Sending totals with every transfer would put bytes on the redemption's path.
 

@@ -1,41 +1,45 @@
 # What only a lost site knew
 
-Three faults remain after a fence. Each has a test in `SurvivorsKnowledgeTest` that is expected to fail. All rest on one fact: the survivors see the same history
-whatever a site does between being cut off from all of them and being destroyed, so they must answer alike in each case.
+Status: current.
 
-**A purchase that such a site acknowledged is forgotten.** The contract has the site that a minted ID names decide it "even when cut off", and allows `unavailable` only if the deciding site is out of the caller's reach.
-So the site must say yes while no copy can leave it. Its units are then missing from `purchased` and from the write-off.
+The survivors of a fence see the same history whatever a site did between being cut off from all of them and being destroyed. So they must answer alike in each case. `BeyondTheFaultModelTest` has the stories that remain, and each is expected to fail.
 
-**An own ID that only such a site charged is new again.** The contract has it decide the ID from its own rights. To the survivors the retry is the same call as a first attempt under an unused ID,
-which an empty account must refuse within 500 ms, and any other must charge. The first charge is in the write-off, so a full credit makes it good.
+## Purchases and refunds
 
-**A lost steward's accounts take no new own-ID purchase until an operator reopens them.** One site decides those purchases, and it must say yes while it is cut off. The heir then cannot tell a new ID
-from the retry of one that was credited and spent. A yes may credit it twice, which overspends. A refusal is wrong for a new ID. That leaves `unavailable`, until the operator brings the payment records.
+Release 1.0 forgot those that such a site had acknowledged, and this entry called that impossible to cure. An independent attempt could not refute the argument, but both had taken from our own contract that a cut-off site must sell.
+The customer asks for no such thing, and [it is cured](bug-a-yes-without-witnesses.md). Before that, [waiting for the sites in reach](bug-purchases-of-a-lost-site.md) had narrowed it. The arguments below therefore rest on the customer's requirements alone.
 
-**What was tried against these arguments.**
+## An own ID that only a lost site charged is new again
 
-| Idea | Outcome |
+The customer requires two things here. A site serves from its own rights while it is cut off, and answers in 200 ms. A connected site gives a new request its verdict in 500 ms, and refuses it only for lack of units.
+
+Take two histories. In the first a cut-off site charges the ID `a`, and in the second the ID `b`. It must say yes, and no packet leaves it. It is then destroyed and fenced, and a survivor is sent `a`.
+In the second history that is a new request, which must be charged, or refused if the account is empty. The survivor's state and its call are the same in the first, so it does the same there, to a retry.
+
+| A way out | What it would take |
 |---|---|
-| Wait for a second site whenever one is in reach | [Built](bug-purchases-of-a-lost-site.md). It confines the first fault to a site that is alone |
-| Tell the heir of the steward's own IDs, and ask the survivors for theirs | [Built](bug-ids-after-a-stewards-fence.md). It confines the second to IDs whose report had not left |
-| Skip the suspension if the steward was connected until it died | The survivors cannot tell a site that died from one that was cut off and died later |
-| Let a steward that is alone credit no own-ID purchase | It would end the third fault, and the first for own IDs. But the deciding site would then leave its own callers undecided in every cut, which the contract forbids, to guard against a loss that may never come |
+| Copy the ID before the yes | No redemption of an own ID in a cut, which is what the service is for |
+| Do so only while connected | A wide-area trip in each such redemption, where the customer asks that a site serve locally while its rights last. It would save the IDs of a connected site's last second, and none of a cut's |
+| After a fence, answer `unavailable` to every unknown own ID | Nothing dates an own ID, so no new one could be served anywhere for a retention period. A lookup does answer so, since no job waits for it |
+| Take the caller's word that a call is a retry | An attempt that never arrived is retried in the same words, and is owed its verdict. A caller that had the yes has no need to retry |
+| Let the ID name its site | That is a minted ID, which is never charged twice |
 
-**Two losses** could likewise take a holder's IDs with its steward, or a steward's IDs with its heir. That is [cured](bug-ids-lost-with-two-sites.md). A purchase [goes to every site](bug-purchases-of-a-lost-site.md#two-losses), so it is lost only with all that it has reached.
-The first argument holds for any group of sites: one that is cut off from the rest must say yes, and can leave no copy outside.
-`aPurchaseOutlivesItsSellerAndItsWitness` has two sites that are cut off from all others from before the purchase until their end, and is expected to fail.
+The account need not pay twice in the end: the first charge is in the write-off, so a full credit makes it good.
 
-**An independent attempt to break it** could not refute the three arguments. They did not cover the IDs that a steward charged
-while only its heir was cut off, which [now have a witness](bug-ids-after-a-stewards-fence.md). The third rests on reading the contract's "one site per account" as a site that must decide in a cut.
+[Telling the heir of the steward's IDs](bug-ids-after-a-stewards-fence.md) and [keeping each ID at three sites](bug-ids-lost-with-two-sites.md) have confined this to IDs that had not left their site.
+An independent check also found a race that nobody won if the steward was then lost, which is [cured](racers.md#when-the-steward-is-lost).
 
-It also found a fourth fault on real processes, twice in one run of `testing/blackbox/run --seed 84201 --duration 60 --lose steward --cut-first --cut-in-census`. A steward refused the loser of a race on the winner's promise not to withdraw.
-If a cut caught the grant and the steward was then lost, nobody won, and the units were written off.
-That is [cured](racers.md#when-the-steward-is-lost): the loser's site now carries a copy of the grant.
+## What that argument does not cover
 
-## What two losses take needlessly
+These two are costs, and not impossible.
 
-**An independent attempt to break it** could not refute the argument for a group of sites that is cut off. But the argument does not cover sites that were connected, and it found three such cases. The two that concern redemptions' IDs are [fixed](bug-ids-lost-with-two-sites.md). The third has a test in `SurvivorsKnowledgeTest` that is expected to fail.
+**A payer and both of its readers are lost together.** A copy at every site [was built, and dropped](bug-ids-lost-with-two-sites.md#what-remains) for its memory, disk and traffic. Three losses at once are beyond the fault model.
 
-| Case | What would cure it, and has not been built |
-|---|---|
-| A seller and [both of its witnesses](bug-purchases-of-a-lost-site.md#a-second-witness) are destroyed after the yes, and before a copy has reached a fourth site. The copies take the bulk lane, so after a cut that can be minutes | The yes could wait for every site in reach. Each purchase would then take the longest round trip, and every change of leader anywhere would hold up all sales |
+**A lookup calls an ID charged on its payer's word alone.** If the payer is lost before its stream is copied, the ID is new again, although a survivor has said that it was charged. A lookup needs every site anyway, so it could wait for the copy.
+
+## A lost steward's accounts are suspended
+
+A purchase that got no answer may have been credited and spent at the lost steward. The heir cannot tell a new ID from its retry. A yes may credit it twice, which overspends, and a refusal is wrong for a new ID. That leaves `unavailable`, until the operator brings the payment records.
+Nor can the heir skip this for a steward that was connected until it died, since that looks the same as one that was cut off first.
+
+This too is a choice. If a purchase's units could be spent only once its witnesses had replied, an unknown ID could safely be credited again. That needs rights that are booked but not yet spendable, which is not built.

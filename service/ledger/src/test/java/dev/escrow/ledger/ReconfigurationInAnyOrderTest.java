@@ -159,8 +159,9 @@ class ReconfigurationInAnyOrderTest {
     private void buy(int site) {
       long units = 1L + random.nextInt(30);
       RequestId id = sites.minted("order" + bought, site);
-      // A new site sells nothing until it has heard from every member.
-      bought += sites.ledger(site).site.reconfiguration.isActive() ? units : 0;
+      // A new site sells nothing until it has heard from every member, and nor does a lone one.
+      var seller = sites.ledger(site).site;
+      bought += (seller.reconfiguration.isActive() && !seller.lacksWitnesses()) ? units : 0;
       sites.send(site, new Request.Purchase(ACME, NAME, id, units, site));
     }
 

@@ -7,6 +7,7 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Roster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ final class TrueCopies {
   private final Key account;
   private final Map<Key, Total> sales = new HashMap<>();
   private final Map<Key, Total> mintedRefunds = new HashMap<>();
+
+  /** By site and sale, the roster at its first yes. A later one may lack those witnesses. */
+  private final Map<Map.Entry<Integer, Total>, Roster> firstYeses = new HashMap<>();
 
   TrueCopies(Sites sites, Key account) {
     this.sites = sites;
@@ -43,6 +47,10 @@ final class TrueCopies {
   void judge(int site, Request request, Answer answer) {
     if (request instanceof Request.Purchase purchase && answer instanceof Answer.Yes yes) {
       Total sold = requireNonNull(sales.get(keyOf(purchase.id().key(), yes.site())));
+      Roster roster = sites.ledger(site).topology().roster();
+      if (!firstYeses.computeIfAbsent(Map.entry(site, sold), _ -> roster).equals(roster)) {
+        return;
+      }
       checkCopies(
           site,
           "a purchase",
