@@ -336,7 +336,7 @@ class StaleAttemptsTest {
               : new RequestId(Sites.key(job + " at " + site), site, Sites.EPOCH_MILLIS);
       if (dice < 2) {
         long units = 1L + random.nextInt(12);
-        bought += units;
+        bought += sites.ledger(site).site.lacksWitnesses() ? 0 : units;
         sites.send(
             site, new Request.Purchase(ACME, "acme", sites.minted("p" + step, site), units, site));
       } else if (dice < 12) {
