@@ -171,8 +171,8 @@ public final class MessageCodec {
       case Message.RefundOwed m -> m.encode(begin(RARE, m).tag(52));
       case Message.LostRefunds m -> m.encode(begin(RARE, m).tag(53));
       case Message.RefundMarker m -> m.encode(begin(RARE, m).tag(57));
-      case Message.RefundedInAll m -> m.encode(begin(RARE, m).tag(70));
-      case Message.BindingRefund m -> m.order().encode(begin(RARE, m).tag(71));
+      case Message.RefundedInAll m -> m.encode(begin(RARE, m).tag(48));
+      case Message.BindingRefund m -> m.order().encode(begin(RARE, m).tag(49));
       case Message.Prolong m -> m.encode(out.tag(RARE).tag(58));
       case Message.WriteOffListed m -> begin(RARE, m).tag(59).count(m.units());
       case Message.HoldsUncounted m -> begin(RARE, m).tag(55);
@@ -338,6 +338,8 @@ public final class MessageCodec {
       }
       case 44 -> new Renew(in.count(), in.count());
       case 45 -> new Renewed(in.count());
+      case 48 -> Message.RefundedInAll.decode(named(account), in);
+      case 49 -> new Message.BindingRefund(Message.RefundCharge.decode(named(account), in));
       case 50 -> Message.RefundCharge.decode(named(account), in);
       case 51 -> Message.ChargeRefunded.decode(in);
       case 52 -> Message.RefundOwed.decode(named(account), in);
@@ -352,8 +354,6 @@ public final class MessageCodec {
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();
       case 63 -> new Message.ToppedUpEarlier(named(account), in.count());
-      case 70 -> Message.RefundedInAll.decode(named(account), in);
-      case 71 -> new Message.BindingRefund(Message.RefundCharge.decode(named(account), in));
       default -> throw new MalformedException("unknown kind of rare message");
     };
   }
