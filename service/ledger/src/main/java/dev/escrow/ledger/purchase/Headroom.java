@@ -118,6 +118,7 @@ public final class Headroom implements Component {
     boolean mustAsk = large.find(account) != null || soFar + units > Units.FREE_SHARE;
     if ((!mustAsk && !awaitsStewardsWord(account))
         || soFar + units > Units.MAX
+        || site.lacksWitnesses()
         || addsNothing(request)) {
       decide(ticket, request, disksFull);
     } else if ((mustAsk && site.partitioned())
