@@ -35,7 +35,13 @@ These two are costs, and not impossible.
 
 **A payer and both of its readers are lost together.** A copy at every site [was built, and dropped](bug-ids-lost-with-two-sites.md#what-remains) for its memory, disk and traffic. Three losses at once are beyond the fault model.
 
-**A lookup calls an ID charged on its payer's word alone.** If the payer is lost before its stream is copied, the ID is new again, although a survivor has said that it was charged. A lookup needs every site anyway, so it could wait for the copy.
+**A lookup calls an ID charged on its payer's word alone.** If the payer is lost before its stream is copied, the ID is new again, although a survivor has said that it was charged. A lookup needs every site anyway, so it could wait for the copy. These cures were worked through, and none is built.
+
+| Cure | Verdict |
+|---|---|
+| The steward lists the charge among its `ReplayedCharges` | A poll's reply lacks the charge's position and tick. With a made-up tick, two indexes could order two duplicates differently, and void both |
+| The payer sends the record from its stream | The ledger could then wait for the disk at any lookup |
+| The lookup waits, as a balance does, until the index has passed the payer's polled position | It is the one to try. Lookups of recent IDs would be slower, and `unavailable` behind a backlog. A steward's own charges would need its heir's word too |
 
 ## A lost steward's accounts are suspended
 
