@@ -444,3 +444,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The console misled in ten small ways](bug-console-misled.md) | Fixed |
 | Bug: [A capture during an expiry cost units that never expire](bug-capture-during-an-expiry.md) | Fixed |
 | Bug: [After an upgrade, a moment of a fast clock expired fresh holds](bug-fresh-holds-expired-after-an-upgrade.md) | Fixed |
+| Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Open |
+| Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Open |
+| Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Open |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.api.Code;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which clusters an archive accepts. It starts with no ID, as release 1.0 left it. */
 @Timeout(120)
@@ -94,6 +96,25 @@ class AdmissionTest {
 
     assertThatThrownBy(() -> admit(anew)).hasMessageContaining("a new folder");
     assertThatThrownBy(() -> anew.copyTo(archive)).hasMessageContaining("a new folder");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aSiteThatWasConfirmedWithAShorterLogIsStillOfTheCluster() throws Exception {
+    east.stamp = 1;
+    admit(east);
+    east.copyTo(archive);
+    var rewound = new FakeFeed("east");
+    rewound.cluster = "ours";
+    rewound.stamp = 1;
+    rewound.add(200, PURCHASE, "acme", "a later order", 50);
+
+    try {
+      admit(rewound);
+    } catch (IllegalArgumentException e) {
+      KnownBug.showsIf(e.toString().contains("a new folder"), "the archiver ends");
+      throw e;
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.escrow.ledger.billing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Refunds at a site whose charge duplicates another's. A cut leaves three sites on each side, so no
@@ -215,6 +217,19 @@ class RefundsOfDuplicatesTest {
 
     assertThat(refund(STEWARD, 4)).isEqualTo(new Refunded(4, true, false));
     assertThat(balance().refunded()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void anIdCostsItsLargestChargeThoughASmallerOneHasKeptItRemembered() {
+    charge(EAST);
+    passHours(20);
+    assertThat(sites.settle(WEST, new Request.Redeem(ACME, JOB, 4))).isInstanceOf(Yes.class);
+    passHours(20);
+    charge(FAR_WEST);
+    assertThat(balance().purchased()).isEqualTo(200);
+
+    assertThat(KnownBug.showsAs(184L, sites.heldEverywhere(ACME))).isEqualTo(190);
   }
 
   @Test
