@@ -447,3 +447,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Open |
 | Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Open |
 | Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Open |
+| Bug: [The books do not settle within 10 s of a long cut](bug-settling-behind-a-backlog.md) | Open |

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
+import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While a cut's own IDs are crossing, a balance has its totals before its caller gives up. */
 class BalanceBehindABacklogTest {
@@ -21,7 +25,7 @@ class BalanceBehindABacklogTest {
 
   @Test
   void everySiteGetsTheTotalsWithinItsTimeoutAndLaterTheCompleteBalance() {
-    Wires.Fault cut = chargeInACut();
+    Wires.Fault cut = chargeInACut(JOBS);
     Wires.Fault slow =
         story.world.wires().throttle((from, to) -> from.site() == 1 && to.site() == 0, 60_000);
     cut.heal();
@@ -45,12 +49,51 @@ class BalanceBehindABacklogTest {
     assertThat(balanceAt("sin").complete()).isTrue();
   }
 
-  private Wires.Fault chargeInACut() {
+  @Test
+  void theSecondReadersCopyYieldsToTheBacklogThatCallersWaitFor() {
+    Wires.Fault slow = healOverANarrowLink(150_000);
+    story.pass(4000);
+    long meanwhile = indexBytes("sin");
+
+    slow.heal();
+    story.pass(8000);
+    assertThat(indexBytes("sin")).isGreaterThan(indexBytes("iad") * 8 / 10);
+    assertThat(meanwhile).isLessThan(indexBytes("sin") / 2);
+  }
+
+  /** The simulator charges little for a backlog, so a narrow link stands in for a real node. */
+  @Test
+  @Tag("long")
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void theBalanceIsCompleteTenSecondsAfterTheHealHoweverLongTheBacklog() {
+    var _ = healOverANarrowLink(300_000);
+    story.pass(10_000);
+    boolean isInTime = balanceAt("sin").complete();
+
+    story.pass(20_000);
+    assertThat(balanceAt("sin").complete()).isTrue();
+    KnownBug.showsIf(!isInTime, "it waits until every ID of the cut has been compared");
+  }
+
+  private Wires.Fault healOverANarrowLink(int jobs) {
+    Wires.Fault cut = chargeInACut(jobs);
+    Wires.Fault slow =
+        story.world.wires().throttle((from, to) -> from.site() == 1 && to.site() == 0, 300_000);
+    cut.heal();
+    return slow;
+  }
+
+  private long indexBytes(String site) {
+    MemoryDisk disk = story.cluster.node(story.leader(site)).machine().disk();
+    return disk.pathsUnder("index/").stream().mapToLong(disk::syncedSize).sum();
+  }
+
+  private Wires.Fault chargeInACut(int jobs) {
     story.buy("fra", story.mintedId("fra"), BOUGHT).gets("yes", 500);
     story.pass(3000);
     Wires.Fault cut = story.isolate("fra");
     story.pass(2000);
-    for (int job = 1; job <= JOBS; job++) {
+    for (int job = 1; job <= jobs; job++) {
       var _ = story.redeem("fra", story.ownId(), 1);
       if (job % 100 == 0) {
         story.pass(2);

@@ -41,7 +41,7 @@ final class BacklogPace {
   /**
    * Whether the batch after that position must wait, in a stream with that end.
    *
-   * @param busy see {@link Pipes#isBusy}
+   * @param busy see {@link Pipes#isBusy} and {@link AwaitedBacklogs}
    */
   boolean holdsBack(long after, long end, boolean busy) {
     return end - after >= BatchCodec.MAX_RECORDS

@@ -31,6 +31,7 @@ public final class IndexHost {
   private final Supplier<Ledger> ledger;
   private final List<IndexReplica> replicas = new ArrayList<>();
   private final Hops hops;
+  private final AwaitedBacklogs backlogs;
   private final Runnable onMalformed;
   private final RecentEnds recentEnds = new RecentEnds();
   private @Nullable IndexRouter router;
@@ -70,7 +71,8 @@ public final class IndexHost {
     this.onMalformed = onMalformed;
     hops = new Hops(host, log, outboxes, this::receiveInOrder);
     roomyNanos = host.loop().nanos();
-    var pace = new IntakePace(host.loop());
+    backlogs = new AwaitedBacklogs(host.loop());
+    var pace = new IntakePace(host.loop(), backlogs);
     for (int slot = 0; slot < ledger.get().topology().slots(); slot++) {
       replicas.add(
           new IndexReplica(host, slot, ledger, storage.apply(slot), pace, this::send, onMalformed));
@@ -84,7 +86,7 @@ public final class IndexHost {
    */
   public IndexRouter lead(Pipes pipes, Runnable onReport) {
     recentEnds.note(ledger.get().indexInput(), host.loop().nanos());
-    router = new IndexRouter(host, log, ledger.get(), pipes, recentEnds, hops, onReport);
+    router = new IndexRouter(host, log, ledger.get(), pipes, recentEnds, backlogs, hops, onReport);
     return router;
   }
 

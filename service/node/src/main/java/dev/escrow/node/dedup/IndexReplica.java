@@ -104,7 +104,7 @@ final class IndexReplica {
     this.slot = slot;
     inflows =
         IntStream.range(0, Topology.MAX_SITES)
-            .mapToObj(payer -> new Inflow(payer, pace.new Stream()))
+            .mapToObj(payer -> new Inflow(payer, pace.new Stream(this::isAtTheSteward)))
             .toList();
     this.ledger = ledger;
     this.toSite = toSite;
@@ -147,6 +147,10 @@ final class IndexReplica {
     if (!isPolled()) {
       index.markUnfilled();
     }
+  }
+
+  private boolean isAtTheSteward() {
+    return ledger.get().topology().stewardOfSlot(slot) == self;
   }
 
   private boolean isPolled() {

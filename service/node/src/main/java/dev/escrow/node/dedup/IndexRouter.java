@@ -86,6 +86,7 @@ public final class IndexRouter {
       Ledger ledger,
       Pipes pipes,
       RecentEnds recentEnds,
+      AwaitedBacklogs backlogs,
       Hops hops,
       Runnable onReport) {
     this.hops = hops;
@@ -104,7 +105,13 @@ public final class IndexRouter {
     splitter = new BatchSplitter(slots);
     senders =
         new StreamSenders(
-            host.self(), slots, ledger.indexInput().ownStreams(), pipes, recentEnds, host.loop());
+            host.self(),
+            slots,
+            ledger.indexInput().ownStreams(),
+            pipes,
+            recentEnds,
+            backlogs,
+            host.loop());
     reports = new PendingReports(ledger.indexInput());
     safekeeping = new Safekeeping(ledger.indexInput(), choice, now);
     polledNanos = now - POLL_NANOS;

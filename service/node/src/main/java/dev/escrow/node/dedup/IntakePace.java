@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.dedup.DuplicateIndex;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a node's index replicas from taking in backlogs with the processor time that its log needs.
@@ -14,7 +15,7 @@ import dev.escrow.ledger.dedup.DuplicateIndex;
  */
 final class IntakePace {
   /** A stream with fewer records waiting is not paced, since a caller may need them at once. */
-  private static final long LEAST_BACKLOG = 1 << 14;
+  static final long LEAST_BACKLOG = 1 << 14;
 
   /** Even a saturated node shortens each backlog by so many records a second. */
   private static final double LEAST_PROGRESS = 20_000;
@@ -32,11 +33,13 @@ final class IntakePace {
   private static final double RISE = 0.2;
 
   private final Loop loop;
+  private final AwaitedBacklogs awaited;
   private long dueNanos;
   private long tookNanos;
   private double reliedOn;
 
-  IntakePace(Loop loop) {
+  IntakePace(Loop loop, AwaitedBacklogs awaited) {
+    this.awaited = awaited;
     this.loop = loop;
     dueNanos = loop.nanos();
     tookNanos = dueNanos;
@@ -44,6 +47,7 @@ final class IntakePace {
 
   /** One stream of one replica. All of a node's streams share its rests. */
   final class Stream {
+    private final BooleanSupplier isAtTheSteward;
     private long backlog;
 
     /** The backlog may be no longer than this, less the least progress since then. */
@@ -51,9 +55,19 @@ final class IntakePace {
 
     private long goalNanos = loop.nanos();
 
+    Stream(BooleanSupplier isAtTheSteward) {
+      this.isAtTheSteward = isAtTheSteward;
+    }
+
     /** Whether the next batch must wait. */
     boolean holdsBack() {
-      return backlog >= LEAST_BACKLOG && dueNanos - loop.nanos() > 0 && backlog <= goalNow();
+      return backlog >= LEAST_BACKLOG
+          && (dueNanos - loop.nanos() > 0 || yields())
+          && backlog <= goalNow();
+    }
+
+    private boolean yields() {
+      return awaited.areMoving() && !isAtTheSteward.getAsBoolean();
     }
 
     private long goalNow() {
@@ -74,6 +88,9 @@ final class IntakePace {
               begins ? Long.MAX_VALUE : goalNow(), left - LEAST_BACKLOG, left + LEAST_BACKLOG);
       goalNanos = loop.nanos();
       backlog = left;
+      if (isAtTheSteward.getAsBoolean()) {
+        awaited.moved(left);
+      }
       if (left >= LEAST_BACKLOG) {
         rest(records * (left < DuplicateIndex.LONG_BACKLOG ? COMPARED_NANOS : STORED_NANOS));
       }

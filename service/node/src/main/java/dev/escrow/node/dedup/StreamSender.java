@@ -35,6 +35,7 @@ final class StreamSender {
   private final Pipes pipes;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final BacklogPace pace;
+  private final AwaitedBacklogs backlogs;
   private final BatchCodec codec = new BatchCodec();
   private long sentUnasked;
 
@@ -43,7 +44,15 @@ final class StreamSender {
 
   private long dueNanos;
 
-  StreamSender(int site, int slot, int author, ChargeSource source, Pipes pipes, Loop loop) {
+  StreamSender(
+      int site,
+      int slot,
+      int author,
+      ChargeSource source,
+      Pipes pipes,
+      AwaitedBacklogs backlogs,
+      Loop loop) {
+    this.backlogs = backlogs;
     pace = new BacklogPace(loop);
     this.site = site;
     this.slot = slot;
@@ -92,9 +101,10 @@ final class StreamSender {
     }
     boolean hurried = toSteward && after < awaited;
     boolean gathering = dueNanos - nowNanos > 0 && end - after < GATHER_RECORDS;
+    boolean yields = !toSteward && backlogs.areMoving();
     if ((gathering && !hurried)
         || !pipes.hasRoom(site)
-        || pace.holdsBack(after, end, pipes.isBusy(site))) {
+        || pace.holdsBack(after, end, yields || pipes.isBusy(site))) {
       return false;
     }
     StreamBatch batch = source.read(slot, after, BatchCodec.MAX_RECORDS);
@@ -108,6 +118,9 @@ final class StreamSender {
             : new Letter(slot, author, Letter.Audience.NODES, share(batch, message), message);
     pipes.write(site, letter.encode(), hurried);
     pace.sent(batch.records().size(), end, pipes.idleProcessorsAt(site));
+    if (toSteward) {
+      backlogs.moved(batch.backlog());
+    }
     skipUnaskedThrough(batch.through());
     hurriedThrough = hurried ? sentUnasked : hurriedThrough;
     if (nextStart(end) >= end && batch.through() >= end) {

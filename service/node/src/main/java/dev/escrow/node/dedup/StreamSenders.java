@@ -40,7 +40,13 @@ final class StreamSenders {
   private int turn;
 
   StreamSenders(
-      NodeId self, int slots, ChargeSource source, Pipes pipes, RecentEnds recentEnds, Loop loop) {
+      NodeId self,
+      int slots,
+      ChargeSource source,
+      Pipes pipes,
+      RecentEnds recentEnds,
+      AwaitedBacklogs backlogs,
+      Loop loop) {
     this.self = self;
     this.pipes = pipes;
     this.recentEnds = recentEnds;
@@ -50,7 +56,7 @@ final class StreamSenders {
     for (int slot = 0; slot < slots; slot++) {
       for (int site = 0; site < Topology.MAX_SITES; site++) {
         bySlotAndSite[slot][site] =
-            new StreamSender(site, slot, self.number(), source, pipes, loop);
+            new StreamSender(site, slot, self.number(), source, pipes, backlogs, loop);
       }
     }
   }
