@@ -14,7 +14,7 @@ An earlier tester had found the same of a capture that was sent before its hold 
 
 **Cause.** By reading, a node gives a request its deadline when it reads it (`HttpConnection.take`), so the pause does not use that up. `Redemptions.isStale` and `Freezes.isStale` turn an old attempt back, but refunds, releases and thresholds have no such check. A capture relies on `Holds.mayCapture`, which keeps a lookup from saying 404 only once the hold exists.
 
-**Fix.** The guess about the deadline was wrong: every attempt already had the right date at its node, and kept it on every hop. The date was dropped at the log, since only redemptions and freezes had a field for it.
+**Fix.** The guess about the deadline was wrong: every attempt already had the right date at its node. The date was dropped at the log, since only redemptions and freezes had a field for it.
 From version 12 refunds, purchases, thresholds and changes to holds enter the log with their age too. One class, `Staleness`, judges all of them, and `StaleAttempts` only asks the caller.
 The same mistake let a purchase be credited after its lookup's 404, which the API had admitted. That 404 is now final too. A cancel needs no date, since no later answer can contradict it.
 
@@ -25,6 +25,9 @@ The same mistake let a purchase be credited after its lookup's 404, which the AP
 | The door drops whatever a caller sent before it hung up | A hang-up can be lost, or hidden by a proxy |
 | The leader judges before the log, which would need no new version | The 404 may be in an entry that is still in flight, or come from another site's poll. Only the ledger sees both in order |
 | Every lookup makes older attempts stale, as it does for redemptions | A lookup that finds the charge is what comes before a refund, and one that meets an open hold comes before its capture. Plain callers would get `unavailable` in ordinary use. So a site notes only the lookups that it lets end in a 404, and a steward judges a polled refund only by the polls that found nothing |
+
+**What went wrong first.** A follower added the date that another site needs only to the calls that it knew would go there. An own ID's refund goes to the steward only once the ledger says so, and it arrived with no date.
+So a plain refund through a follower was `unavailable` long after a 404. Our tests had sent their fresh refunds without a 404 before them, and `BillingIT` found it. `RefundAfterA404Test` now shows it in virtual time.
 
 **Cost.** Two or three bytes in the log for each such call, and a second note at the steward for each 404 of an own ID. A plain caller's answer to a threshold is held for 30 ms, as a freeze's is, so that the next one is not taken for stale.
 A plain call that follows a 404 at another site within one trip gets `unavailable` once. Until version 12 is active the old behaviour remains.

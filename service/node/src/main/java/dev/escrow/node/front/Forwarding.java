@@ -308,7 +308,7 @@ public final class Forwarding {
                   leaderAheadNanos(now),
                   dateOf(attempt),
                   seen.before(attempt.surelyAwaitedNanos()),
-                  attempt.goesElsewhere
+                  attempt.mayGoElsewhere()
                       ? readings.before(attempt.surelyAwaitedNanos())
                       : OptionalLong.empty()));
         });

@@ -278,6 +278,11 @@ public final class Attempt {
     }
   }
 
+  /** Only the ledger can tell whether a refund must go on to its steward. */
+  public boolean mayGoElsewhere() {
+    return goesElsewhere || request instanceof Request.Refund;
+  }
+
   /** As far as is known yet. */
   public boolean needsAnotherSite() {
     return goesElsewhere || ticket != NO_TICKET;
