@@ -51,3 +51,8 @@ A lease would only stop the first, against the promise that a cut-off site serve
 Other sites also vouch for a copy while they still hear the first machine. Refusing that would only put off the copy's start until the first is cut off or restarts, and is not built.
 
 **An independent attempt to break it** only read the cure for an empty disk and the argument about a copy, and refuted neither.
+
+## A second reader's cure for a site of one node
+
+A second reader refuted the argument as it is worded. Such a site could hold no rights and forward every call, or seal its data to a key that cannot leave its machine. Neither is built.
+The argument stands for a whole clone of a site that must spend in a cut.

@@ -42,3 +42,8 @@ The second row is an ordinary procedure: stop the service, take a snapshot, upgr
 | Have A confirm B's last run and position | A missed exactly the moment in question |
 
 The third row is a limit of today's rule: a process that is restored with its memory does not know that it has restarted. Restart the node before such a machine rejoins the network.
+
+## A second reader's cure for restored snapshots
+
+A second reader refuted the idea that no design survives a snapshot which is restored with its memory. Let commits, elections and reads need q of n nodes, where 2q - n exceeds the number that may have gone back. Any two quorums then share a node that remembers.
+The log must also be chained by hashes, since a resumed leader can use an index twice. Of 20 nodes, 12 would tolerate three such snapshots, and a site of three would need all three. That is argued, and neither modelled nor built.

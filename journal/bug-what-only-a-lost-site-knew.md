@@ -49,3 +49,5 @@ A purchase that got no answer may have been credited and spent at the lost stewa
 Nor can the heir skip this for a steward that was connected until it died, since that looks the same as one that was cut off first.
 
 This too is a choice. If a purchase's units could be spent only once its witnesses had replied, an unknown ID could safely be credited again. That needs rights that are booked but not yet spendable, which is not built.
+
+**A second reader** did not refute the argument for own IDs. But the brief does not ask for those, and requiring minted IDs would end the second charge. So it is the price of accepting own IDs, which release 1.0 promised.

@@ -120,7 +120,7 @@ class BillingIT {
     String account = demo.accountSpreadWith(3_000_000);
     List<String> ids = IntStream.range(0, 300).mapToObj(job -> "job-" + job).toList();
     demo.cutOff("sin");
-    for (String site : List.of("sin", "iad")) {
+    for (String site : List.of("sin", "iad", "fra")) {
       assertThat(send(site, ids, id -> Call.redeem(account, id, 10)))
           .allMatch(reply -> reply.join() instanceof Reply.Yes);
     }
@@ -131,7 +131,7 @@ class BillingIT {
         .isEqualTo(Code.UNAVAILABLE);
     var replies = new ArrayList<>(send("iad", ids, id -> Call.refund(account, id, 7)));
     demo.cluster().leader("iad").orElseThrow().kill();
-    replies.addAll(send("iad", ids, id -> Call.refund(account, id, 4)));
+    replies.addAll(send("fra", ids, id -> Call.refund(account, id, 4)));
     assertThat(replies)
         .map(CompletableFuture::join)
         .allMatch(reply -> reply instanceof Reply.Refund refund && !refund.complete());

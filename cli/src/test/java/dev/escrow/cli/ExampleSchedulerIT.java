@@ -1,10 +1,12 @@
 package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -90,7 +92,9 @@ class ExampleSchedulerIT {
   }
 
   /** An orphan that nobody reaps counts as alive, but no longer has a command. */
-  private static void awaitEnd(ProcessHandle process) throws Exception {
-    SharedDemo.await("the job has ended", () -> process.info().command().isEmpty());
+  private static void awaitEnd(ProcessHandle process) {
+    assertTimeout(
+        Duration.ofSeconds(1),
+        () -> SharedDemo.await("the job has ended", () -> process.info().command().isEmpty()));
   }
 }

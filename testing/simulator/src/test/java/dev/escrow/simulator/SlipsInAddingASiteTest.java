@@ -150,7 +150,7 @@ final class SlipsInAddingASiteTest {
   }
 
   private static void foundAfresh(Rig fresh) {
-    List<Machine> all = Stream.concat(fresh.site(0).stream(), fresh.site(1).stream()).toList();
+    List<Machine> all = Stream.of(0, 1, 2).flatMap(site -> fresh.site(site).stream()).toList();
     all.forEach(Machine::losePower);
     all.forEach(machine -> machine.disk().wipe());
     all.forEach(Machine::start);
