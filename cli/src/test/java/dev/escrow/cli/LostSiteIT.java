@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
@@ -14,6 +15,7 @@ import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -153,7 +155,9 @@ class LostSiteIT {
     for (String site : List.of("iad", "fra")) {
       requireNonNull(nodes.get(site)).destroyForcibly().onExit().join();
     }
-    assertThat(client("sin").purchase(account, "a/b+c?", 100)).isInstanceOf(Reply.Yes.class);
+    assertThat(client("sin").call(Call.purchase(account, "a/b+c?", 100), Duration.ofSeconds(1)))
+        .extracting("code")
+        .isEqualTo(Code.UNAVAILABLE);
     requireNonNull(nodes.get("sin")).destroyForcibly().onExit().join();
     start("iad", "fra");
     SharedDemo.await(
