@@ -39,7 +39,8 @@ So such an account is queued in a cut too, and its turn sends the heir the total
 That costs one more small message for each queued account of a steward's own that was reported meanwhile. Both cases of `norIsAStewardsSpendingFromACutThatHasHealed` fail without it.
 
 **Another tester broke it with own IDs.** A steward spent 1.57 million units in a cut of a minute, and was lost 2 s after the heal. Its charge stream had not caught up, so the credit gave back 982,720 spent units, and the printed time vouched for them.
-An own ID now queues its account too while reports cannot leave, so the cut's totals precede the marker. That costs one report for each account that a cut has touched, at the same bounded rate.
-`spendingUnderOwnIdsInACutIsReportedThoughItsChargesLagBehind` fails without it. By reading, the marker still overlooks own IDs that are charged after the heal and wait behind that backlog.
+**An attempt that failed:** we queued own IDs' accounts too in a cut. A test showed the totals arriving ahead of the marker, but the rerun on real processes still gave back 710,096 spent units.
+A fence rewinds a lost site's totals of own IDs to the charges that survive (`Recount`), so no report can help, and we took the change back. The marker must wait for the streams instead, which is not built.
+`ownIdsThatHaveYetToBeCopiedAreNotCalledReported` is expected to fail.
 
 **A second reader** did not refute the argument about a site that was only cut off, given that a dead site's units must come back. A lease fails too, since what was spent before it lapsed stays unknown.

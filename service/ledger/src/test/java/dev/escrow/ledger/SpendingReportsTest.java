@@ -95,16 +95,17 @@ class SpendingReportsTest extends LossStories {
   }
 
   @Test
-  void spendingUnderOwnIdsInACutIsReportedThoughItsChargesLagBehind() {
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void ownIdsThatHaveYetToBeCopiedAreNotCalledReported() {
     sites.settle(EAST, mintedOrder(EAST, BOUGHT));
     sites.isolate(EAST);
     assertThat(sites.send(EAST, new Redeem(ACME, Sites.own("job"), 10)).isYes()).isTrue();
-    pass(5_000);
+    long spent = sites.wallMillis;
     sites.stoppedIndexes = ~0;
     sites.heal();
-    pass(1_000);
+    pass(61_000);
 
-    assertThat(reportedAccounts(List.of(ACME))).isOne();
+    KnownBug.showsIf(sites.ledger(STEWARD).reportedMillis().getOrDefault(EAST, 0L) > spent, "they are");
   }
 
   @Test

@@ -283,8 +283,7 @@ public final class Holdings implements Component {
   }
 
   private void reportSoon(Request.Redeem charge, Row row) {
-    if (reports.areInForce()
-        && (charge.id().minted() || !reports.canLeave(site.topology.slotOf(charge.account())))) {
+    if (charge.id().minted() && reports.areInForce()) {
       queue(charge.account(), row);
     }
   }

@@ -17,8 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Has spending under minted IDs reported within a second, since a fence writes off as unspent what
- * only the lost site knew of. Own IDs need this only in a cut, after which their charge streams
- * lag.
+ * only the lost site knew of. Own IDs need none of this, because their charge streams show them.
  *
  * <p>Each slot has a queue of accounts, which stands still while its reports cannot leave. An
  * account is queued at most once, and the queues move at a bounded rate, so a site that spends from
