@@ -448,3 +448,5 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Open |
 | Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Open |
 | Bug: [The books do not settle within 10 s of a long cut](bug-settling-behind-a-backlog.md) | Open |
+| Bug: [Python failed every call if a name's first address was dead](bug-python-dead-first-address.md) | Fixed |
+| Bug: [A node that was away takes an old stamp for fresh](bug-returned-node-misdates-a-stamp.md) | Open |

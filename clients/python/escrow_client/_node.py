@@ -70,7 +70,9 @@ class Node:
         deadline = time.monotonic() + timeout_s
         connection = self._connection()
         try:
-            _open(connection, deadline)
+            if _open(connection, deadline) < timeout_s / 10:  # As when a name's first address is dead.
+                self._idle.append(connection)
+                return OSError(f"{self._url}: connecting took the whole attempt")
             stamp = None if request.method == "GET" else self._fresh_stamp(connection, timeout_s)
             left_s = _open(connection, deadline)
             if stamp:

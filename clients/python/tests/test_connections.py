@@ -1,8 +1,10 @@
 """Connections that go idle or are given up, against a stand-in for a node that the test drives."""
 
 import socket
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 from escrow_client import AccountPage, Client, Problem
 
@@ -54,6 +56,21 @@ class Connections(unittest.TestCase):
                 connection.close()
                 self.assertEqual(call.result(), AccountPage([]))
             self.assertEqual(budget._retries, 100)
+
+    def test_a_connection_that_took_a_whole_attempt_serves_the_next(self) -> None:
+        connect = socket.create_connection
+
+        def after_a_dead_address(address: tuple[str, int], timeout_s: float, _source: None) -> socket.socket:
+            time.sleep(timeout_s)
+            return connect(address, timeout_s)
+
+        with mock.patch("socket.create_connection", after_a_dead_address), Client(self.sites) as escrow:
+            call = self.caller.submit(escrow.accounts, "iad")
+            connection = self.take_request()
+            connection.settimeout(0.1)
+            self.assertRaises(TimeoutError, connection.recv, 1)
+            connection.sendall(PAGE)
+            self.assertEqual(call.result(), AccountPage([]))
 
     def test_a_read_outwaits_a_node_that_waits_for_a_leader(self) -> None:
         with Client(self.sites) as escrow:
