@@ -105,7 +105,8 @@ class SpendingReportsTest extends LossStories {
     sites.heal();
     pass(61_000);
 
-    KnownBug.showsIf(sites.ledger(STEWARD).reportedMillis().getOrDefault(EAST, 0L) > spent, "they are");
+    KnownBug.showsIf(
+        sites.ledger(STEWARD).reportedMillis().getOrDefault(EAST, 0L) > spent, "they are");
   }
 
   @Test

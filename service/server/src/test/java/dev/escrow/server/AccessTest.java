@@ -143,7 +143,7 @@ class AccessTest {
   }
 
   @Test
-  void aTokenIsGoodOnlyFromItsStartEvenOnOneConnection() {
+  void aTokenIsGoodOnlyFromAMinuteBeforeItsStartEvenOnOneConnection() {
     Keyring.Key key = server.keyring.keys().getFirst();
     String header =
         "Bearer "
@@ -154,11 +154,11 @@ class AccessTest {
                 .withNotBefore(tomorrow)
                 .withExpiresAt(tomorrow.plusSeconds(60))
                 .sign(Algorithm.HMAC256(key.secret()));
-    var now = new AtomicReference<>(tomorrow.minusSeconds(1));
+    var now = new AtomicReference<>(tomorrow.minusSeconds(61));
     Guard.Checker connection = new Guard(server.keys, now::get).newChecker();
 
     assertThat(connection.check(header)).isInstanceOf(Access.Denied.class);
-    now.set(tomorrow);
+    now.set(tomorrow.minusSeconds(60));
     assertThat(connection.check(header)).isInstanceOf(Access.Granted.class);
   }
 
