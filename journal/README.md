@@ -450,3 +450,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The books do not settle within 10 s of a long cut](bug-settling-behind-a-backlog.md) | Open |
 | Bug: [Python failed every call if a name's first address was dead](bug-python-dead-first-address.md) | Fixed |
 | Bug: [A node that was away takes an old stamp for fresh](bug-returned-node-misdates-a-stamp.md) | Open |
+| Bug: [The known counts of late answers rose](bug-known-late-counts-rose.md) | Open |
+| Bug: [A lost site's fast clock hides its gap](bug-gap-of-a-fast-site.md) | Open |
+| Bug: [Freezes keep a drained site from leaving](bug-freezes-keep-a-drained-site.md) | Open |
+| Bug: [A fresh stamp seems stale at another node](bug-fresh-stamp-seems-stale.md) | Open |

@@ -11,7 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class BillingSeedsTest {
   private final PlayedSeeds seeds =
-      PlayedSeeds.of(Seeds.Family.BILLING, 100, Map.of(7L, 13, 9L, 73));
+      PlayedSeeds.of(Seeds.Family.BILLING, 100, Map.of(7L, 11, 9L, 37));
 
   @Test
   void refundsWithdrawalsAndFreezesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {

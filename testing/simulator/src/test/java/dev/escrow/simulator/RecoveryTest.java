@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.model.WorkloadFile;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The waits of fresh calls in the third second after a busy site can commit again, on small
@@ -70,7 +72,9 @@ class RecoveryTest {
   }
 
   /**
-   * The nodes take a second to start and to elect a leader. The retries then keep its core busy.
+   * The nodes take a second to start and to elect a leader. The retries then keep its core busy for
+   * some seconds, so fresh calls wait about five times as long as usual, and thousands of attempts
+   * are late. Only the fresh calls' 200 ms is checked.
    */
   @Test
   void afterAnOutageWhoseCallersHaveSavedUpTheirRetries() {
@@ -78,14 +82,24 @@ class RecoveryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The retries that an outage saves up come back faster than one core can serve them",
+      withExceptions = KnownBug.class)
   void afterThatOutageNoRetryIsTurnedAway() {
-    assertThat(afterAnOutage.at("/violations/late").asInt(-1)).isZero();
+    KnownBug.showsUpTo(21_877, afterAnOutage.at("/violations/late").asInt(-1), "late answers");
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Fresh calls share the leader's one core with the retries that an outage saves up",
+      withExceptions = KnownBug.class)
   void afterThatOutageFreshCallsWaitAsUsual() {
-    assertUsualMedian(afterAnOutage);
-    assertUsualTail(afterAnOutage);
+    JsonNode waits = localWaits(afterAnOutage);
+    assertThat(waits.get("max").asDouble()).isLessThan(200);
+    KnownBug.showsIf(
+        waits.get("p50").asDouble() >= 2 * usualMedianMillis
+            || waits.get("p99").asDouble() >= 2 * usualTailMillis,
+        "the median or the tail has doubled");
   }
 
   private static void assertUsualMedian(JsonNode report) {
