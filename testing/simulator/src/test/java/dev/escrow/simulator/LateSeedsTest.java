@@ -22,9 +22,7 @@ class LateSeedsTest {
       value = "a site whose majority stands still for about 200 ms looks like one that is down",
       withExceptions = KnownBug.class)
   void noAnswerIsLateOnOneCoreMachines() {
-    LongStream tried = LongStream.of(94_000_121, 94_000_953, 94_001_092, 94_001_786);
-
-    KnownBug.showsUpTo(231, lateAnswers(seeds, tried), "late answers");
+    KnownBug.showsUpTo(231, lateOnOneCore(), "late answers");
   }
 
   @Test
@@ -32,10 +30,7 @@ class LateSeedsTest {
       value = "these late answers are not traced: see journal/bug-loosened-tests.md",
       withExceptions = KnownBug.class)
   void noAnswerIsLateDuringOperations() {
-    var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
-    LongStream tried = LongStream.of(7_000_001, 7_410_021, 8_840_169);
-
-    KnownBug.showsUpTo(638, lateAnswers(operations, tried), "late answers");
+    KnownBug.showsUpTo(638, lateDuringOperations(), "late answers");
   }
 
   @Test
@@ -54,6 +49,23 @@ class LateSeedsTest {
   void noRefusalIsLateOnAnAccountThatLivesOnTopUps() {
     KnownBug.showsUpTo(
         13, lateAnswers(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 7), "late answers");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "see journal/bug-known-late-counts-rose.md",
+      withExceptions = KnownBug.class)
+  void oneCoreMachinesKeepTheirEarlierBound() {
+    KnownBug.showsUpTo(231 - 228, Math.max(0, lateOnOneCore() - 228), "further late answers");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "see journal/bug-known-late-counts-rose.md",
+      withExceptions = KnownBug.class)
+  void operationsKeepTheirEarlierBound() {
+    KnownBug.showsUpTo(
+        638 - 617, Math.max(0, lateDuringOperations() - 617), "further late answers");
   }
 
   @Test
@@ -76,6 +88,15 @@ class LateSeedsTest {
   @Test
   void noFarCallIsGivenUpAtAHandOver() {
     assertThat(lateAnswers(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 930_044)).isZero();
+  }
+
+  private long lateOnOneCore() {
+    return lateAnswers(seeds, LongStream.of(94_000_121, 94_000_953, 94_001_092, 94_001_786));
+  }
+
+  private static long lateDuringOperations() {
+    var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
+    return lateAnswers(operations, LongStream.of(7_000_001, 7_410_021, 8_840_169));
   }
 
   private static long lateAnswers(Seeds seeds, LongStream tried) {

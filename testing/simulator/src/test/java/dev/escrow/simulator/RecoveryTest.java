@@ -96,10 +96,9 @@ class RecoveryTest {
   void afterThatOutageFreshCallsWaitAsUsual() {
     JsonNode waits = localWaits(afterAnOutage);
     assertThat(waits.get("max").asDouble()).isLessThan(200);
-    KnownBug.showsIf(
-        waits.get("p50").asDouble() >= 2 * usualMedianMillis
-            || waits.get("p99").asDouble() >= 2 * usualTailMillis,
-        "the median or the tail has doubled");
+    assertUsualMedian(afterAnOutage);
+    assertThat(waits.get("p99").asDouble()).as("p99").isLessThan(2.3 * usualTailMillis);
+    KnownBug.showsIf(waits.get("p99").asDouble() >= 2 * usualTailMillis, "the tail has doubled");
   }
 
   private static void assertUsualMedian(JsonNode report) {
