@@ -29,3 +29,6 @@ Refusals still took over 10 s in the last two runs.
 - The simulator hides this. After a cut of 120 s in which a site was offered 34,000 own IDs a second, its balance was complete in 2 s. It charges nothing for encoding or decoding a stream.
 
 **Tests.** In `BalanceBehindABacklogTest`, `theSecondReadersCopyYieldsToTheBacklogThatCallersWaitFor` holds the fix, and `theBalanceIsCompleteTenSecondsAfterTheHealHoweverLongTheBacklog` is expected to fail.
+
+**An attempt that failed.** `Matcher` skipped dropping the last logged matches if they were the same as after the entry before. But an index can find a match after the log has it, and then reported it again.
+CI showed that in `ReturnsInAnyOrderTest` and `ReturnsAfterSeveralLossesTest`, and we took the change back.

@@ -138,7 +138,7 @@ class LateAfterFaultsTest {
     var seeds = new Seeds(Story.NETWORK, Policies.SHIPPED, false);
 
     KnownBug.showsUpTo(
-        90, unexplained(seeds, LongStream.of(31, 62, 64, 66, 100, 112)), "late answers");
+        74, unexplained(seeds, LongStream.of(31, 62, 64, 66, 100, 112)), "late answers");
   }
 
   /** The same holds for these seeds. Callers of a site that is absent are left aside. */

@@ -22,7 +22,9 @@ class LateSeedsTest {
       value = "a site whose majority stands still for about 200 ms looks like one that is down",
       withExceptions = KnownBug.class)
   void noAnswerIsLateOnOneCoreMachines() {
-    KnownBug.showsUpTo(231, lateOnOneCore(), "late answers");
+    LongStream tried = LongStream.of(94_000_121, 94_000_953, 94_001_092, 94_001_786);
+
+    KnownBug.showsUpTo(228, lateAnswers(seeds, tried), "late answers");
   }
 
   @Test
@@ -55,14 +57,6 @@ class LateSeedsTest {
   @ExpectedToFail(
       value = "see journal/bug-known-late-counts-rose.md",
       withExceptions = KnownBug.class)
-  void oneCoreMachinesKeepTheirEarlierBound() {
-    KnownBug.showsUpTo(231 - 228, Math.max(0, lateOnOneCore() - 228), "further late answers");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "see journal/bug-known-late-counts-rose.md",
-      withExceptions = KnownBug.class)
   void operationsKeepTheirEarlierBound() {
     KnownBug.showsUpTo(
         638 - 617, Math.max(0, lateDuringOperations() - 617), "further late answers");
@@ -88,10 +82,6 @@ class LateSeedsTest {
   @Test
   void noFarCallIsGivenUpAtAHandOver() {
     assertThat(lateAnswers(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 930_044)).isZero();
-  }
-
-  private long lateOnOneCore() {
-    return lateAnswers(seeds, LongStream.of(94_000_121, 94_000_953, 94_001_092, 94_001_786));
   }
 
   private static long lateDuringOperations() {

@@ -44,7 +44,6 @@ final class Matcher {
   private final SequencedMap<Long, Watermarks> marksBeforeLookup = new LinkedHashMap<>();
   private final Screening screening;
   private IndexInput input;
-  private List<Match> dropped = List.of();
   private long lookups;
   private int idsInLookups;
 
@@ -94,9 +93,8 @@ final class Matcher {
 
   void advance(IndexInput latest) {
     input = latest;
-    if (!matches.isEmpty() && !input.lastLoggedMatches().equals(dropped)) {
-      dropped = input.lastLoggedMatches();
-      dropped.forEach(matches::remove);
+    if (!matches.isEmpty()) {
+      input.lastLoggedMatches().forEach(matches::remove);
     }
     screening.stopAwaiting(input.topology().roster().fenced());
     if (hasRoom()) {
