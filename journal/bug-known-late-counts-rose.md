@@ -7,7 +7,7 @@
 | Test | Before | Now |
 |---|--:|--:|
 | `LateSeedsTest`, operations | 617 | 638 |
-| `MoveSeedsTest`, seed 26 | 772 | 796 |
+| `MoveSeedsTest`, seed 26 | 772 | 793 |
 | `MoveSeedsTest`, seed 30 | 13 | 14 |
 | `MoveSeedsTest`, seed 2 | 79 | 78 |
 | `BillingSeedsTest`, two seeds | 86 | 48 |
