@@ -454,3 +454,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A lost site's fast clock hides its gap](bug-gap-of-a-fast-site.md) | Open |
 | Bug: [Freezes keep a drained site from leaving](bug-freezes-keep-a-drained-site.md) | Open |
 | Bug: [A fresh stamp seems stale at another node](bug-fresh-stamp-seems-stale.md) | Open |
+| Bug: [One site's impossible figures halted its steward](bug-odd-report-halts-a-steward.md) | Fixed |

@@ -39,12 +39,14 @@ import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Lookahead;
 import dev.escrow.ledger.state.Snapshot;
 import dev.escrow.ledger.state.Snapshots;
+import dev.escrow.ledger.steward.Doubts;
 import dev.escrow.ledger.steward.Placement;
 import dev.escrow.ledger.steward.Steward;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -493,6 +495,11 @@ public final class Ledger {
   /** The first stewards whose accounts take no new own-ID purchase here until they are reopened. */
   public List<Integer> suspended() {
     return parts.suspensions.suspended();
+  }
+
+  /** See {@link Doubts}. */
+  public Optional<Doubts.Summary> doubts() {
+    return parts.books.doubts.summary();
   }
 
   /** What a fence of that site would write off, as far as this one can tell. */

@@ -196,12 +196,19 @@ final class StatusReporter {
     if (roster.size() > node.cluster().topology().size()) {
       alarms.add("a site has joined that this node's cluster file lacks; give it the new file");
     }
+    ledger.doubts().ifPresent(doubts -> alarms.add(alarmOf(doubts)));
     for (int firstSteward : ledger.suspended()) {
       alarms.add(
           "the accounts that "
               + translator.name(firstSteward)
               + " stewarded take no new own-ID purchase; compare them with your payments by ./escrow reopen");
     }
+  }
+
+  private String alarmOf(Doubts.Summary doubts) {
+    return "%s has reported impossible figures, so calls that need this steward are unavailable for %d of its accounts; see 'When a site's figures do not add up' in docs/recovery.md"
+        .formatted(
+            translator.name(Integer.numberOfTrailingZeros(doubts.sites())), doubts.accounts());
   }
 
   private void addAlarmsOfSettings(Ledger ledger, List<String> alarms) {

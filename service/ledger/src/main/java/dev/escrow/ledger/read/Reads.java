@@ -377,6 +377,9 @@ public final class Reads implements Component {
 
   private @Nullable Answer balance(Read read, boolean mayWait) {
     Book book = books.read(read.request.account());
+    if (books.doubts.cover(book.account)) {
+      return No.UNDECIDED;
+    }
     boolean knowsFencedSites = knowsFencedSites(read);
     if (read.reachesAll && !knowsFencedSites && mayWait) {
       return null; // A member may yet pass on a lost site's sale.
@@ -411,7 +414,8 @@ public final class Reads implements Component {
       if (tickets.contains(read.ticket)
           && read.request instanceof Request.Balance
           && read.reachesAll
-          && knowsFencedSites(read)) {
+          && knowsFencedSites(read)
+          && !books.doubts.cover(read.request.account())) {
         Book book = books.read(read.request.account());
         long unchecked = unsettledUnits(read, book) + unvoidedUnits(read);
         if (unchecked > 0) {

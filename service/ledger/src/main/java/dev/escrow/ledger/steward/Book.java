@@ -175,7 +175,7 @@ public final class Book {
 
   /** What the site holds or is about to, outside holds, as far as the steward knows. */
   public long out(int holder) {
-    return site.topology.roster().isFenced(holder) ? 0 : get(OUT, holder);
+    return site.topology.roster().isFenced(holder) ? 0 : Math.max(0, get(OUT, holder));
   }
 
   /** Lends up to this many units from the pool. */
@@ -225,7 +225,7 @@ public final class Book {
 
   /** Moves rights from a site's column to the pool, or the other way if they are negative. */
   public void takeBack(int holder, long units) {
-    setOut(holder, out(holder) - units);
+    setOut(holder, (site.topology.roster().isFenced(holder) ? 0 : get(OUT, holder)) - units);
     set(LENT, holder, get(LENT, holder) - units);
     row.add(POOL, units);
   }
@@ -271,8 +271,17 @@ public final class Book {
   }
 
   private void setOut(int holder, long units) {
-    check(units >= 0, "a site parts with no more than it had");
+    if (units < 0) {
+      check(
+          site.upgrade.active() >= ProtocolVersion.SECOND, "a site parts with no more than it had");
+      books.doubts.add(account);
+    }
     set(OUT, holder, units);
+  }
+
+  /** The members that, by their own word, have parted with more than they had. */
+  int overdrawnAt() {
+    return (int) sum(members(), at -> get(OUT, at) < 0 ? 1L << at : 0);
   }
 
   /** The latest that are known here. */

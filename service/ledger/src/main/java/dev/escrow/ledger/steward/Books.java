@@ -46,6 +46,7 @@ public final class Books implements Component {
   final Notes notes;
   final CheckedSpending checked;
   public final Voids voids;
+  public final Doubts doubts = new Doubts(this::overdrawnAt);
 
   private final LedgerContext site;
   private final Placement placement;
@@ -75,6 +76,10 @@ public final class Books implements Component {
   /** The account's book. One that was never bought gets a blank that is not kept. */
   public Book read(Key account) {
     return new Book(site, this, account, table.findOrBlank(account));
+  }
+
+  private int overdrawnAt(Key account) {
+    return site.topology.stewardOf(account) == site.self ? read(account).overdrawnAt() : 0;
   }
 
   public Book open(Key account) {
@@ -259,6 +264,7 @@ public final class Books implements Component {
     var state = BooksState.newBuilder();
     notes.save(state);
     settling.save(state);
+    doubts.save(state);
     offered.forEach(
         (account, millis) ->
             state.addOffered(
@@ -271,6 +277,7 @@ public final class Books implements Component {
     var state = BooksState.parseFrom(saved);
     notes.load(state);
     settling.load(state);
+    doubts.load(state);
     state
         .getOfferedList()
         .forEach(each -> offered.put(Key.of(each.getAccount()), each.getMillis()));

@@ -269,6 +269,12 @@ public final class Steward implements Component {
   private void review(Key account) {
     Book book = books.read(account);
     ClaimQueue line = claims.lines.get(account);
+    if (books.doubts.review(account)) {
+      if (line != null && line.size() == 0) {
+        claims.lines.remove(account);
+      }
+      return;
+    }
     long largestUncovered = line == null ? 0 : line.largestUncovered();
     hints.review(book);
     if (line != null) {
