@@ -62,9 +62,30 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app.kubernetes.io/name: escrow, app.kubernetes.io/instance: iad}
+      initContainers:
+        - name: own-key # Only this container sees the site's keys. The node gets its own alone.
+          image: &image registry.example/escrow:1.0.0 # Build it from deploy/Containerfile.
+          command:
+            - sh
+            - -ec
+            - |
+              cp -f "/etc/escrow-keys/$POD_NAME.key" /run/escrow-tls/
+              ln -sf /etc/escrow/ca.pem /etc/escrow/nodes.pem "/etc/escrow/$POD_NAME.pem" /run/escrow-tls/
+          env: &env
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+          securityContext: &confined
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - {name: keys, mountPath: /etc/escrow-keys, readOnly: true}
+            - {name: tls, mountPath: /run/escrow-tls}
       containers:
         - name: node
-          image: registry.example/escrow:1.0.0 # Build it from deploy/Containerfile.
+          image: *image
           args:
             - node
             - --config=/etc/escrow/cluster.json
@@ -72,12 +93,9 @@ spec:
             - --listen=0.0.0.0
             - --data=/data/node
             - --runtime=/run/escrow
-            - --tls=/etc/escrow
+            - --tls=/run/escrow-tls
             - --token-keys=/etc/escrow/token-keys.json
-          env:
-            - name: POD_NAME
-              valueFrom:
-                fieldRef: {fieldPath: metadata.name}
+          env: *env
           ports:
             - {name: peer-tcp, containerPort: 7100}
             - {name: peer-udp, containerPort: 7100, protocol: UDP}
@@ -99,18 +117,19 @@ spec:
           resources: # Take these and the volume's size from `escrow size`. A CPU limit would stall a leader.
             requests: {cpu: "2", memory: 4Gi}
             limits: {memory: 4Gi}
-          securityContext:
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities:
-              drop: [ALL]
+          securityContext: *confined
           volumeMounts:
             - {name: settings, mountPath: /etc/escrow, readOnly: true}
+            - {name: tls, mountPath: /run/escrow-tls, readOnly: true}
             - {name: data, mountPath: /data}
             - {name: runtime, mountPath: /run/escrow}
       volumes:
         - name: settings
           secret: {secretName: iad, defaultMode: 288} # 0440
+        - name: keys
+          secret: {secretName: iad-keys, defaultMode: 288}
+        - name: tls
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: runtime
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
   volumeClaimTemplates:

@@ -455,3 +455,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Freezes keep a drained site from leaving](bug-freezes-keep-a-drained-site.md) | Open |
 | Bug: [A fresh stamp seems stale at another node](bug-fresh-stamp-seems-stale.md) | Open |
 | Bug: [One site's impossible figures halted its steward](bug-odd-report-halts-a-steward.md) | Fixed |
+| Bug: [One caller's flood got the others' calls turned away](bug-one-caller-crowds-out-others.md) | Fixed in part |
+| Bug: [Every pod could read its whole site's keys](bug-pods-share-keys.md) | Fixed |
+| Bug: [Callers trust a revoked node](bug-callers-trust-a-revoked-node.md) | Open |

@@ -20,14 +20,33 @@ final class KubernetesIT {
   @AutoClose private final Installation cluster;
   private final Path memory;
 
-  KubernetesIT(@TempDir Path dir) throws IOException {
+  KubernetesIT(@TempDir Path dir) throws IOException, InterruptedException {
     cluster = new Installation(dir, PODS);
     memory = MachineMemory.of(dir);
-    try (var files = Files.newDirectoryStream(dir.resolve("tls"), "{*.pem,iad-?.key}")) {
+    try (var files = Files.newDirectoryStream(dir.resolve("tls"), "*.pem")) {
       for (Path file : files) {
         Files.createSymbolicLink(dir.resolve(file.getFileName()), file); // As a Secret is mounted.
       }
     }
+    for (String pod : PODS) {
+      runInitContainer(dir, pod);
+    }
+  }
+
+  private void runInitContainer(Path dir, String pod) throws IOException, InterruptedException {
+    Path tls = Files.createDirectories(dir.resolve(pod + "-tls"));
+    String script =
+        manifest
+            .substring(manifest.indexOf("- |") + 3, manifest.indexOf("env:"))
+            .replace("/etc/escrow-keys", dir.resolve("tls").toString())
+            .replace("/etc/escrow", dir.toString())
+            .replace("/run/escrow-tls", tls.toString());
+    var command = new ProcessBuilder("sh", "-ec", script);
+    command.environment().put("POD_NAME", pod);
+
+    assertThat(command.start().waitFor()).isZero();
+    assertThat(tls.toFile().list((_, name) -> name.endsWith(".key"))).containsExactly(pod + ".key");
+    assertThat(manifest.substring(manifest.indexOf(" containers:"))).doesNotContain("{name: keys");
   }
 
   @Test
@@ -60,6 +79,7 @@ final class KubernetesIT {
             .map(String::strip)
             .filter(line -> line.startsWith("- --"))
             .map(line -> line.substring(2).replace("$(POD_NAME)", pod))
+            .map(option -> option.replace("/run/escrow-tls", pod + "-tls"))
             .map(option -> option.replace("=/etc/escrow", "=.").replace("=/", "=" + pod + "/"))
             .map(option -> option.replace(pod + "/run/escrow", memory.toString()));
     return Stream.concat(Stream.of("node"), options).toList();

@@ -9,6 +9,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.node.front.ClientPace;
@@ -99,7 +100,7 @@ final class CallIntake {
                   offer.seenEntries,
                   offer.deadlineNanos,
                   offer.tag),
-              new Replying(origin.caller, this, found -> replay(found, units)),
+              new Replying(origin.caller, this, found -> replay(found, units), origin.modest),
               nowNanos,
               wallMillis);
       case Submission.Valid(Request asked, boolean awaitsDecision, boolean retry) -> {
@@ -126,6 +127,7 @@ final class CallIntake {
         attempt.datedByCaller = offer.dated;
         attempt.revivable = origin.caller.answersQuestions();
         attempt.awaitsDecision = awaitsDecision;
+        attempt.modest = origin.modest && node.ledger().activeVersion() >= ProtocolVersion.SECOND;
         RequestId id = request.id();
         if (retry) {
           attempt.priority = Priority.OVERDUE;
@@ -177,7 +179,7 @@ final class CallIntake {
   }
 
   private final class Batch implements Intake {
-    private final Replying origin;
+    private Replying origin;
     private final List<Offer> offers = new ArrayList<>();
 
     Batch(Caller caller) {
@@ -202,6 +204,11 @@ final class CallIntake {
     }
 
     @Override
+    public void markModest() {
+      origin = new Replying(origin.caller, CallIntake.this, origin.wording, /* modest= */ true);
+    }
+
+    @Override
     public void submit() {
       long now = loop.nanos();
       long wallMillis = loop.wallMillis();
@@ -212,10 +219,11 @@ final class CallIntake {
     }
   }
 
-  private record Replying(Caller caller, CallIntake intake, UnaryOperator<Reply> wording)
+  private record Replying(
+      Caller caller, CallIntake intake, UnaryOperator<Reply> wording, boolean modest)
       implements Attempt.Origin {
     Replying(Caller caller, CallIntake intake) {
-      this(caller, intake, UnaryOperator.identity());
+      this(caller, intake, UnaryOperator.identity(), /* modest= */ false);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.escrow.ledger.context.Objections;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.steward.Doubts;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.detector.Reachability;
 import dev.escrow.node.leader.Leader;

@@ -72,6 +72,45 @@ class GreedyCallersTest {
   }
 
   @Test
+  void aStrangersForgedTokensAreCheckedOnlySoFast() throws Exception {
+    RawHttp stranger = server.http();
+    connections.add(stranger);
+    String forged =
+        "GET /v1/accounts/acme HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer "
+            + greedy
+            + "%s\r\n\r\n";
+    String fifty = (forged.formatted("A") + forged.formatted("B")).repeat(25);
+
+    int checked = 0;
+    for (long start = System.nanoTime(); System.nanoTime() - start < 4_000_000_000L; checked++) {
+      if (checked % 50 == 0) {
+        stranger.send(fifty);
+      }
+      assertThat(stranger.read().status()).isEqualTo(401);
+    }
+
+    assertThat(checked).isLessThan(12_000);
+  }
+
+  @Test
+  void onlyATokenWithFewCallsOpenIsModest() throws Exception {
+    RawHttp flooder = server.http();
+    connections.add(flooder);
+    flooder.send(flooder.getting("/v1/accounts/held").repeat(100));
+    await(
+        "they are open",
+        () ->
+            server.node.calls().stream().filter(call -> call.account().equals("held")).count()
+                == 100);
+
+    bystander.ask(Call.balance("same-token"));
+    new TestStream(server.grpc(greedy)).ask(Call.balance("other-token"));
+    server.node.release();
+
+    assertThat(server.node.modestAccounts).contains("other-token").doesNotContain("same-token");
+  }
+
+  @Test
   void strangersCannotKeepRefusedCallsOpen() throws Exception {
     List<RawGrpc> strangers = new ArrayList<>();
     for (int connection = 0; connection < 8; connection++) {

@@ -52,6 +52,7 @@ public final class ScriptedNode implements Backend, AdminApi {
   final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
   final Queue<String> ordered = new ConcurrentLinkedQueue<>();
   final Queue<Long> stampedEntries = new ConcurrentLinkedQueue<>();
+  final Queue<String> modestAccounts = new ConcurrentLinkedQueue<>();
   volatile boolean ready = true;
   volatile int leader = 0;
   volatile @Nullable Instant newestEntry;
@@ -96,9 +97,16 @@ public final class ScriptedNode implements Backend, AdminApi {
   @Override
   public Intake intake(Caller caller) {
     List<Runnable> calls = new ArrayList<>();
+    List<String> accounts = new ArrayList<>();
     return new Intake() {
       @Override
+      public void markModest() {
+        modestAccounts.addAll(accounts);
+      }
+
+      @Override
       public void add(Call call, long earliestNanos, long deadlineNanos, long tag) {
+        accounts.add(call.account());
         calls.add(prepare(call, earliestNanos, deadlineNanos, caller, tag));
       }
 

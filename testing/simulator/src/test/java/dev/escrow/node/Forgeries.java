@@ -93,6 +93,7 @@ public final class Forgeries {
             Attempt.NO_TICKET,
             false,
             Priority.FRESH,
+            false,
             order);
     return packet(
         Envelope.Kind.DIRECT,

@@ -198,11 +198,21 @@ final class Story {
   }
 
   Asked ask(NodeRef at, Call call, Duration timeout) {
+    return ask(at, call, timeout, _ -> {});
+  }
+
+  /** As a door does for a token that has few calls open. */
+  Asked askModestly(NodeRef at, Call call) {
+    return ask(at, call, Duration.ofSeconds(2), Intake::markModest);
+  }
+
+  private Asked ask(NodeRef at, Call call, Duration timeout, Consumer<Intake> marking) {
     var running = requireNonNull(cluster.site(at.site()).get(at.node()).running());
     var asked = new Asked();
     long nowNanos = running.loop().nanos();
     Intake intake = running.node().intake(asked);
     intake.add(call, nowNanos, nowNanos + timeout.toNanos(), 0);
+    marking.accept(intake);
     running.loop().execute(intake::submit);
     return asked;
   }

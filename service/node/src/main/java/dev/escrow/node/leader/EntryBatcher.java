@@ -16,12 +16,12 @@ import dev.escrow.node.lookup.AwaitedFindings;
 import dev.escrow.node.lookup.IdLookups;
 import dev.escrow.node.lookup.IdPrefetch;
 import dev.escrow.node.request.Attempt;
+import dev.escrow.node.request.AttemptQueue;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.wan.EntrySize;
 import dev.escrow.node.wan.Inbox;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.store.Store;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +72,8 @@ public final class EntryBatcher {
   private final ReportLookups reportLookups;
   private final AwaitedFindings awaited;
 
-  private final ArrayDeque<Attempt> fresh = new ArrayDeque<>();
-  private final ArrayDeque<Attempt> overdue = new ArrayDeque<>();
+  private final AttemptQueue fresh = new AttemptQueue();
+  private final AttemptQueue overdue = new AttemptQueue();
 
   private DiskSpace space = DiskSpace.AMPLE;
   private List<Frame> takenFrames = List.of();
@@ -127,16 +127,16 @@ public final class EntryBatcher {
    * turned away.
    */
   boolean add(Attempt attempt) {
-    ArrayDeque<Attempt> queue = attempt.priority == Priority.FRESH ? fresh : overdue;
+    AttemptQueue queue = attempt.priority == Priority.FRESH ? fresh : overdue;
     if (lacksSpaceFor(attempt)) {
       attempts.answer(attempt, Answer.No.DISKS_FULL);
-    } else if (queue.size() >= EntrySize.MOST_PER_SPELL
-        && attempt.arrivedNanos - queue.getFirst().arrivedNanos > MAX_QUEUE_NANOS) {
+    } else if (queue.isCrowdedFor(attempt, EntrySize.MOST_PER_SPELL, MAX_QUEUE_NANOS)) {
       attempts.answer(attempt, Answer.No.OVERLOADED);
     } else if (awaited.needsAnOwner(attempt)) {
       awaited.add(attempt);
     } else {
-      return queue.add(attempt);
+      queue.add(attempt);
+      return true;
     }
     return false;
   }
@@ -240,7 +240,7 @@ public final class EntryBatcher {
       }
     }
     if (isNearlyFull()) {
-      for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
+      for (AttemptQueue queue : List.of(fresh, overdue)) {
         List<Attempt> turnedAway = queue.stream().filter(this::lacksSpaceFor).toList();
         queue.removeIf(this::lacksSpaceFor);
         turnedAway.forEach(attempt -> attempts.answer(attempt, Answer.No.DISKS_FULL));
@@ -272,10 +272,8 @@ public final class EntryBatcher {
   }
 
   void forgetExpired() {
-    for (ArrayDeque<Attempt> queue : List.of(fresh, overdue)) {
-      while (!queue.isEmpty() && queue.getFirst().done) {
-        queue.removeFirst();
-      }
+    for (AttemptQueue queue : List.of(fresh, overdue)) {
+      queue.dropWhile(attempt -> attempt.done, _ -> {});
     }
   }
 
@@ -289,7 +287,7 @@ public final class EntryBatcher {
     if (withCalls) {
       room = size.backlogBeside(move(fresh, size.requests(), batch));
       room -= move(overdue, room - Math.min(bulk.readyIds(), room / 2), batch);
-      behind = new Behind(oldestNanos(fresh, nowNanos), oldestNanos(overdue, nowNanos));
+      behind = new Behind(fresh.ageNanos(nowNanos), overdue.ageNanos(nowNanos));
     }
     List<Frame> lookedUp = new ArrayList<>();
     List<IdPrefetch> prefetches = new ArrayList<>();
@@ -319,7 +317,7 @@ public final class EntryBatcher {
   }
 
   /** Returns how many it moved. */
-  private int move(ArrayDeque<Attempt> queue, int most, DraftedAttempts batch) {
+  private int move(AttemptQueue queue, int most, DraftedAttempts batch) {
     int moved = 0;
     while (!queue.isEmpty() && moved < most) {
       Attempt attempt = queue.remove();
@@ -334,10 +332,6 @@ public final class EntryBatcher {
       }
     }
     return moved;
-  }
-
-  private static long oldestNanos(ArrayDeque<Attempt> queue, long nowNanos) {
-    return queue.isEmpty() ? 0 : nowNanos - queue.getFirst().arrivedNanos;
   }
 
   /** Hands over the draft whose IDs have been looked up, if there is one. */

@@ -71,6 +71,9 @@ public final class Attempt {
   /** Decided by the node that the caller asked, and kept on every hop. */
   public Priority priority = Priority.FRESH;
 
+  /** Whether its token had few calls open at that node. It too is kept on every hop. */
+  public boolean modest;
+
   /** The window in which this node's latest copy takes a place. */
   private @Nullable Window window;
 
@@ -164,6 +167,7 @@ public final class Attempt {
     attempt.seenNanos = copy.seenNanos();
     attempt.ticket = copy.ticket();
     attempt.priority = copy.priority();
+    attempt.modest = copy.modest();
     attempt.awaitsDecision = copy.awaitsDecision();
     attempt.firstSentNanos = copy.firstSentNanos();
     attempt.askedNanos = copy.firstSentNanos().orElse(nowNanos);
@@ -179,6 +183,7 @@ public final class Attempt {
     long nextNumber = number + NEXT_TRY;
     var next = new Attempt(nextNumber, request, nowNanos, deadlineNanos, source, origin, tag);
     next.priority = priority;
+    next.modest = modest;
     next.askedNanos = askedNanos;
     next.awaitedNanos = awaitedNanos - (nowNanos - arrivedNanos) / 5;
     next.datedByCaller = datedByCaller;
@@ -251,6 +256,7 @@ public final class Attempt {
         ticket,
         awaitsDecision,
         priority,
+        modest,
         request);
   }
 

@@ -22,6 +22,7 @@ import java.util.OptionalLong;
  * @param firstSentNanos on that clock, and never too late, if an earlier leader had a copy
  * @param ticket under which an earlier copy was parked, or {@link Attempt#NO_TICKET}
  * @param awaitsDecision see {@link Attempt#awaitsDecision}
+ * @param modest see {@link Attempt#modest}. It is false until version 12 is active
  */
 public record Forwarded(
     long number,
@@ -35,6 +36,7 @@ public record Forwarded(
     long ticket,
     boolean awaitsDecision,
     Priority priority,
+    boolean modest,
     Request request) {
   /** What the two ends of a hop tell each other about a copy. */
   public sealed interface News {
@@ -92,6 +94,7 @@ public record Forwarded(
         ticket,
         awaitsDecision,
         priority,
+        modest,
         request);
   }
 
@@ -106,24 +109,36 @@ public record Forwarded(
     seenNanos.ifPresent(out::word);
     out.flag(firstSentNanos.isPresent());
     firstSentNanos.ifPresent(out::word);
-    request.encode(out.count(ticket).flag(awaitsDecision).count(priority.ordinal()));
+    int rank = priority.ordinal() + (modest ? Priority.ALL.size() : 0);
+    request.encode(out.count(ticket).flag(awaitsDecision).count(rank));
   }
 
   public static Forwarded decode(Decoder in) {
     long number = in.count();
     long deadlineNanos = in.word();
+    long awaitedNanos = deadlineNanos - Millis.toNanos(in.signed());
+    boolean datedByCaller = in.flag();
+    boolean revivable = in.flag();
+    long seenEntries = in.count();
+    OptionalLong seenNanos = in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty();
+    OptionalLong firstSentNanos = in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty();
+    long ticket = in.count();
+    boolean awaitsDecision = in.flag();
+    int priorities = Priority.ALL.size();
+    int rank = in.below(2 * priorities);
     return new Forwarded(
         number,
         deadlineNanos,
-        deadlineNanos - Millis.toNanos(in.signed()),
-        in.flag(),
-        in.flag(),
-        in.count(),
-        in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
-        in.flag() ? OptionalLong.of(in.word()) : OptionalLong.empty(),
-        in.count(),
-        in.flag(),
-        Priority.ALL.get(in.below(Priority.ALL.size())),
+        awaitedNanos,
+        datedByCaller,
+        revivable,
+        seenEntries,
+        seenNanos,
+        firstSentNanos,
+        ticket,
+        awaitsDecision,
+        Priority.ALL.get(rank % priorities),
+        rank >= priorities,
         Request.decode(in));
   }
 }

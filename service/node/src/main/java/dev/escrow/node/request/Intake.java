@@ -28,6 +28,9 @@ public interface Intake {
     add(call, earliestNanos, deadlineNanos, tag);
   }
 
+  /** Says that these calls' token has few open, so that another's flood should not delay them. */
+  default void markModest() {}
+
   /**
    * On the loop. Each call gets exactly one reply, and does not enter the log after its deadline.
    */

@@ -10,30 +10,47 @@ import dev.escrow.node.config.Millis;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** The attempts for one leader that wait for room in the {@link Window} of their priority. */
+/**
+ * The attempts for one leader that wait for room in the {@link Window} of their priority. The
+ * {@linkplain Attempt#modest modest} ones have windows of their own, which no flood of others
+ * fills.
+ */
 public final class Throttle {
   private static final int MAX_BEHIND_MILLIS = 1_000;
 
   private record Flow(Window window, ArrayDeque<Attempt> held) {}
 
   private final Attempts attempts;
+
+  /** Two for each priority, of which the modest one comes first. */
   private final List<Flow> flows;
 
   public Throttle(Attempts attempts, long nowNanos) {
     this.attempts = attempts;
     flows =
         Priority.ALL.stream()
+            .flatMap(p -> Stream.of(p, p))
             .map(p -> new Flow(new Window(p, nowNanos), new ArrayDeque<>()))
             .toList();
   }
 
   public void add(Attempt attempt) {
-    flows.get(attempt.priority.ordinal()).held.add(attempt);
+    flow(attempt.priority, attempt.modest).held.add(attempt);
+  }
+
+  private Flow flow(Priority priority, boolean modest) {
+    return flows.get(2 * priority.ordinal() + (modest ? 0 : 1));
   }
 
   public boolean isEmpty() {
-    return flows.getFirst().held.isEmpty() && flows.getLast().held.isEmpty();
+    for (Flow flow : flows) {
+      if (!flow.held.isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void steer(Behind behind, long nowNanos) {
@@ -59,7 +76,13 @@ public final class Throttle {
   }
 
   public Behind behind(long nowNanos) {
-    return new Behind(heldNanos(flows.getFirst(), nowNanos), heldNanos(flows.getLast(), nowNanos));
+    return new Behind(heldNanos(Priority.FRESH, nowNanos), heldNanos(Priority.OVERDUE, nowNanos));
+  }
+
+  private long heldNanos(Priority priority, long nowNanos) {
+    return Math.max(
+        heldNanos(flow(priority, /* modest= */ true), nowNanos),
+        heldNanos(flow(priority, /* modest= */ false), nowNanos));
   }
 
   private static long heldNanos(Flow flow, long nowNanos) {

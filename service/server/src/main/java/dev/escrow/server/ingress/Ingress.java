@@ -317,7 +317,8 @@ public final class Ingress {
       if (closed) {
         return STOPPING;
       }
-      if (laps.isFull(nowNanos) || backlog.turnsAway(waitedNanos, nowNanos)) {
+      if ((laps.isFull(nowNanos) || backlog.turnsAway(waitedNanos, nowNanos))
+          && !openCalls.hasReserveFor(token, offered)) {
         return BEHIND;
       }
       return openCalls.hasRoomFor(token, offered) ? null : FULL;
@@ -326,6 +327,9 @@ public final class Ingress {
     /** Hands the node all that was offered since the last time. */
     public void submit() {
       if (offered > 0) {
+        if (openCalls.isModest(token, offered)) {
+          intake.markModest();
+        }
         openCalls.take(token, offered);
         cross(intake::submit);
         intake = backend.intake(outbox);

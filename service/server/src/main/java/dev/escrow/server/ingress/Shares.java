@@ -11,6 +11,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Shares {
   private static final int RESERVED_PER_TOKEN = 16;
 
+  /** So many at each node of the largest site do not crowd its leader's queue. */
+  private static final int MODEST_PLACES = 64;
+
+  private static final int MODEST_SHARES = 8;
+  private static final int MOST_RESERVES = 256;
+
   private final int shared;
   private final Map<String, Integer> takenByToken = new ConcurrentHashMap<>();
   private final AtomicInteger taken = new AtomicInteger();
@@ -23,6 +29,18 @@ public final class Shares {
   public boolean hasRoomFor(String token, int coming) {
     int own = takenByToken.getOrDefault(token, 0) + coming;
     return own < RESERVED_PER_TOKEN || own < shared - taken.get() - coming;
+  }
+
+  /** Whether the token has few places, or a small part of all, after so many more. */
+  boolean isModest(String token, int coming) {
+    int own = takenByToken.getOrDefault(token, 0) + coming;
+    return own <= Math.max(MODEST_PLACES, taken.get() / MODEST_SHARES);
+  }
+
+  /** Whether the token's next place is a reserved one, while few tokens have any. */
+  boolean hasReserveFor(String token, int coming) {
+    return takenByToken.getOrDefault(token, 0) + coming < RESERVED_PER_TOKEN
+        && takenByToken.size() < MOST_RESERVES;
   }
 
   /** A negative number gives places back. */

@@ -1,5 +1,6 @@
 package dev.escrow.server.machine;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBufAllocator;
@@ -57,6 +58,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private final Pool<Place> strangers = new Pool<>(knownAddresses::contains);
   private final Pool<Place> callers = new Pool<>();
   private final Map<SocketAddress, Place> open = new HashMap<>();
+  private final StrangersPace pace = new StrangersPace(System.nanoTime());
   private final AtomicInteger sockets = new AtomicInteger();
 
   /** Callers with tokens leave some of the connections to strangers, as which all callers begin. */
@@ -123,6 +125,8 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private @Nullable String token;
     private @Nullable BooleanSupplier tokenIsGood;
     private int lapsedSeconds;
+    private long owedPauseNanos;
+    private boolean paused;
     private long lastReplyDueNanos = System.nanoTime();
 
     /** Null once the connection is exempt or on its way out. Guarded by the limit. */
@@ -154,6 +158,38 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         token = tokenId;
         remember(address);
         moveTo(callers, tokenId);
+      }
+    }
+
+    /** A request has come without a good token. In a flood of those, strangers are read slowly. */
+    public void noteTokenless() {
+      if (token == null) {
+        synchronized (ConnectionLimit.this) {
+          owedPauseNanos += pace.pauseNanos(strangers.size(), System.nanoTime());
+        }
+        if (owedPauseNanos > 0 && !paused) {
+          pauseAsOwed();
+        }
+      }
+    }
+
+    private void pauseAsOwed() {
+      paused = owedPauseNanos > 0 && token == null;
+      if (paused) {
+        long nanos = Math.min(owedPauseNanos, SECONDS.toNanos(1));
+        owedPauseNanos = socket.isActive() ? owedPauseNanos - nanos : 0;
+        socket.eventLoop().schedule(this::pauseAsOwed, nanos, NANOSECONDS);
+      }
+      socket.config().setAutoRead(!paused);
+    }
+
+    /** No protocol can end a pause. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (paused) {
+        socket.config().setAutoRead(false);
+      } else {
+        context.read();
       }
     }
 

@@ -127,8 +127,11 @@ public final class Guard {
       Access access = check(authorization);
       if (access.equals(EXPIRED)) {
         expiredRefusals.increment();
-      } else if (access instanceof Access.Granted grant) {
+      }
+      if (access instanceof Access.Granted grant) {
         place.show(grant.id(), () -> check(authorization) instanceof Access.Granted);
+      } else {
+        place.noteTokenless();
       }
       return access;
     }

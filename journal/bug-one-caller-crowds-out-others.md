@@ -1,0 +1,22 @@
+# One caller's flood got the others' calls turned away
+
+**Who found it.** A review of release 1.0, by reading.
+
+**How it showed.** In a simulated site of three slow nodes, 50,000 writes a second over 300 accounts got another tenant's 100 a second answered `overloaded`. On a real listener, one connection had 17,101 forged tokens checked in four seconds, as fast as the test could send them.
+
+**Cause.** Every queue on the way to the log was first come, first served, and shed by age. Nothing limited the requests of a connection that had no token.
+
+**Fix.**
+- The door knows how many calls each token has open, and marks those of a token that has few. The mark goes with a forwarded call from version 12. Marked calls have their own windows, and take turns with the others in the leader's queue.
+- A door that is behind still lets each token have its 16 reserved places, while fewer than 256 tokens have calls open.
+- Past 2,000 tokenless requests a second at a port, each such request pauses the reading of its connection, unless that has shown a good token.
+
+**Wrong turns.** A line of their own inside one window was not enough: a shrinking window has no room for over 120 ms, and the marked calls were shed by age. Giving a flood the priority of overdue calls was dropped on paper, since the largest honest caller would lose the signal that steers its window. So was refusing an address after its forgeries, since a stranger behind a proxy could then shut out every new token.
+
+**Cost.** In an overload a few calls can overtake earlier ones. Each sender has twice as many windows. In a flood by strangers, a health check on a kept connection can wait a second.
+
+**Tests.** `FloodOfWritesTest` fails in two of its three cases without the mark. `GreedyCallersTest.aStrangersForgedTokensAreCheckedOnlySoFast` fails without the pause.
+
+## What is left
+
+Two large tenants still share their fate. The ledger's room for waiting calls is shared by account, not by token. Handshakes, gRPC's health checks and a new connection's first read are not paced, and neither are forgeries on a connection that has shown a good token.
