@@ -125,7 +125,7 @@ paths:
       operationId: lookupByKey
       summary: Find what a redemption was charged.
       description: >-
-        Takes the role `redeem` or `read`. Send the same `Idempotency-Key` as in the redemption.
+        Takes the role `redeem`, `refund` or `read`. Send the same `Idempotency-Key` as in the redemption.
         This form is safe for every ID behind any proxy.
       parameters:
         - $ref: "#/components/parameters/Account"
@@ -145,7 +145,7 @@ paths:
     get:
       operationId: lookup
       summary: The same, with the ID in the path.
-      description: Takes the role `redeem` or `read`.
+      description: Takes the role `redeem`, `refund` or `read`.
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/PathId"
@@ -358,7 +358,8 @@ paths:
       operationId: capture
       summary: Redeem some of a hold's units under the hold's ID, and free the rest.
       description: >-
-        Takes the role `redeem`. It needs no other site than the hold's. If that site has redeemed
+        Takes the role `redeem`. The hold's site decides it, even in a cut. While connected, the
+        answer may wait for a round trip to the account's steward. If that site has redeemed
         the ID already, the capture adds no charge.
       parameters:
         - $ref: "#/components/parameters/Account"
@@ -437,7 +438,8 @@ paths:
       operationId: balance
       summary: An account across all sites, or at this one.
       description: >-
-        Takes the role `read`. A global balance goes to the account's steward, which asks every site.
+        Takes the role `read`, or `withdraw` for a global balance.
+        That goes to the account's steward, which asks every site.
         That can take over 450 ms, and a retry starts afresh, so allow it at least a second.
       parameters:
         - $ref: "#/components/parameters/Account"

@@ -458,3 +458,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [One caller's flood got the others' calls turned away](bug-one-caller-crowds-out-others.md) | Fixed in part |
 | Bug: [Every pod could read its whole site's keys](bug-pods-share-keys.md) | Fixed |
 | Bug: [Callers trust a revoked node](bug-callers-trust-a-revoked-node.md) | Open |
+| Bug: [The documents contradicted each other](bug-documents-contradict.md) | Fixed |

@@ -30,9 +30,20 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>LICENSE</include>
-        <include>CHANGELOG.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>*.md</include>
+        <include>journal/*.md</include>
+        <include>examples/*.md</include>
+        <include>examples/*.py</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/escrow_client/*.py</include>
+        <include>clients/python/escrow_client/py.typed</include>
+        <include>clients/typescript/*.json</include>
+        <include>clients/typescript/src/**</include>
+        <include>api/src/main/protobuf/*.proto</include>
+        <include>archive/src/main/resources/**/*.sql</include>
+        <include>workloads/wan-12.json</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -288,7 +288,7 @@ public record Call(
         && (kind != Kind.PURCHASE
             || !expiresAt.isAfter(Instant.EPOCH)
             || expiresAt.isAfter(LATEST_EXPIRY))) {
-      return "only a purchase can expire, and only in the years 1970 to 9999";
+      return "only a purchase can expire, and only after 1970-01-01T00:00:00Z and by the year 9999";
     }
     if (site == null || (namesSite() && (site.length() > MAX_SITE_LENGTH || !isId(site)))) {
       return "name the hold's site, as the answer to the hold gave it";
