@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterFileTest {
   private static final String VALID =
@@ -152,10 +150,7 @@ class ClusterFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "retired nodes keep their positions: see journal/bug-positions-for-life.md",
-      withExceptions = KnownBug.class)
-  void aSiteOfSixtyCanReplaceAFifthNode() {
+  void aSixtyFifthPositionIsRefusedWithTheWayToReuseOne() {
     List<ClusterFile.Member> nodes =
         IntStream.range(0, 65)
             .mapToObj(number -> "iad-" + number)
@@ -166,12 +161,8 @@ class ClusterFileTest {
             .toList();
     List<String> retired = nodes.stream().limit(5).map(ClusterFile.Member::name).toList();
 
-    try {
-      assertThat(new ClusterFile.Site("iad", nodes, retired).members()).hasSize(60);
-    } catch (SetupException refusal) {
-      KnownBug.showsIf(refusal.toString().contains("1 to 64 nodes"), "the 65th name is refused");
-      throw refusal;
-    }
+    assertThatThrownBy(() -> new ClusterFile.Site("iad", nodes, retired))
+        .hasMessageContaining("a retired one's position");
   }
 
   /** The file would then be the one that old images have. */
