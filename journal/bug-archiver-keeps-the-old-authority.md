@@ -6,4 +6,12 @@
 
 **The cause.** The file is read only when a client is made, and that happens again only if a site's addresses change.
 
-**The fix.** None has been tried, and there is no test yet. `Sources` could make its clients again when that file changes.
+**The fix.** Every command's `--ca` is read again at each handshake (`AuthoritiesFile`). A damaged file changes nothing, and a pipe is read once.
+
+**Rejected.** `Sources` could make its clients again when the file changes, but that would miss the clients that check readers' tokens, and break open calls.
+
+**Elsewhere.** Nodes already follow their file. A library's client takes its authorities when it is made, as [the manual](../docs/security.md) now says.
+
+**Cost.** One small read for each connection.
+
+**Test.** `AuthoritiesFileTest`.

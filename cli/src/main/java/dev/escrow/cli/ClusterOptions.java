@@ -4,7 +4,7 @@ import dev.escrow.client.EscrowClient;
 import dev.escrow.local.DemoFile;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
-import dev.escrow.server.security.Tls;
+import dev.escrow.server.security.AuthoritiesFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,10 +64,10 @@ final class ClusterOptions {
 
   private @Nullable TrustManager trust;
 
-  /** The authorities of --ca. The file is read only once, since it may be a pipe. */
+  /** The authorities of --ca. All clients share them, since the file may be a pipe. */
   synchronized TrustManager trust() {
     if (trust == null) {
-      trust = Tls.trustIn(List.of(Objects.requireNonNull(authorities)));
+      trust = new AuthoritiesFile(Objects.requireNonNull(authorities));
     }
     return trust;
   }
