@@ -288,7 +288,7 @@ final class LedgerParts {
             "refunds",
             new Refunds(
                 site, redemptionIds, books, reads, refundPayer, refundDebts, refundPromises));
-    freezes = components.add("freezes", new Freezes(site, staleness));
+    freezes = components.add("freezes", new Freezes(site, staleness, this::isDrained));
     feedClocks = components.add("feed clocks", new FeedClocks(site));
     var moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);
     retirement =
@@ -398,5 +398,9 @@ final class LedgerParts {
     return Stream.concat(
             components.restatements().stream(), Stream.of(writeOffEvents.restatement()))
         .toList();
+  }
+
+  private boolean isDrained() {
+    return retirement.hasOutlivedItsIds();
   }
 }

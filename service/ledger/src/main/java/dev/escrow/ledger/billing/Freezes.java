@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Which accounts are frozen at this site, and the calls that freeze or unfreeze one at every site
@@ -39,6 +40,9 @@ public final class Freezes implements Component {
   /** When the last of them was, on the ledger's clock. */
   private static final int APPLIED_MILLIS = 2;
 
+  /** It is 1 while the account has a freeze that this site's feed has not shown. */
+  private static final int UNSHOWN = 3;
+
   /** Its sets of sites have a bit for each. */
   private static final class Call {
     final Request.Freeze request;
@@ -55,11 +59,13 @@ public final class Freezes implements Component {
 
   private final LedgerContext site;
   private final Staleness staleness;
+  private final BooleanSupplier isDrained;
   private final Table table = new Table();
   private final Map<Long, Call> byTicket = new LinkedHashMap<>();
   private final Quota quota = Quota.forReads();
 
-  public Freezes(LedgerContext site, Staleness staleness) {
+  public Freezes(LedgerContext site, Staleness staleness, BooleanSupplier isDrained) {
+    this.isDrained = isDrained;
     this.site = site;
     this.staleness = staleness;
   }
@@ -97,13 +103,10 @@ public final class Freezes implements Component {
     long version = table.findOrBlank(order.account()).get(VERSION);
     if (order.version() == version) {
       Table.Row row = table.findOrAdd(order.account());
+      show(order, row);
       row.set(FROZEN, order.frozen() ? 1 : 0);
       row.set(VERSION, ++version);
       row.set(APPLIED_MILLIS, site.nowMillis);
-      if (site.upgrade.active() >= ProtocolVersion.SECOND
-          && site.feed.names.knows(order.account())) {
-        site.feed.add(EventType.FREEZE, order.account(), null, order.frozen() ? 1 : 0, 0);
-      }
     } else if (order.version() == SetFreeze.NO_VERSION) {
       var opposite = new Request.Freeze(order.account(), !order.frozen());
       new LinkedHashMap<>(byTicket)
@@ -115,6 +118,23 @@ public final class Freezes implements Component {
               });
     }
     site.send(from, new FreezeState(order.ticket(), isFrozen(order.account()), version));
+  }
+
+  /**
+   * A drained site leaves only once its feed has ended. So it leaves new freezes to the others'
+   * feeds, and shows just the end of one that its own has shown.
+   */
+  private void show(SetFreeze order, Table.Row row) {
+    if (site.upgrade.active() < ProtocolVersion.SECOND || !site.feed.names.knows(order.account())) {
+      return;
+    }
+    boolean isShown = row.get(FROZEN) > row.get(UNSHOWN);
+    if (!isDrained.getAsBoolean() || (isShown && !order.frozen())) {
+      site.feed.add(EventType.FREEZE, order.account(), null, order.frozen() ? 1 : 0, 0);
+      row.set(UNSHOWN, 0);
+    } else if (!isShown) {
+      row.set(UNSHOWN, order.frozen() ? 1 : 0);
+    }
   }
 
   public void onFreezeState(int from, FreezeState state) {
