@@ -445,14 +445,15 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A capture during an expiry cost units that never expire](bug-capture-during-an-expiry.md) | Fixed |
 | Bug: [After an upgrade, a moment of a fast clock expired fresh holds](bug-fresh-holds-expired-after-an-upgrade.md) | Fixed |
 | Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Open |
-| Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Open |
-| Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Open |
+| Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Fixed |
+| Bug: [Archivers on clones of one disk shared a name](bug-cloned-archivers.md) | Fixed |
+| Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Fixed |
 | Bug: [The books do not settle within 10 s of a long cut](bug-settling-behind-a-backlog.md) | Open |
 | Bug: [Python failed every call if a name's first address was dead](bug-python-dead-first-address.md) | Fixed |
 | Bug: [A node that was away takes an old stamp for fresh](bug-returned-node-misdates-a-stamp.md) | Open |
 | Bug: [The known counts of late answers rose](bug-known-late-counts-rose.md) | Open |
-| Bug: [A lost site's fast clock hides its gap](bug-gap-of-a-fast-site.md) | Open |
-| Bug: [Freezes keep a drained site from leaving](bug-freezes-keep-a-drained-site.md) | Open |
+| Bug: [A lost site's fast clock hides its gap](bug-gap-of-a-fast-site.md) | Fixed |
+| Bug: [Freezes keep a drained site from leaving](bug-freezes-keep-a-drained-site.md) | Fixed |
 | Bug: [A fresh stamp seems stale at another node](bug-fresh-stamp-seems-stale.md) | Open |
 | Bug: [One site's impossible figures halted its steward](bug-odd-report-halts-a-steward.md) | Fixed |
 | Bug: [One caller's flood got the others' calls turned away](bug-one-caller-crowds-out-others.md) | Fixed in part |

@@ -33,7 +33,7 @@ Under version 11 a node refuses the acknowledgement before it reaches the log, w
 - A site whose archiver stays away ends by answering new writes with `overloaded`. An alarm comes at half of that backlog or sooner.
 - Each archiver adds one small request a second to each site's log. A redemption's path is unchanged.
 - An archiver needs the role `archive`. One that is moved to another disk takes a new name, and the old one must be released.
-- A clone of a whole disk keeps its inodes, and so its name. Nothing detects two such archivers.
+- A clone of a whole disk keeps its inodes, and so its name. [The sites now find that out](bug-cloned-archivers.md).
 
 ## Tests
 

@@ -6,4 +6,10 @@
 
 **The cause.** `Coverage.noteFence` begins the gap by the site's clock and ends it by the archiver's, so its length was negative.
 
-**The fix.** None has been tried, and there is no test yet. The gap's end must allow for the site's clock.
+**The fix.** The gap ends two hours after the archiver learns of the loss, since its clock and the site's may each be an hour off. The same goes for [a rewound feed](bug-rewound-feed-ends-the-archive.md).
+
+**Rejected.** The archiver could measure each site's error as it reads, which would have passed the tester's script. But the lost events are from after the last read, when the site may have had another leader, with another clock.
+
+**Cost.** No statement that touches the two hours after a fence is ever complete. A fence in a month's last two hours leaves the next month's invoices drafts too. A drained site leaves no gap.
+
+**Test.** `ArchiveTest.noStatementIsCompleteForATimeAtWhichALostSitesFastClockMayHaveDatedAJob`.

@@ -104,4 +104,12 @@ public record Event(
   public long change() {
     return type.sign * units - refunded;
   }
+
+  /** The same event with that time. */
+  public Event at(Instant newTime) {
+    return newTime.equals(time)
+        ? this
+        : new Event(
+            site, seq, newTime, type, account, id, ref, units, refunded, expiresAt, isCapture);
+  }
 }

@@ -86,6 +86,10 @@ public final class FeedMessages {
         .setSite(word.site())
         .setSeq(word.seq())
         .setEverySite(word.everySite())
+        .setStamp(word.proof().stamp())
+        .setSeqMillis(word.proof().seqMillis())
+        .setRound(word.proof().round())
+        .setNonce(word.proof().nonce())
         .build();
   }
 
@@ -95,7 +99,9 @@ public final class FeedMessages {
         request.getCluster(),
         request.getSite(),
         request.getSeq(),
-        request.getEverySite());
+        request.getEverySite(),
+        new Acknowledgement.Proof(
+            request.getStamp(), request.getSeqMillis(), request.getRound(), request.getNonce()));
   }
 
   public static EventQuery toQuery(ListEventsRequest request) {

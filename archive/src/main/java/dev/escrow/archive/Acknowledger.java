@@ -18,7 +18,7 @@ final class Acknowledger implements Task {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   /** See {@link Acknowledgement}. */
-  record Registrant(String name, boolean everySite) {}
+  record Registrant(ArchiverName name, boolean everySite) {}
 
   private final Feed feed;
   private final Archive archive;
@@ -61,17 +61,30 @@ final class Acknowledger implements Task {
   }
 
   private Optional<Reply.Problem> acknowledge() {
-    Coverage.Cursor cursor;
-    String cluster;
+    Acknowledgement word;
     try (Tables committed = archive.snapshot()) {
-      cursor = committed.coverage().cursors().get(feed.site());
-      cluster = committed.identity().cluster();
+      if (committed.coverage().isFenced(feed.site())) {
+        return Optional.empty();
+      }
+      word = wordBy(committed);
     }
-    if (cursor != null && cursor.isFenced()) {
-      return Optional.empty();
+    Optional<Reply.Problem> problem = feed.acknowledge(word);
+    if (problem.isEmpty()) {
+      archive.change(tables -> tables.identity().beginRound(feed.site(), word.proof().round() + 1));
+    } else if (problem.get().code() == Code.ID_REUSED) {
+      registrant.name.giveUp(word.archiver());
     }
-    long seq = cursor == null ? 0 : cursor.seq();
-    return feed.acknowledge(
-        new Acknowledgement(registrant.name, cluster, feed.site(), seq, registrant.everySite));
+    return problem;
+  }
+
+  private Acknowledgement wordBy(Tables committed) {
+    Coverage.Cursor cursor = committed.coverage().cursorOf(feed.site());
+    return new Acknowledgement(
+        registrant.name.current(),
+        committed.identity().cluster(),
+        feed.site(),
+        cursor.seq(),
+        registrant.everySite,
+        committed.identity().proofFor(feed.site(), cursor.seqMillis()));
   }
 }

@@ -36,7 +36,7 @@ final class Admission {
   private static final Duration PAUSE = Duration.ofMillis(500);
 
   private enum Finding {
-    SAME_EVENT,
+    SAME_FEED,
     OTHER_FEED,
     NOTHING_TO_COMPARE,
     TOKEN_REFUSED
@@ -129,7 +129,7 @@ final class Admission {
       }
       String told = answer.node.getCluster();
       cluster = told.isEmpty() ? cluster : told;
-      isProven |= answer.finding == Finding.SAME_EVENT || (!told.isEmpty() && told.equals(known));
+      isProven |= answer.finding == Finding.SAME_FEED || (!told.isEmpty() && told.equals(known));
       sites.addAll(answer.node.getReachMap().keySet());
       sites.addAll(answer.node.getFencedList());
     }
@@ -173,7 +173,7 @@ final class Admission {
       } else if (reply instanceof FeedReply.Events page
           && cursor != null
           && !page.events().isEmpty()) {
-        finding = cursor.isAt(page.events().getFirst()) ? Finding.SAME_EVENT : Finding.OTHER_FEED;
+        finding = cursor.isAt(page.events().getFirst()) ? Finding.SAME_FEED : Finding.OTHER_FEED;
       } else if (reply instanceof FeedReply.Events page && cursor != null) {
         finding = page.next() < cursor.seq() ? Finding.OTHER_FEED : finding;
       } else if (reply instanceof FeedReply.Failure(var problem, _)
@@ -190,6 +190,13 @@ final class Admission {
           continue;
         }
         finding = Finding.OTHER_FEED;
+      }
+      if (finding == Finding.OTHER_FEED && cursor != null) {
+        Rewind.Finding cause = Rewind.examine(feed, archive);
+        if (cause == Rewind.NoFork.NO_ANSWER) {
+          continue;
+        }
+        finding = cause instanceof Rewind.Fork ? Finding.SAME_FEED : finding;
       }
       Optional<StatusResponse> node = feed.status();
       if (node.isPresent()) {

@@ -58,7 +58,7 @@ public final class Archiver implements AutoCloseable {
     archive = new Archive(settings.folder);
     var writer = new PageWriter(archive);
     var registrant =
-        new Acknowledger.Registrant(ArchiverName.of(settings.folder), directory.wantsEverySite());
+        new Acknowledger.Registrant(new ArchiverName(settings.folder), directory.wantsEverySite());
     sources = new Sources(directory, archive, writer, registrant, this::repeat);
     Task webhook =
         settings.webhook == null

@@ -13,29 +13,46 @@ import org.slf4j.LoggerFactory;
  * The name under which the sites keep their events for one archive.
  *
  * <p>If a copy of the folder had the same name, either archiver could acknowledge events that the
- * other lacks. So a name is good only beside the very file that it was made for.
+ * other lacks. So a name is good only beside the very file that it was made for, and only until a
+ * site says that a clone has used it. Thread-safe.
  */
 final class ArchiverName {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiverName.class);
   private static final String FILE = "archiver-name";
 
-  private ArchiverName() {}
+  private final Path file;
+  private final String inode;
+  private String name = "";
 
   /** The archive must be open. */
-  static String of(Path folder) throws IOException {
-    Path file = folder.resolve(FILE);
-    String inode = "inode " + Files.getAttribute(folder.resolve(Database.FILE), "unix:ino");
+  ArchiverName(Path folder) throws IOException {
+    file = folder.resolve(FILE);
+    inode = "inode " + Files.getAttribute(folder.resolve(Database.FILE), "unix:ino");
     List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
     if (lines.size() == 2 && Acknowledgement.isName(lines.getFirst())) {
-      if (lines.getLast().equals(inode)) {
-        return lines.getFirst();
-      }
-      LOG.warn(
-          "This archive is a copy, and takes a new name. If it replaces the original, run: escrow archivers --release {}",
-          lines.getFirst());
+      name = lines.getFirst();
     }
-    String name = SecretFiles.randomHex(8);
-    SecretFiles.write(file, name + "\n" + inode + "\n");
+    if (name.isEmpty() || !lines.getLast().equals(inode)) {
+      giveUp(name);
+    }
+  }
+
+  synchronized String current() {
     return name;
+  }
+
+  /** Takes a new name, unless that one has been given up already. */
+  synchronized void giveUp(String old) {
+    if (!old.equals(name)) {
+      return;
+    }
+    if (!old.isEmpty()) {
+      LOG.warn(
+          "This archive is a copy, and takes a new name. If no other has kept the old one, run: escrow archivers --release {}",
+          old);
+    }
+    String next = SecretFiles.randomHex(8);
+    SecretFiles.write(file, next + "\n" + inode + "\n");
+    name = next;
   }
 }

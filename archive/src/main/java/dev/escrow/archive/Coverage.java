@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** How much of each site's feed an archive has, and what it lacks. */
 record Coverage(Database database) {
+  /** Any two clocks, the archiver's included, may each be an hour off. */
+  private static final long MOST_SKEW_MILLIS = 2 * 60 * 60 * 1000;
+
   /**
    * @param seqMillis the time of the event with that number, or 0 if it was not archived
    */
@@ -48,9 +53,40 @@ record Coverage(Database database) {
   void noteFence(String site, long nowMillis) {
     noteSite(site);
     if (!cursorOf(site).isFenced) {
-      noteGap(site, nowMillis);
+      noteLoss(site, nowMillis);
       database.update("UPDATE sites SET state = 'fenced' WHERE site = ?", site);
     }
+  }
+
+  /** The events that the site has lost stay in the archive, since their callers were told yes. */
+  void noteRewind(String site, Rewind.Fork fork, long nowMillis) {
+    noteLoss(site, nowMillis);
+    database.update(
+        "INSERT INTO rewinds VALUES (?, ?, ?)", site, fork.seq(), cursorOf(site).throughMillis);
+    database.update(
+        "UPDATE sites SET seq = ?, seq_time_ms = nullif(?, 0) WHERE site = ?",
+        fork.seq(),
+        fork.seqMillis(),
+        site);
+  }
+
+  /** Nothing is left to tell how fast the clock was that dated the site's last events. */
+  private void noteLoss(String site, long nowMillis) {
+    noteGap(site, Math.max(nowMillis, cursorOf(site).throughMillis) + MOST_SKEW_MILLIS);
+  }
+
+  /**
+   * Turns the site's times into the archive's. A rewound feed has forgotten how far its time had
+   * got, so a slow clock would date its new events into complete statements.
+   */
+  UnaryOperator<Instant> datingOf(String site) {
+    long leastMillis = database.number("SELECT max(through_ms) FROM rewinds WHERE site = ?", site);
+    return time -> {
+      long earlyMillis = leastMillis - time.toEpochMilli();
+      return earlyMillis > 0 && earlyMillis <= MOST_SKEW_MILLIS
+          ? time.plusMillis(earlyMillis)
+          : time;
+    };
   }
 
   /** A retired site leaves no gap if its feed has been copied up to that number. */
@@ -92,7 +128,7 @@ record Coverage(Database database) {
         site,
         page.next(),
         page.events().isEmpty() ? 0 : page.events().getLast().time().toEpochMilli(),
-        page.through().toEpochMilli());
+        datingOf(site).apply(page.through()).toEpochMilli());
   }
 
   /** The time up to which every site that is being copied has been read. */

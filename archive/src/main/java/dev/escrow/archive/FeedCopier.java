@@ -9,6 +9,7 @@ import dev.escrow.api.v1.StatusResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,10 @@ final class FeedCopier implements Task {
   private long seq;
   private long seqMillis;
 
-  /** Where the site has shown its cluster and its last archived event since it last failed. */
+  private boolean isAtEnd;
+  private final AtomicInteger unstoredPages = new AtomicInteger();
+
+  /** Where the site has shown its cluster since it last failed. */
   private @Nullable List<String> verifiedAt;
 
   private volatile @Nullable Code lastFailure;
@@ -76,25 +80,34 @@ final class FeedCopier implements Task {
       }
       archive.change(tables -> tables.identity().check(site, node.get()));
     }
+    if (isAtEnd) {
+      isAtEnd = false;
+      return awaitNews();
+    }
+    // Each page begins with the last archived event, since a feed can be rewound between any two.
     long begunNanos = System.nanoTime();
-    EventQuery query = EventQuery.fromOldest().withLimit(size.events()).withPatience(WAIT);
-    boolean rereads = !isVerified && seq > 0;
-    FeedReply reply = feed.read(query.withAfter(seq - (rereads ? 1 : 0)));
-    if (reply instanceof FeedReply.Failure failure && failure.problem().code() == Code.EXPIRED) {
+    EventQuery query = EventQuery.fromOldest().withLimit(size.events());
+    FeedReply reply = feed.read(query.withAfter(Math.max(0, seq - 1)));
+    if (hasCode(reply, Code.EXPIRED)) {
       reply = feed.read(query);
     }
     if (!feed.addresses().equals(addresses)) {
       return Duration.ZERO;
     }
-    if (!(reply instanceof FeedReply.Events page)) {
-      noteFailure(((FeedReply.Failure) reply).problem());
-      return WAIT;
+    if (lacksTheLastEvent(reply)) {
+      return followRewind();
     }
+    if (!(reply instanceof FeedReply.Events page)) {
+      return noteFailure(((FeedReply.Failure) reply).problem());
+    }
+    isAtEnd = page.next() == seq;
+    unstoredPages.incrementAndGet();
     size.noteRead(page.events().size(), Duration.ofNanos(System.nanoTime() - begunNanos));
     writer.add(
         site,
         newPartOf(page),
         () -> {
+          unstoredPages.decrementAndGet();
           if (!page.more()) {
             caughtUpNanos = begunNanos;
           }
@@ -110,18 +123,62 @@ final class FeedCopier implements Task {
     return page.more() ? Duration.ZERO : GATHERING;
   }
 
-  /** The page without the event that was read again, which must be the one that was archived. */
-  private FeedReply.Events newPartOf(FeedReply.Events page) {
-    if (page.next() < seq
+  private static boolean hasCode(FeedReply reply, Code code) {
+    return reply instanceof FeedReply.Failure failure && failure.problem().code() == code;
+  }
+
+  /** A node that is behind its site fails this read, and the client then turns to another. */
+  private Duration awaitNews() {
+    FeedReply reply =
+        feed.read(EventQuery.fromOldest().withAfter(seq).withLimit(1).withPatience(WAIT));
+    return reply instanceof FeedReply.Failure failure
+            && !hasCode(reply, Code.INVALID)
+            && !hasCode(reply, Code.EXPIRED)
+        ? noteFailure(failure.problem())
+        : Duration.ZERO;
+  }
+
+  private boolean lacksTheLastEvent(FeedReply reply) {
+    if (!(reply instanceof FeedReply.Events page)) {
+      return hasCode(reply, Code.INVALID);
+    }
+    return page.next() < seq
         || page.events().stream()
             .limit(1)
             .anyMatch(
                 first ->
                     first.seq() == seq
                         && seqMillis != 0
-                        && first.time().toEpochMilli() != seqMillis)) {
-      throw Identity.foreignFeed(site);
+                        && first.time().toEpochMilli() != seqMillis);
+  }
+
+  /** Goes back to the last event that the feed shares with the archive. */
+  private Duration followRewind() {
+    if (unstoredPages.get() > 0 || cursor().isFenced()) {
+      return GATHERING;
     }
+    verifiedAt = null;
+    return switch (Rewind.examine(feed, archive)) {
+      case Rewind.NoFork.OTHER_FEED -> throw Identity.foreignFeed(site);
+      case Rewind.NoFork.NO_ANSWER -> explainSilence();
+      case Rewind.Fork fork -> {
+        LOG.warn(
+            "{} has lost its events {} to {}. The archive keeps them, and adjustments will offset them",
+            site,
+            fork.seq() + 1,
+            seq);
+        archive.change(
+            tables -> tables.coverage().noteRewind(site, fork, System.currentTimeMillis()));
+        archive.commit();
+        seq = fork.seq();
+        seqMillis = fork.seqMillis();
+        yield Duration.ZERO;
+      }
+    };
+  }
+
+  /** The page without the event that was read again. */
+  private FeedReply.Events newPartOf(FeedReply.Events page) {
     List<Event> fresh = page.events().stream().filter(event -> event.seq() > seq).toList();
     return new FeedReply.Events(
         fresh, page.next(), page.more(), page.through(), page.clockErrors(), page.stamp());
@@ -133,13 +190,11 @@ final class FeedCopier implements Task {
   }
 
   /** A refused token is no reason to stop: it may be renewed, or the site may get its key. */
-  private void noteFailure(Reply.Problem problem) {
-    if (problem.code() == Code.INVALID) {
-      throw Identity.foreignFeed(site);
-    }
+  private Duration noteFailure(Reply.Problem problem) {
     warn(problem);
     size.noteFailure();
     verifiedAt = null;
+    return WAIT;
   }
 
   private void warn(Reply.Problem problem) {

@@ -1,5 +1,6 @@
 package dev.escrow.archive;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.v1.StatusResponse;
 
 /** The cluster that an archive belongs to. Nodes of release 1.0 tell no ID. */
@@ -33,10 +34,31 @@ record Identity(Database database) {
     }
   }
 
+  /** It is 0 until the site has told one. */
+  long stampOf(String site) {
+    return database.number("SELECT stamp FROM stamps WHERE site = ?", site);
+  }
+
   /** A node that is behind may have no stamp yet, and then has no event of version 12 either. */
   boolean knowsAnotherStamp(String site, long stamp) {
-    long known = database.number("SELECT stamp FROM stamps WHERE site = ?", site);
+    long known = stampOf(site);
     return known != 0 && stamp != 0 && stamp != known;
+  }
+
+  Acknowledgement.Proof proofFor(String site, long seqMillis) {
+    return new Acknowledgement.Proof(
+        stampOf(site),
+        seqMillis,
+        database.number("SELECT round FROM rounds WHERE site = ?", site),
+        database.number("SELECT nonce FROM rounds WHERE site = ?", site));
+  }
+
+  /** A round keeps its first nonce, which may have been sent. */
+  void beginRound(String site, long round) {
+    database.update(
+        "INSERT INTO rounds VALUES (?1, ?2, random()) ON CONFLICT DO UPDATE SET round = ?2, nonce = excluded.nonce WHERE round < ?2",
+        site,
+        round);
   }
 
   static boolean contradicts(String cluster, String site, StatusResponse node) {

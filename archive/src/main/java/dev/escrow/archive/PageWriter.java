@@ -46,7 +46,8 @@ final class PageWriter implements Task {
             if (!tables.coverage().isFenced(page.site)) {
               tables.identity().checkStamp(page.site, page.content.stamp());
               cover(page, tables.coverage());
-              events.addAll(page.content.events());
+              var dating = tables.coverage().datingOf(page.site);
+              page.content.events().forEach(each -> events.add(each.at(dating.apply(each.time()))));
               page.content.clockErrors().forEach(tables.lots()::allowFor);
             }
           }

@@ -10,6 +10,18 @@ CREATE TABLE IF NOT EXISTS stamps (
   stamp INTEGER NOT NULL -- Its feed's. A cluster that is founded anew has others.
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE IF NOT EXISTS rewinds (
+  site TEXT NOT NULL, -- It was started from a shorter log.
+  seq INTEGER NOT NULL, -- It has used the numbers after this one again.
+  through_ms INTEGER NOT NULL -- It had been read up to this time. No new event is dated earlier.
+) STRICT;
+
+CREATE TABLE IF NOT EXISTS rounds (
+  site TEXT PRIMARY KEY,
+  round INTEGER NOT NULL, -- How many acknowledgements it has taken.
+  nonce INTEGER NOT NULL -- Drawn for the next one, so that a clone's differs.
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS freezes (
   account TEXT NOT NULL,
   site TEXT NOT NULL,

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.api.Code;
-import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which clusters an archive accepts. It starts with no ID, as release 1.0 left it. */
 @Timeout(120)
@@ -99,7 +97,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aSiteThatWasConfirmedWithAShorterLogIsStillOfTheCluster() throws Exception {
     east.stamp = 1;
     admit(east);
@@ -109,12 +106,7 @@ class AdmissionTest {
     rewound.stamp = 1;
     rewound.add(200, PURCHASE, "acme", "a later order", 50);
 
-    try {
-      admit(rewound);
-    } catch (IllegalArgumentException e) {
-      KnownBug.showsIf(e.toString().contains("a new folder"), "the archiver ends");
-      throw e;
-    }
+    admit(rewound);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
@@ -280,8 +281,10 @@ class ArchiveTest {
   }
 
   @Test
-  void onlyWhatIsCommittedIsAcknowledged() {
-    var acknowledger = new Acknowledger(east, archive, new Acknowledger.Registrant("ours", true));
+  void onlyWhatIsCommittedIsAcknowledged() throws IOException {
+    var acknowledger =
+        new Acknowledger(
+            east, archive, new Acknowledger.Registrant(new ArchiverName(folder), true));
     east.add(1, PURCHASE, "acme", "order", 1);
     east.copyTo(archive);
     var later = new FeedReply.Events(List.of(), 2, false, Instant.ofEpochSecond(9), List.of());
@@ -291,18 +294,42 @@ class ArchiveTest {
     archive.commit();
     acknowledger.step();
 
-    assertThat(east.acknowledged).containsExactly(1L, 2L);
+    assertThat(east.acknowledged).map(Acknowledgement::seq).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void anAcknowledgementProvesItsFeedAndACloneThatIsFoundOutTakesANewName() throws IOException {
+    var registrant = new Acknowledger.Registrant(new ArchiverName(folder), true);
+    var acknowledger = new Acknowledger(east, archive, registrant);
+    east.stamp = 7;
+    east.add(100, PURCHASE, "acme", "order", 1);
+    east.copyTo(archive);
+
+    acknowledger.step();
+    acknowledger.step();
+    archive.commit();
+    east.failure = Code.ID_REUSED;
+    acknowledger.step();
+    east.failure = null;
+    acknowledger.step();
+
+    Acknowledgement first = east.acknowledged.getFirst();
+    assertThat(first.proof()).isEqualTo(new Acknowledgement.Proof(7, 100, 0, 0));
+    assertThat(east.acknowledged).map(word -> word.proof().round()).containsExactly(0L, 0L, 1L, 1L);
+    assertThat(east.acknowledged.getLast().archiver())
+        .isNotEqualTo(first.archiver())
+        .isEqualTo(new ArchiverName(folder).current());
   }
 
   @Test
   void anArchiveKeepsItsNameAndACopyOfItsFolderGetsAnother(@TempDir Path copy) throws IOException {
-    String name = ArchiverName.of(folder);
+    String name = new ArchiverName(folder).current();
     for (String file : List.of("archive.db", "archiver-name")) {
       Files.copy(folder.resolve(file), copy.resolve(file));
     }
 
-    assertThat(ArchiverName.of(folder)).isEqualTo(name);
-    assertThat(ArchiverName.of(copy)).isNotEqualTo(name);
+    assertThat(new ArchiverName(folder).current()).isEqualTo(name);
+    assertThat(new ArchiverName(copy).current()).isNotEqualTo(name);
   }
 
   @Test
@@ -319,6 +346,21 @@ class ArchiveTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-r-----");
+  }
+
+  @Test
+  void noStatementIsCompleteForATimeAtWhichALostSitesFastClockMayHaveDatedAJob() {
+    long hourMillis = 3_600_000;
+    west.throughMillis = 1_000;
+    west.copyTo(archive);
+    archive.change(tables -> tables.coverage().noteFence("west", 2_000));
+    archive.change(tables -> tables.coverage().noteListed(1));
+    east.throughMillis = 4 * hourMillis;
+    east.copyTo(archive);
+
+    assertThat(statement("acme", 40_000, 42_000).cursor().complete()).isFalse();
+    assertThat(statement("acme", 2 * hourMillis, 3 * hourMillis).cursor().complete()).isFalse();
+    assertThat(statement("acme", 3 * hourMillis, 4 * hourMillis).cursor().complete()).isTrue();
   }
 
   @Test

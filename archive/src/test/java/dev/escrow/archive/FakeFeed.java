@@ -19,7 +19,7 @@ final class FakeFeed implements Feed {
   final String site;
   final List<Event> events = new ArrayList<>();
   final List<ClockError> clockErrors = new ArrayList<>();
-  final List<Long> acknowledged = new ArrayList<>();
+  final List<Acknowledgement> acknowledged = new ArrayList<>();
   long throughMillis;
   int trimmed;
   long stamp;
@@ -123,8 +123,8 @@ final class FakeFeed implements Feed {
 
   @Override
   public Optional<Reply.Problem> acknowledge(Acknowledgement word) {
-    acknowledged.add(word.seq());
-    return Optional.empty();
+    acknowledged.add(word);
+    return Optional.ofNullable(failure).map(code -> new Reply.Problem(code, ""));
   }
 
   /** Copies it as an archiver does that has just started. */

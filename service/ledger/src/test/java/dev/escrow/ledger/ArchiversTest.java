@@ -3,10 +3,12 @@ package dev.escrow.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.ledger.feed.Archivers;
+import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.ledger.membership.Retirement.Stage;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.Request;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +102,22 @@ class ArchiversTest {
   }
 
   @Test
+  void onlyOneOfTwoClonesCanGoOnUnderTheirName() {
+    var shared = new Request.Acknowledge("a", 0, true, 5, 50);
+    var original = new Request.Acknowledge("a", 0, true, 6, 61);
+    for (Request word : List.of(shared, shared, original, original)) {
+      assertThat(sites.settle(HOME, word)).isInstanceOf(Answer.Yes.class);
+    }
+    addEvents(HOME, EVENTS);
+    sites.reload(HOME);
+
+    for (Request word : List.of(shared, new Request.Acknowledge("a", EVENTS, true, 6, 62))) {
+      assertThat(sites.settle(HOME, word)).isEqualTo(Answer.No.ARCHIVER_CLONED);
+    }
+    assertThat(dropped(HOME)).isZero();
+  }
+
+  @Test
   void mistakenOrdersAreRefused() {
     assertThat(sites.settle(HOME, new Request.Acknowledge("a", 1, true)))
         .isEqualTo(Answer.No.BEYOND_THE_FEED);
@@ -116,11 +134,7 @@ class ArchiversTest {
   void aRetiringSiteLeavesOnlyOnceItsFeedIsArchivedAndTheOthersKnowItsEnd() {
     acknowledge(HOME, "a", 0);
     addEvents(WEST, 5);
-    sites.settle(WEST, new Request.Retire());
-    for (int hour = 0; hour < 40; hour++) {
-      sites.elapse(3_600_000);
-      sites.runUntilSettled();
-    }
+    drain(WEST);
     acknowledge(WEST, "a", 4);
     assertThat(sites.settle(WEST, new Request.Leave())).isEqualTo(Answer.No.NOT_CLOSED);
     acknowledge(WEST, "a", 5);
@@ -134,5 +148,36 @@ class ArchiversTest {
     assertThat(sites.settle(WEST, new Request.Leave())).isInstanceOf(Answer.Yes.class);
     assertThat(sites.ledger(HOME).site.feed.archivers.shared().finalSeqs())
         .isEqualTo(Map.of(WEST, 6L));
+  }
+
+  private void drain(int site) {
+    sites.settle(site, new Request.Retire());
+    for (int hour = 0; hour < 40; hour++) {
+      sites.elapse(3_600_000);
+      sites.runUntilSettled();
+    }
+  }
+
+  @Test
+  void aDrainedSitesFeedEndsAFreezeThatItHasShownAndShowsNoOther() {
+    acknowledge(HOME, "a", 0);
+    sites.settle(WEST, freeze(true));
+    drain(WEST);
+    sites.settle(EAST, freeze(false));
+    acknowledge(WEST, "a", 2);
+
+    for (boolean frozen : List.of(true, true, false, false, true)) {
+      assertThat(sites.settle(EAST, freeze(frozen))).isEqualTo(new Answer.Applied(0b111, true));
+    }
+    sites.runUntilSettled();
+
+    assertThat(sites.ledger(WEST).site.feed.eventsAfter(0))
+        .map(StoredEvent::units)
+        .containsExactly(1L, 0L);
+    assertThat(sites.settle(WEST, new Request.Leave())).isInstanceOf(Answer.Yes.class);
+  }
+
+  private static Request freeze(boolean frozen) {
+    return new Request.Freeze(Sites.key("acme"), frozen, 0, Label.of("acme", "", 0));
   }
 }

@@ -154,10 +154,18 @@ record NodeOrders(
 
   @Override
   public void acknowledge(Acknowledgement word, Consumer<Reply> done) {
-    submitAbout(
-        word.archiver(),
-        new Request.Acknowledge(word.archiver(), word.seq(), word.everySite()),
-        done);
+    var order =
+        new Request.Acknowledge(
+            word.archiver(),
+            word.seq(),
+            word.everySite(),
+            word.proof().round(),
+            word.proof().nonce());
+    if (node.ledger().activeVersion() < ProtocolVersion.SECOND) {
+      submitAbout(word.archiver(), order, done);
+    } else {
+      feed.verify(word, () -> submitAbout(word.archiver(), order, done), done::accept);
+    }
   }
 
   @Override

@@ -81,10 +81,29 @@ class FeedTest {
         .isEqualTo(failure);
   }
 
+  private Reply acknowledge(Event event, long stamp, long millis) {
+    var proof = new Acknowledgement.Proof(stamp, millis, Long.MAX_VALUE, Long.MIN_VALUE);
+    var word = new Acknowledgement("ours", "", "", event.seq(), true, proof);
+    return site.order(0, (node, done) -> node.acknowledge(word, done));
+  }
+
   private void acknowledge(long seq) {
     var word = new Acknowledgement("ours", "", "", seq, true);
     assertThat(site.order(0, (node, done) -> node.acknowledge(word, done)))
         .isInstanceOf(Reply.Yes.class);
+  }
+
+  @Test
+  void aWordAboutAnotherFeedOrAboutEventsThatTheSiteHasLostIsRefused() {
+    site.redeem(100);
+    var page = (FeedReply.Events) site.events(0, EventQuery.fromOldest());
+    for (Event event : List.of(page.events().getFirst(), page.events().getLast())) {
+      long millis = event.time().toEpochMilli();
+
+      assertThat(acknowledge(event, page.stamp() + 1, millis)).isInstanceOf(Reply.Problem.class);
+      assertThat(acknowledge(event, page.stamp(), millis + 1)).isInstanceOf(Reply.Problem.class);
+      assertThat(acknowledge(event, page.stamp(), millis)).isInstanceOf(Reply.Yes.class);
+    }
   }
 
   private List<String> alarms() {

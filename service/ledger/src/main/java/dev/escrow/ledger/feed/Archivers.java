@@ -20,12 +20,19 @@ import java.util.TreeMap;
 public final class Archivers {
   public static final int MOST = 100;
 
+  private record Round(long number, long nonce) {
+    static final Round FIRST = new Round(0, 0);
+  }
+
   private final int self;
   private final SortedMap<String, Registration> registrations = new TreeMap<>();
   private final SortedMap<Integer, Long> finalSeqs = new TreeMap<>();
 
   /** It has exactly the archivers whose registrations cover this site. */
   private final SortedMap<String, Long> acknowledged = new TreeMap<>();
+
+  /** Each archiver's last. Two clones draw different nonces, so only one can go on from it. */
+  private final Map<String, Round> rounds = new TreeMap<>();
 
   private int toldSites;
 
@@ -39,9 +46,19 @@ public final class Archivers {
     if (!known.covers(self) && acknowledged.size() >= MOST) {
       return Answer.No.TOO_MANY_ARCHIVERS;
     }
+    var round = new Round(word.round(), word.nonce());
+    Round last = roundOf(word.archiver());
+    if (round.number <= last.number && !round.equals(last)) {
+      return Answer.No.ARCHIVER_CLONED;
+    }
+    rounds.put(word.archiver(), round);
     learn(word.archiver(), known.covering(word.everySite() ? Registration.EVERY_SITE : 1 << self));
     acknowledged.put(word.archiver(), word.seq());
     return new Answer.Yes(0, self, false);
+  }
+
+  private Round roundOf(String archiver) {
+    return rounds.getOrDefault(archiver, Round.FIRST);
   }
 
   /** An archiver that still runs registers again with its next acknowledgement. */
@@ -70,6 +87,7 @@ public final class Archivers {
       acknowledged.putIfAbsent(archiver, 0L);
     } else {
       acknowledged.remove(archiver);
+      rounds.remove(archiver);
     }
   }
 
@@ -114,15 +132,22 @@ public final class Archivers {
   ArchiversState save() {
     var state = ArchiversState.newBuilder().setShared(shared().toProto()).setToldSites(toldSites);
     acknowledged.forEach(
-        (name, seq) -> state.addAcknowledgementsBuilder().setName(name).setSeq(seq));
+        (name, seq) ->
+            state
+                .addAcknowledgementsBuilder()
+                .setName(name)
+                .setSeq(seq)
+                .setRound(roundOf(name).number)
+                .setNonce(roundOf(name).nonce));
     return state.build();
   }
 
   void load(ArchiversState state) {
     learn(Archiving.of(state.getShared()));
-    state
-        .getAcknowledgementsList()
-        .forEach(each -> acknowledged.put(each.getName(), each.getSeq()));
+    for (ArchiversState.Acknowledgement each : state.getAcknowledgementsList()) {
+      acknowledged.put(each.getName(), each.getSeq());
+      rounds.put(each.getName(), new Round(each.getRound(), each.getNonce()));
+    }
     toldSites = state.getToldSites();
   }
 }

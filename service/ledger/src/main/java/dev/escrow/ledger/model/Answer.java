@@ -93,7 +93,9 @@ public sealed interface Answer {
     /** An archiver has acknowledged an event that this site has not had. */
     BEYOND_THE_FEED,
     TOO_MANY_ARCHIVERS,
-    NO_SUCH_ARCHIVER;
+    NO_SUCH_ARCHIVER,
+    /** Another copy of the archive has acknowledged events under the same name. */
+    ARCHIVER_CLONED;
 
     static final No[] ALL = values();
   }

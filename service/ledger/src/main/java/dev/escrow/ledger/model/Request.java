@@ -230,7 +230,12 @@ public sealed interface Request {
    *
    * @param everySite whether it copies the other sites too
    */
-  record Acknowledge(String archiver, long seq, boolean everySite) implements SiteOrder {}
+  record Acknowledge(String archiver, long seq, boolean everySite, long round, long nonce)
+      implements SiteOrder {
+    public Acknowledge(String archiver, long seq, boolean everySite) {
+      this(archiver, seq, everySite, 0, 0);
+    }
+  }
 
   /** An order to all sites to keep no more events for an archiver. */
   record ReleaseArchiver(String archiver) implements SiteOrder {}
@@ -388,7 +393,13 @@ public sealed interface Request {
       case Move m -> out.tag(17).count(m.to);
       case Retire _ -> out.tag(18);
       case Leave _ -> out.tag(19);
-      case Acknowledge a -> out.tag(26).text(a.archiver).count(a.seq).flag(a.everySite);
+      case Acknowledge a ->
+          out.tag(26)
+              .text(a.archiver)
+              .count(a.seq)
+              .flag(a.everySite)
+              .count(a.round)
+              .word(a.nonce);
       case ReleaseArchiver r -> out.tag(27).text(r.archiver);
       case Credit c -> out.tag(7).count(c.totalUnits);
       case Reconcile r -> r.id.encode(out.tag(8).flag(r.block));
@@ -481,7 +492,7 @@ public sealed interface Request {
       case 17 -> new Move(in.below(Topology.MAX_SITES));
       case 18 -> new Retire();
       case 19 -> new Leave();
-      case 26 -> new Acknowledge(in.text(), in.count(), in.flag());
+      case 26 -> new Acknowledge(in.text(), in.count(), in.flag(), in.count(), in.word());
       case 27 -> new ReleaseArchiver(in.text());
       default -> throw new MalformedException("unknown kind of request");
     };

@@ -1,5 +1,6 @@
 package dev.escrow.node.feed;
 
+import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.ClockError;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
@@ -51,6 +52,9 @@ public final class FeedReader {
   private static final FeedReply DAMAGED =
       new Failure(Code.UNAVAILABLE, "this node cannot read its copy; ask another");
 
+  private static final FeedReply OTHER_EVENTS =
+      new Failure(Code.INVALID, "the archive's last event is not in this site's feed");
+
   private final Loop loop;
   private final Store store;
   private final Supplier<EventFeed> feed;
@@ -86,6 +90,42 @@ public final class FeedReader {
     } else {
       new EventRead(query, isAwaited, done).begin();
     }
+  }
+
+  /**
+   * Goes on, on the loop, only if the word is about this feed's events. Those of a cluster that was
+   * founded anew, or of a site that was started from a shorter log, have the same numbers.
+   */
+  public void verify(Acknowledgement word, Runnable proceed, Consumer<Reply.Problem> refuse) {
+    Consumer<FeedReply> fail = reply -> refuse.accept(((Failure) reply).problem());
+    queue.add(() -> prepareVerdict(word, proceed, fail));
+  }
+
+  private ReadQueue.Work prepareVerdict(
+      Acknowledgement word, Runnable proceed, Consumer<FeedReply> fail) {
+    Acknowledgement.Proof proof = word.proof();
+    if (proof.stamp() != 0 && proof.stamp() != feed.get().stamp()) {
+      return () -> () -> fail.accept(OTHER_EVENTS);
+    }
+    if (proof.seqMillis() == 0 || word.seq() <= feed.get().lastTrimmedSeq()) {
+      return () -> proceed;
+    }
+    if (word.seq() > feed.get().lastSeq()) {
+      return () -> () -> fail.accept(BEHIND);
+    }
+    long number = EventBlock.numberOf(word.seq());
+    boolean isOpen = number == EventBlock.numberOf(feed.get().lastSeq() + 1);
+    byte[] openBlock = feed.get().openBlock();
+    return read(
+        Spools.FEED,
+        isOpen ? new long[0] : new long[] {number},
+        fail,
+        blocks ->
+            EventBlock.decode(number, isOpen ? openBlock : blocks.getFirst()).stream()
+                    .anyMatch(
+                        each -> each.seq() == word.seq() && each.millis() == proof.seqMillis())
+                ? proceed
+                : () -> fail.accept(OTHER_EVENTS));
   }
 
   public void accounts(long from, Consumer<FeedReply> done) {

@@ -387,6 +387,8 @@ public final class Translator {
               Code.INVALID, "this site has not finished retiring; see ./escrow retire");
       case BEYOND_THE_FEED ->
           new Reply.Problem(Code.INVALID, "this site's feed has no event with that number yet");
+      case ARCHIVER_CLONED ->
+          new Reply.Problem(Code.ID_REUSED, "another copy of this archive has used its name");
       case TOO_MANY_ARCHIVERS ->
           new Reply.Problem(
               Code.INVALID,

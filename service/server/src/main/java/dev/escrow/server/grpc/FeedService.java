@@ -79,8 +79,8 @@ final class FeedService extends FeedGrpc.FeedImplBase {
           Code.INVALID,
           "this is a node of %s in the cluster %s".formatted(view.site(), view.file().clusterId()));
     }
-    return word.seq() < 0
-        ? new Reply.Problem(Code.INVALID, "seq must be a whole number from 0")
+    return word.seq() < 0 || word.proof().round() < 0
+        ? new Reply.Problem(Code.INVALID, "seq and round must be whole numbers from 0")
         : null;
   }
 
