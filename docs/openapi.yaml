@@ -1192,6 +1192,7 @@ components:
         units: {type: integer, format: int64}
         refunded: {type: integer, format: int64, description: "Of a duplicate: this site's refunds that count elsewhere."}
         expires_at: {type: string, format: date-time, description: Of a purchase that expires.}
+        held_at: {type: string, format: date-time, description: "Of a capture, when its hold was made, if the site then knew of any purchase with an expiry."}
         capture: {type: boolean, description: It is true of a redemption that ended a hold.}
     Id: {type: string, pattern: "^[!-~]{1,255}$"}
     MintedId:

@@ -14,8 +14,11 @@
 | An event for each hold and release | It is exact, but doubles the feed of a caller who uses holds |
 | Put the hold's age in its capture's event | A hold's record has only the ledger's clock, which loses time in an election or an outage. The hold would seem too young, and a top-up would be taken |
 
-**What is left.** Nothing tells when a hold was made. So a hold from after the expiry also shields expired units that are not yet withdrawn, and its capture uses them. That errs towards the customer.
+**It took too little.** Nothing told when a hold was made, so the capture of one from after the expiry used up expired units too. Now a hold's timer keeps the feed's time, and the capture's event has it as `held_at`. The record of a hold has no room for it.
+Going by that time alone was wrong: a late hold can reserve expired units when there are no others, and after a top-up the expiry then took the top-up's. So a capture is never booked on units that came after its hold, as long as expired ones can stand for them.
 
-**Cost.** An account whose expired units are held costs one balance every few seconds.
+**What is left.** The archiver learns a hold's time only from its capture. So an account that always has some units in holds keeps that many expired ones until its holds free them. A hold has no time if it was made under version 11, or before its site had heard of any expiry.
 
-**Test.** `ExpiryTest.heldUnitsExpireOnceTheyAreReleased` and its neighbours, and `ExpiryIT` on real nodes. `aHoldFromAfterTheExpiryDoesNotUseWhatAnEarlierOneHasFreed` is expected to fail.
+**Cost.** An account whose expired units are held costs one balance every few seconds. Once any purchase has had an expiry, each capture and extension reads its hold's timer, which can make the node's thread wait for the disk. That was not measured. A plain redemption's path is unchanged.
+
+**Test.** `ExpiryTest.heldUnitsExpireOnceTheyAreReleased` and its neighbours, and `ExpiryIT` on real nodes. For a hold's time, `ExpiryTest.aHoldFromAfterTheExpiryDoesNotUseWhatAnEarlierOneHasFreed` and `HoldsTest.whilePurchasesExpireACapturesEventSaysWhenItsHoldWasMade`.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param refunded of a {@link Type#DUPLICATE}, this site's refunds that count elsewhere
  * @param expiresAt of a purchase that expires
  * @param isCapture of a redemption, whether it ended a hold. Protocol version 11 does not tell
+ * @param heldAt of a capture, when its hold was made, if its site then knew of any expiry
  */
 public record Event(
     String site,
@@ -27,7 +28,8 @@ public record Event(
     long units,
     long refunded,
     @Nullable Instant expiresAt,
-    boolean isCapture) {
+    boolean isCapture,
+    @Nullable Instant heldAt) {
   public Event(
       String site,
       long seq,
@@ -39,7 +41,7 @@ public record Event(
       long units,
       long refunded,
       @Nullable Instant expiresAt) {
-    this(site, seq, time, type, account, id, ref, units, refunded, expiresAt, false);
+    this(site, seq, time, type, account, id, ref, units, refunded, expiresAt, false, null);
   }
 
   public Event(
@@ -110,6 +112,7 @@ public record Event(
     return newTime.equals(time)
         ? this
         : new Event(
-            site, seq, newTime, type, account, id, ref, units, refunded, expiresAt, isCapture);
+            site, seq, newTime, type, account, id, ref, units, refunded, expiresAt, isCapture,
+            heldAt);
   }
 }

@@ -64,6 +64,10 @@ public final class FeedMessages {
               .setUnits(event.units())
               .setRefunded(event.refunded())
               .setCapture(event.isCapture());
+      Instant heldAt = event.heldAt();
+      if (heldAt != null) {
+        message.setHeldAt(toTimestamp(heldAt));
+      }
       Instant expiry = event.expiresAt();
       response.addEvents(expiry == null ? message : message.setExpiresAt(toTimestamp(expiry)));
     }
@@ -163,6 +167,7 @@ public final class FeedMessages {
         event.getUnits(),
         event.getRefunded(),
         event.hasExpiresAt() ? toInstant(event.getExpiresAt()) : null,
-        event.getCapture());
+        event.getCapture(),
+        event.hasHeldAt() ? toInstant(event.getHeldAt()) : null);
   }
 }

@@ -119,7 +119,7 @@ final class Database implements AutoCloseable {
   /** A reader finds no such table in a file that only release 1.0 has written. */
   private Database withCaptures() {
     if (!has("captures")) {
-      run("CREATE TEMP TABLE captures (position INTEGER PRIMARY KEY)");
+      run("CREATE TEMP TABLE captures (position INTEGER PRIMARY KEY, held_ms INTEGER)");
     }
     return this;
   }

@@ -64,7 +64,8 @@ record Events(Database database) {
       for (Event event : byAccount.getOrDefault(account, List.of())) {
         rows.add(rowOf(++position, event, previous));
         if (event.isCapture()) {
-          captures.add(new Object[] {position});
+          Instant heldAt = event.heldAt();
+          captures.add(new Object[] {position, heldAt == null ? 0 : heldAt.toEpochMilli()});
         }
         previous = position;
         change += event.change();
@@ -156,6 +157,7 @@ record Events(Database database) {
         row.getLong("units"),
         row.getLong("refunded"),
         row.getLong("expires_ms") == 0 ? null : Instant.ofEpochMilli(row.getLong("expires_ms")),
-        row.getBoolean("capture"));
+        row.getBoolean("capture"),
+        row.getLong("held_ms") == 0 ? null : Instant.ofEpochMilli(row.getLong("held_ms")));
   }
 }

@@ -111,7 +111,8 @@ record History(Database database, String account, long lastPosition) {
       database.forEach(
           CHAIN
               + """
-              SELECT *, position IN captures AS capture FROM chain CROSS JOIN events USING (position)
+              SELECT *, held_ms NOT NULL AS capture
+              FROM chain CROSS JOIN events USING (position) LEFT JOIN captures USING (position)
               WHERE (time_ms, position) > (?3, ?4) AND time_ms < ?5 AND position <= ?6
               ORDER BY time_ms, position LIMIT ?7
               """,

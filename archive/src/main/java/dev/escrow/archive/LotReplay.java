@@ -1,6 +1,9 @@
 package dev.escrow.archive;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.escrow.api.Event;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,10 +19,10 @@ import java.util.regex.Pattern;
 /**
  * Works out what is left of an account's lots, from its events in order of time.
  *
- * <p>Each debit uses up the unexpired lot that expires soonest, and a capture uses expired ones
- * too. Besides, the lots never hold more than the balance. So units that were spent after they
- * expired are not taken again from a later purchase, nor are those that a slow clock shows as spent
- * before they were bought.
+ * <p>Each debit uses up the unexpired lot that expires soonest, and a capture uses those that had
+ * not expired as its hold was made. Besides, the lots never hold more than the balance. So units
+ * that were spent after they expired are not taken again from a later purchase, nor are those that
+ * a slow clock shows as spent before they were bought.
  */
 final class LotReplay {
   private static final Pattern EXPIRY_ID =
@@ -34,11 +37,13 @@ final class LotReplay {
   /** The lots whose units the balance has counted ahead of their events. */
   private final Set<String> backdated = new HashSet<>();
 
+  private final Inflows inflows;
   private long openUnits;
   private long balance;
 
   /** Starts at that time, at which the account had that balance. */
-  LotReplay(List<Lot> lots, long sinceMillis, long balance) {
+  LotReplay(List<Lot> lots, long sinceMillis, long balance, Inflows inflows) {
+    this.inflows = inflows;
     this.balance = balance;
     for (Lot lot : lots) {
       if (lot.boughtMillis() < sinceMillis) {
@@ -58,13 +63,36 @@ final class LotReplay {
       keep(bought);
     } else if (event.type() == Event.Type.WITHDRAWAL && EXPIRY_ID.matcher(event.id()).matches()) {
       expire(event);
-    } else if (event.type() == Event.Type.WRITE_OFF || event.isCapture()) {
-      // Before any expiry, the lost site may have spent these units, or the hold reserved them.
-      use(event.units(), _ -> true);
+    } else if (event.type() == Event.Type.WRITE_OFF) {
+      use(event.units(), _ -> true); // The lost site may have spent these units before any expiry.
+    } else if (event.isCapture()) {
+      capture(event);
     } else if (event.type().sign() < 0) {
       use(event.units(), lot -> lot.usableMillis() > event.time().toEpochMilli());
     }
     use(openUnits - balance, _ -> true);
+  }
+
+  /**
+   * A hold cannot have reserved units that came after it. If the others were too few, it had
+   * expired ones. One whose time is not known is taken to precede every expiry.
+   */
+  private void capture(Event event) {
+    long heldMillis = requireNonNullElse(event.heldAt(), Instant.EPOCH).toEpochMilli();
+    Predicate<Lot> hadExpired = lot -> lot.usableMillis() <= heldMillis;
+    long expired =
+        open.stream()
+            .takeWhile(lot -> lot.expiresMillis() <= heldMillis)
+            .filter(hadExpired)
+            .mapToLong(Lot::units)
+            .sum();
+    long used = 0;
+    if (expired > 0) {
+      long older = balance - inflows.between(heldMillis, event.time().toEpochMilli());
+      used = Math.clamp(expired - older, 0, Math.min(expired, event.units()));
+    }
+    use(used, hadExpired);
+    use(event.units() - used, hadExpired.negate());
   }
 
   /**

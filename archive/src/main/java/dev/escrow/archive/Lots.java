@@ -69,7 +69,8 @@ record Lots(Database database) {
     }
     var history = new History(database, account, Long.MAX_VALUE);
     long sinceMillis = lots.getFirst().asOfMillis();
-    var replay = new LotReplay(lots, sinceMillis, history.balanceAt(sinceMillis));
+    var replay =
+        new LotReplay(lots, sinceMillis, history.balanceAt(sinceMillis), new Inflows(history));
     history.forEach(sinceMillis, untilMillis, replay::apply);
     return replay.leftAt(untilMillis);
   }

@@ -30,7 +30,8 @@ CREATE TABLE IF NOT EXISTS freezes (
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE IF NOT EXISTS captures (
-  position INTEGER PRIMARY KEY -- A redemption that ended a hold.
+  position INTEGER PRIMARY KEY, -- A redemption that ended a hold.
+  held_ms INTEGER NOT NULL -- When that was made, or 0 if it is not known.
 ) STRICT;
 
 CREATE TABLE IF NOT EXISTS postponements (

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,13 +19,14 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is withdrawn of 100 units that have expired, while their account is in use. */
 class ExpiryTest {
   private static final long EXPIRY_MILLIS = 100;
+  private static final Instant BEFORE_EXPIRY = Instant.ofEpochMilli(EXPIRY_MILLIS - 1);
   private static final List<String> ACCOUNTS = List.of(FakeAccount.NAME);
 
   @AutoClose private final Archive archive;
@@ -89,7 +90,7 @@ class ExpiryTest {
     acme.add(PURCHASE, "lasting", 1_000);
     List<Expiry> held = hold(acme::answer);
     catchUp();
-    acme.feed.addCapture(acme.feed.throughMillis, FakeAccount.NAME, "job", 10);
+    acme.feed.addCapture(acme.feed.throughMillis, FakeAccount.NAME, "job", 10, null);
     Expirer.finish(archive, held, Expirer.dueLots(archive, ACCOUNTS));
     acme.feed.throughMillis += 100_000;
 
@@ -121,15 +122,15 @@ class ExpiryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void soDoAHoldAndATopUp(int call) {
+  @CsvSource({"0,false", "1,false", "0,true", "1,true"})
+  void soDoAHoldAndATopUp(int call, boolean isDated) {
     expireAmid(
         call,
         () -> {
           acme.reserved = 10;
           acme.add(PURCHASE, "top-up", 100);
         });
-    acme.capture(10);
+    acme.capture(10, isDated ? Instant.ofEpochMilli(5_000) : null);
 
     assertThatItEndsWith(100);
   }
@@ -153,7 +154,7 @@ class ExpiryTest {
     assertThat(acme.remaining()).isEqualTo(170);
 
     acme.add(REDEMPTION, "paid by the top-up", 5);
-    acme.capture(20);
+    acme.capture(20, BEFORE_EXPIRY);
 
     assertThatItEndsWith(95);
   }
@@ -162,24 +163,23 @@ class ExpiryTest {
   void aHoldThatIsCapturedBeforeTheExpirerLooksHasUsedTheLot() {
     acme.add(PURCHASE, "top-up", 100);
     catchUp();
-    acme.capture(70);
+    acme.capture(70, BEFORE_EXPIRY);
 
     assertThatItEndsWith(100);
   }
 
   /** See journal/bug-held-units-never-expired.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aHoldFromAfterTheExpiryDoesNotUseWhatAnEarlierOneHasFreed() {
     acme.reserved = 100;
     acme.add(PURCHASE, "top-up", 100);
     expire();
-    acme.feed.addCapture(acme.feed.throughMillis, FakeAccount.NAME, "later job", 30);
+    acme.feed.addCapture(acme.feed.throughMillis, FakeAccount.NAME, "later job", 30, acme.now());
     acme.reserved = 0;
 
     expire();
 
-    assertThat(KnownBug.showsAs(100L, acme.remaining())).isEqualTo(70);
+    assertThat(acme.remaining()).isEqualTo(70);
   }
 
   @ParameterizedTest
@@ -216,6 +216,19 @@ class ExpiryTest {
     assertThat(acme.available()).isEqualTo(100);
 
     assertThatItEndsWith(0);
+  }
+
+  @Test
+  void aLotWhoseIdHasHeldAnotherAmountIsWithdrawnUnderASecondId() {
+    Expirer.finish(archive, hold(acme::answer), Map.of());
+    acme.add(REDEMPTION, "job", 10);
+    acme.add(PURCHASE, "top-up", 100);
+    String id = "expiry:" + FakeFeed.refOf("lot");
+    assertThat(acme.answer(Call.holdForWithdrawal(FakeAccount.NAME, id, 90, 1)))
+        .isEqualTo(new Reply.Problem(Code.ID_REUSED, ""));
+
+    assertThatItEndsWith(100);
+    assertThat(acme.feed.events.getLast().id()).startsWith(id + ":");
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import dev.escrow.api.Reply;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One account at one site, whose balance is the sum of that site's feed. */
 final class FakeAccount {
@@ -38,9 +39,13 @@ final class FakeAccount {
   }
 
   /** Closes the customer's holds. */
-  void capture(long units) {
+  void capture(long units, @Nullable Instant heldAt) {
     reserved = 0;
-    feed.addCapture(feed.throughMillis, NAME, "held job", units);
+    feed.addCapture(feed.throughMillis, NAME, "held job", units, heldAt);
+  }
+
+  Instant now() {
+    return Instant.ofEpochMilli(feed.throughMillis);
   }
 
   long remaining() {

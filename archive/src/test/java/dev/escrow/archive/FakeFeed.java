@@ -62,7 +62,7 @@ final class FakeFeed implements Feed {
     throughMillis = millis + 1;
   }
 
-  void addCapture(long millis, String account, String id, long units) {
+  void addCapture(long millis, String account, String id, long units, @Nullable Instant heldAt) {
     events.add(
         new Event(
             site,
@@ -75,7 +75,8 @@ final class FakeFeed implements Feed {
             units,
             0,
             null,
-            true));
+            true,
+            heldAt));
     throughMillis = millis + 1;
   }
 

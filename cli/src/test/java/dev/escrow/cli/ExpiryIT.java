@@ -157,6 +157,22 @@ class ExpiryIT {
   }
 
   @Test
+  void aHoldFromAfterTheExpiryIsPaidFromTheLastingUnits() throws Exception {
+    fra.buy("acme", "lasting", 100);
+    assertThat(Run.escrow("hold", "acme", 70, "--id=early", "--dir", folder).exit()).isZero();
+    assertThat(
+            Run.escrow("buy", "acme", 100, "--expires-at", Instant.now(), "--dir", folder).exit())
+        .isZero();
+    awaitRemaining(170);
+
+    assertThat(Run.escrow("hold", "acme", 30, "--id=late", "--dir", folder).exit()).isZero();
+    assertThat(Run.escrow("capture", "acme", "late", 30, "--dir", folder).exit()).isZero();
+    assertThat(Run.escrow("release", "acme", "early", "--dir", folder).exit()).isZero();
+
+    awaitRemaining(70);
+  }
+
+  @Test
   void theArchiveKeepsEachFeedsStamp() throws Exception {
     fra.buy("acme", "order", 1);
     Path backup = folder.resolve("backup");

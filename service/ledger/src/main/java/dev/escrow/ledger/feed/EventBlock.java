@@ -14,7 +14,7 @@ import java.util.List;
  * Encodes a fixed number of consecutive events as one record of a spool. The number of an event
  * therefore gives that of its record, and the feed needs no index.
  *
- * <p>An event begins with a byte that has its type and three flags. It states its time only if that
+ * <p>An event begins with a byte that has its type and four flags. It states its time only if that
  * differs from the time of the event before it in the block.
  */
 public final class EventBlock {
@@ -24,6 +24,7 @@ public final class EventBlock {
   private static final int HAS_TIME = 16;
   private static final int IS_KEYED = 32;
   private static final int HAS_REFUNDED = 64;
+  private static final int HAS_HELD = 128;
 
   private final Encoder out = new Encoder();
   private long millis;
@@ -33,12 +34,19 @@ public final class EventBlock {
     return (seq - 1) / EVENTS;
   }
 
-  void add(long eventMillis, EventType type, Subject subject, long units, long refunded) {
+  void add(
+      long eventMillis,
+      EventType type,
+      Subject subject,
+      long units,
+      long refunded,
+      long heldMillis) {
     out.tag(
         type.ordinal()
             | (eventMillis != millis ? HAS_TIME : 0)
             | (subject instanceof Keyed ? IS_KEYED : 0)
-            | (refunded != 0 ? HAS_REFUNDED : 0));
+            | (refunded != 0 ? HAS_REFUNDED : 0)
+            | (heldMillis != 0 ? HAS_HELD : 0));
     if (eventMillis != millis) {
       out.signed(eventMillis - millis);
       millis = eventMillis;
@@ -54,6 +62,9 @@ public final class EventBlock {
     out.count(units);
     if (refunded != 0) {
       out.count(refunded);
+    }
+    if (heldMillis != 0) {
+      out.count(eventMillis - heldMillis);
     }
   }
 
@@ -80,7 +91,10 @@ public final class EventBlock {
               : new Labelled(Label.decode(in));
       long units = in.count();
       long refunded = (head & HAS_REFUNDED) != 0 ? in.count() : 0;
-      events.add(new StoredEvent(seq, millis, TYPES[head % HAS_TIME], subject, units, refunded));
+      long heldMillis = (head & HAS_HELD) != 0 ? millis - in.count() : 0;
+      events.add(
+          new StoredEvent(
+              seq, millis, TYPES[head % HAS_TIME], subject, units, refunded, heldMillis));
     }
     return events;
   }

@@ -95,11 +95,16 @@ public final class EventFeed implements Component {
 
   /** Adds the event of a caller's request. */
   public void add(EventType type, Label label, long units) {
-    add(type, new StoredEvent.Labelled(label), units, 0);
+    add(type, new StoredEvent.Labelled(label), units, 0, 0);
     long expiresMillis = type == EventType.PURCHASE ? label.unpack().expiresMillis() : 0;
     if (expiresMillis > 0) {
       noteExpiry(Math.max(expiresMillis, millis));
     }
+  }
+
+  /** Adds the capture of a hold that was made at that time, or at an unknown one if it is 0. */
+  public void addCapture(Label label, long units, long heldMillis) {
+    add(EventType.CAPTURE, new StoredEvent.Labelled(label), units, 0, Math.min(heldMillis, millis));
   }
 
   /** The latest expiry of any site's purchases that is known here, or 0. */
@@ -113,11 +118,12 @@ public final class EventFeed implements Component {
 
   /** Adds an event for which there is no request at hand. See {@link #learnName}. */
   public void add(EventType type, Key account, @Nullable Key request, long units, long refunded) {
-    add(type, new StoredEvent.Keyed(names.positionOf(account), request), units, refunded);
+    add(type, new StoredEvent.Keyed(names.positionOf(account), request), units, refunded, 0);
   }
 
-  private void add(EventType type, StoredEvent.Subject subject, long units, long refunded) {
-    open.add(millis, type, subject, units, refunded);
+  private void add(
+      EventType type, StoredEvent.Subject subject, long units, long refunded, long heldMillis) {
+    open.add(millis, type, subject, units, refunded, heldMillis);
     if (++lastSeq % EventBlock.EVENTS == 0) {
       seal();
     }
@@ -223,7 +229,13 @@ public final class EventFeed implements Component {
     lastSeq = state.getLastSeq();
     millis = state.getMillis();
     for (StoredEvent each : EventBlock.decode(blocks.end(), state.getOpenBlock().toByteArray())) {
-      open.add(each.millis(), each.type(), each.subject(), each.units(), each.refunded());
+      open.add(
+          each.millis(),
+          each.type(),
+          each.subject(),
+          each.units(),
+          each.refunded(),
+          each.heldMillis());
     }
     appendedBytes = state.getAppendedBytes();
     trimmedBytes = state.getTrimmedBytes();

@@ -8,9 +8,16 @@ import org.jspecify.annotations.Nullable;
  * An event as the feed keeps it.
  *
  * @param refunded of a duplicate, the refunds that count elsewhere
+ * @param heldMillis of a capture, when its hold was made, or 0 if that is not known
  */
 public record StoredEvent(
-    long seq, long millis, EventType type, Subject subject, long units, long refunded) {
+    long seq,
+    long millis,
+    EventType type,
+    Subject subject,
+    long units,
+    long refunded,
+    long heldMillis) {
   /** The account and the request that an event is about. */
   public sealed interface Subject {}
 

@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param units how many the hold has reserved
  * @param charge the redemption that a capture makes, unless its ID is paid for already
  * @param label what the feed shows of a hold that has timed out
+ * @param heldMillis of a capture, its {@link Timer#heldMillis}
  */
 record Close(
-    Key account, Key hold, long units, HoldStatus status, @Nullable Redeem charge, Label label) {
-  Close(Key account, Key hold, long units, HoldStatus status, @Nullable Redeem charge) {
-    this(account, hold, units, status, charge, Label.NONE);
-  }
-
+    Key account,
+    Key hold,
+    long units,
+    HoldStatus status,
+    @Nullable Redeem charge,
+    Label label,
+    long heldMillis) {
   /** Whether more may be available afterwards. The charge of an own ID may be a duplicate. */
   boolean mayFreeUnits() {
     return charge == null || charge.units() < units || !charge.id().minted();
@@ -34,6 +37,7 @@ record Close(
         .setAccount(account.toProto())
         .setHold(hold.toProto())
         .setUnits(units)
+        .setHeldMillis(heldMillis)
         .setLabel(Encoder.pack(label::encode))
         .setState(status.state().ordinal())
         .setCaptured(status.captured())
@@ -48,6 +52,7 @@ record Close(
         saved.getUnits(),
         new HoldStatus(HoldStatus.State.ALL.get(saved.getState()), saved.getCaptured()),
         charge.isEmpty() ? null : (Redeem) Request.decode(new Decoder(charge.toByteArray())),
-        Label.decode(new Decoder(saved.getLabel().toByteArray())));
+        Label.decode(new Decoder(saved.getLabel().toByteArray())),
+        saved.getHeldMillis());
   }
 }

@@ -10,7 +10,7 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
-import dev.escrow.ledger.model.Label;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.proto.HoldStoreState;
@@ -87,7 +87,8 @@ public final class HoldStore implements HoldIds, Component {
             request.units(),
             deadlineAfter(request.holdSeconds()),
             request.id().label(),
-            use));
+            use,
+            datesHolds() ? site.feed.millis() : 0));
   }
 
   @Override
@@ -96,16 +97,28 @@ public final class HoldStore implements HoldIds, Component {
     Hold hold = find(key);
     if (hold != null && hold.status().isOpen()) {
       long deadline = Math.max(hold.deadlineSecond(), site.nowSecond() + 1); // It may be overdue.
-      Label label = queueFor(hold.secondsLeft()).read(hold.timer()).label();
+      Timer old = timerOf(hold);
       cancelTimer(hold);
-      set(new Timer(account, key, hold.units(), deadline, label, use));
+      set(new Timer(account, key, hold.units(), deadline, old.label(), use, old.heldMillis()));
     }
   }
 
+  /** Only an expiry needs a hold's time, and reading that back may wait for the disk. */
+  private boolean datesHolds() {
+    return site.feed.latestExpiryMillis() > 0 && site.upgrade.active() >= ProtocolVersion.SECOND;
+  }
+
+  /** See {@link Timer#heldMillis}. */
+  long heldMillis(Hold open) {
+    return datesHolds() ? timerOf(open).heldMillis() : 0;
+  }
+
+  private Timer timerOf(Hold open) {
+    return queueFor(open.secondsLeft()).read(open.timer());
+  }
+
   IdUse useOf(Hold open) {
-    return open.use() == IdUse.Kind.RECORDED
-        ? queueFor(open.secondsLeft()).read(open.timer()).use()
-        : new IdUse(open.use(), 0);
+    return open.use() == IdUse.Kind.RECORDED ? timerOf(open).use() : new IdUse(open.use(), 0);
   }
 
   @Override

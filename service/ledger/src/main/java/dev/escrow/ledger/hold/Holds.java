@@ -14,6 +14,7 @@ import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.HoldStatus;
 import dev.escrow.ledger.model.HoldStatus.State;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.HoldCall;
@@ -80,7 +81,8 @@ public final class Holds {
             timer.units(),
             HoldStatus.TIMED_OUT,
             null,
-            timer.label()));
+            timer.label(),
+            0));
   }
 
   private void close(Close close) {
@@ -107,15 +109,12 @@ public final class Holds {
 
   private void addEvent(Close close) {
     Redeem charge = close.charge();
-    if (charge != null) {
-      EventType capture =
-          site.upgrade.active() >= ProtocolVersion.SECOND
-              ? EventType.CAPTURE
-              : EventType.REDEMPTION;
-      site.feed.add(
-          charge.withdrawal() ? EventType.WITHDRAWAL : capture,
-          charge.id().label(),
-          charge.units());
+    if (charge != null && charge.withdrawal()) {
+      site.feed.add(EventType.WITHDRAWAL, charge.id().label(), charge.units());
+    } else if (charge != null && site.upgrade.active() < ProtocolVersion.SECOND) {
+      site.feed.add(EventType.REDEMPTION, charge.id().label(), charge.units());
+    } else if (charge != null) {
+      site.feed.addCapture(charge.id().label(), charge.units(), close.heldMillis());
     } else if (close.status().state() == State.TIMED_OUT) {
       site.feed.add(EventType.HOLD_TIMED_OUT, close.label(), close.units());
     }
@@ -281,7 +280,10 @@ public final class Holds {
   }
 
   private Answer closeBy(HoldCall call, Hold hold, HoldStatus status, @Nullable Redeem charge) {
-    var close = new Close(call.account(), call.hold(), hold.units(), status, charge);
+    long heldMillis = charge == null || charge.withdrawal() ? 0 : store.heldMillis(hold);
+    var close =
+        new Close(
+            call.account(), call.hold(), hold.units(), status, charge, Label.NONE, heldMillis);
     if (unheard.isFull() && mustAnnounce(close)) {
       return No.OVERLOADED;
     }
@@ -301,10 +303,17 @@ public final class Holds {
           hold.use() == IdUse.Kind.UNTRACKED
               ? ids.held.track(call.redemption())
               : store.useOf(hold);
+      long heldMillis = store.heldMillis(hold);
       store.cancelTimer(hold);
       store.set(
           new Timer(
-              call.account(), call.hold(), hold.units(), deadline, call.redemption().label(), use));
+              call.account(),
+              call.hold(),
+              hold.units(),
+              deadline,
+              call.redemption().label(),
+              use,
+              heldMillis));
     }
     return hold.yes(site.self, false);
   }

@@ -29,14 +29,11 @@ public record IdUse(Kind kind, long units) {
     return new IdUse(Kind.RECORDED, record.units());
   }
 
-  /** It must come last, since an untracked hold's takes no bytes. */
   public void encode(Encoder out) {
-    if (kind != Kind.UNTRACKED) {
-      out.count(kind.ordinal()).count(units);
-    }
+    out.count(kind.ordinal()).count(units);
   }
 
   public static IdUse decode(Decoder in) {
-    return in.hasMore() ? new IdUse(in.oneOf(Kind.values()), in.count()) : UNTRACKED;
+    return new IdUse(in.oneOf(Kind.values()), in.count());
   }
 }

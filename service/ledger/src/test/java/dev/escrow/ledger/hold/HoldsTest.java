@@ -106,6 +106,26 @@ class HoldsTest {
         .isEqualTo(new Yes(30, EAST, true));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whilePurchasesExpireACapturesEventSaysWhenItsHoldWasMade(boolean isMinted) {
+    sites.ledger(EAST).site.feed.noteExpiry(sites.wallMillis);
+    RequestId id = isMinted ? sites.minted("job", EAST) : JOB;
+    hold(EAST, id, 100, 60);
+    long heldMillis = sites.wallMillis;
+    redeem(WEST, own("more than is free"), 1);
+    sites.elapse(40_000);
+    call(EAST, id, EXTEND, 600);
+
+    sites.send(EAST, new HoldCall(ACME, id, EAST, CAPTURE, 30));
+    sites.reload(EAST);
+    sites.runUntilSettled();
+    sites.reload(EAST);
+
+    assertThat(sites.ledger(EAST).site.feed.eventsAfter(0).getLast().heldMillis())
+        .isEqualTo(heldMillis);
+  }
+
   @Test
   void aCapturedHoldReplaysAndTakesNoOtherChange() {
     hold(EAST, JOB, 50, 60);

@@ -42,7 +42,8 @@ record EventTexts(String site, Translator translator) {
         event.units(),
         event.refunded(),
         expiresMillis == 0 ? null : Instant.ofEpochMilli(expiresMillis),
-        event.type() == EventType.CAPTURE);
+        event.type() == EventType.CAPTURE,
+        event.heldMillis() == 0 ? null : Instant.ofEpochMilli(event.heldMillis()));
   }
 
   /** The feed saves 12 bytes of each event by leaving out what follows from its label. */

@@ -62,7 +62,8 @@ public final class EventJson {
         event.path("units").asLong(),
         event.path("refunded").asLong(),
         event.has("expires_at") ? Instant.parse(event.path("expires_at").asText()) : null,
-        event.path("capture").asBoolean());
+        event.path("capture").asBoolean(),
+        event.has("held_at") ? Instant.parse(event.path("held_at").asText()) : null);
   }
 
   /** Writes the member {@code events} of an object. */
@@ -94,6 +95,9 @@ public final class EventJson {
     }
     if (event.isCapture()) {
       out.writeBooleanField("capture", true);
+    }
+    if (event.heldAt() != null) {
+      out.writeStringField("held_at", text(event.heldAt()));
     }
     if (event.type() == Event.Type.DUPLICATE) {
       out.writeNumberField("refunded", event.refunded());
