@@ -11,12 +11,14 @@ import dev.escrow.api.v1.FeedEvent;
 import dev.escrow.api.v1.ListAccountsResponse;
 import dev.escrow.api.v1.ListEventsRequest;
 import dev.escrow.api.v1.ListEventsResponse;
+import dev.escrow.api.v1.SumAccountsResponse;
 import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Converts between the feed's types and the messages of feed.proto. */
 public final class FeedMessages {
@@ -95,6 +97,30 @@ public final class FeedMessages {
         .setRound(word.proof().round())
         .setNonce(word.proof().nonce())
         .build();
+  }
+
+  public static SumAccountsResponse toMessage(FeedSums sums) {
+    var response =
+        SumAccountsResponse.newBuilder().setSeq(sums.seq()).addAllMembers(sums.members());
+    for (FeedSums.Part part : sums.parts()) {
+      response
+          .addPartsBuilder()
+          .setPurchased(part.purchased())
+          .setRemaining(part.remaining())
+          .setStewards(part.isStewards());
+    }
+    return response.build();
+  }
+
+  public static FeedSums toSums(SumAccountsResponse response) {
+    return new FeedSums(
+        response.getSeq(),
+        Set.copyOf(response.getMembersList()),
+        response.getPartsList().stream()
+            .map(
+                part ->
+                    new FeedSums.Part(part.getPurchased(), part.getRemaining(), part.getStewards()))
+            .toList());
   }
 
   public static Acknowledgement toAcknowledgement(AcknowledgeRequest request) {

@@ -27,6 +27,13 @@ record Events(Database database) {
   /** Each statement scans the events that the totals lack. */
   private static final int MOST_UNTOTALLED = 1_000_000;
 
+  /** What some events add to an account's figures. */
+  record Sum(long purchased, long remaining) {
+    Sum plus(Sum other) {
+      return new Sum(purchased + other.purchased, remaining + other.remaining);
+    }
+  }
+
   static long minuteOf(long millis) {
     return Math.floorDiv(millis, MINUTE_MILLIS);
   }
@@ -103,11 +110,24 @@ record Events(Database database) {
     database.update("UPDATE progress SET totalled_position = ?", lastPosition());
   }
 
-  /** The accounts that have an event after that position. */
-  Set<String> accountsAfter(long position) {
+  /** Adds the site's events after that position and that number to their accounts' sums. */
+  void sumAfter(long position, String site, long seq, Map<String, Sum> sums) {
+    database.forEach(
+        """
+        SELECT account, sum(units * (type IN ('purchase', 'refund', 'credit')) - refunded), sum(change)
+        FROM events WHERE position > ? AND site = ? AND seq > ? GROUP BY account
+        """,
+        row -> Map.entry(row.getString(1), new Sum(row.getLong(2), row.getLong(3))),
+        each -> sums.merge(each.getKey(), each.getValue(), Sum::plus),
+        position,
+        site,
+        seq);
+  }
+
+  Set<String> accountsWrittenOffAfter(long position) {
     return Set.copyOf(
         database.list(
-            "SELECT DISTINCT account FROM events WHERE position > ?",
+            "SELECT DISTINCT account FROM events WHERE position > ? AND type = 'write_off'",
             row -> row.getString(1),
             position));
   }

@@ -2,10 +2,11 @@ package dev.escrow.archive;
 
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
-import dev.escrow.api.Reply;
+import dev.escrow.api.FeedSums;
 import dev.escrow.client.EscrowClient;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -14,18 +15,15 @@ import java.util.Set;
 /**
  * After a gap or a fence, gives each account the adjustment that makes its events add up.
  *
- * <p>It reads the account's complete balance, and then waits until every feed has been read to its
- * end. If the account had no event meanwhile, the balance and the archive describe the same moment.
- * Otherwise it tries again later.
+ * <p>Each site tells its part of the account's balance, and the number of the last event in that.
+ * Once the archive has those events, it can be compared with the parts however busy the account is.
  */
 final class Reconciler implements Task {
-  private static final int ACCOUNTS_PER_STEP = 2_000;
   private static final Duration PAUSE = Duration.ofMillis(500);
 
   private final Sources sources;
   private final Archive archive;
   private String lastAccount = "";
-  private int turn;
 
   Reconciler(Sources sources, Archive archive) {
     this.sources = sources;
@@ -34,25 +32,25 @@ final class Reconciler implements Task {
 
   @Override
   public Duration step() throws InterruptedException {
-    List<EscrowClient> members = sources.members();
+    List<Source> members = sources.members();
     long gaps = archive.call(tables -> tables.coverage().gaps());
     if (members.isEmpty()) {
       return PAUSE;
     }
     if (archive.call(tables -> tables.coverage().hasUnlistedGaps())) {
-      if (!members.stream().allMatch(this::markAccountsOf)) {
+      if (!members.stream().map(Source::client).allMatch(this::markAccountsOf)) {
         return PAUSE;
       }
       archive.change(tables -> tables.coverage().noteListed(gaps));
     }
     List<String> accounts =
-        archive.call(tables -> tables.coverage().unreconciledAfter(lastAccount, ACCOUNTS_PER_STEP));
+        archive.call(
+            tables -> tables.coverage().unreconciledAfter(lastAccount, FeedSums.MOST_ACCOUNTS));
     lastAccount = accounts.isEmpty() ? "" : accounts.getLast();
     if (accounts.isEmpty() || archive.call(tables -> tables.coverage().leavesSitesOut())) {
       return PAUSE;
     }
-    reconcile(accounts, members.get(turn++ % members.size()));
-    return Duration.ZERO;
+    return reconcile(accounts, members) ? Duration.ZERO : PAUSE;
   }
 
   /** The lost events may be any account's, even one of which the archive has no other event. */
@@ -71,31 +69,53 @@ final class Reconciler implements Task {
     return true;
   }
 
-  private void reconcile(List<String> accounts, EscrowClient site) throws InterruptedException {
+  /** Returns false if a site could not be read. */
+  private boolean reconcile(List<String> accounts, List<Source> members)
+      throws InterruptedException {
     long position = archive.call(tables -> tables.events().lastPosition());
-    Map<String, Reply> balances = Balances.read(site, accounts);
-    if (!sources.catchUp(Duration.ofMinutes(1))) {
-      return;
+    Map<String, FeedSums> bySite = new HashMap<>();
+    for (Source member : members) {
+      member.client().sums(accounts).ifPresent(sums -> bySite.put(member.site(), sums));
     }
-    archive.change(tables -> adjustThoseIdleSince(position, tables, balances));
+    if (bySite.size() < members.size() || !sources.catchUp(Duration.ofMinutes(1))) {
+      return false;
+    }
+    archive.change(tables -> adjustAll(tables, accounts, bySite, position));
+    return true;
   }
 
-  /** The balances were read after the archive had reached that position. */
-  static void adjustThoseIdleSince(long position, Tables tables, Map<String, Reply> balances) {
-    Set<String> busy = tables.events().accountsAfter(position);
+  /**
+   * The sums were read after the archive had reached that position, and it has caught up since. A
+   * write-off from that time may offset another site's event, of which they count only one.
+   */
+  static void adjustAll(
+      Tables tables, List<String> accounts, Map<String, FeedSums> bySite, long position) {
+    if (tables.coverage().hasUnlistedGaps()
+        || !bySite.values().stream().allMatch(sums -> sums.members().equals(bySite.keySet()))) {
+      return;
+    }
+    Map<String, Events.Sum> figures = new HashMap<>();
+    bySite.forEach((site, sums) -> tables.events().sumAfter(position, site, sums.seq(), figures));
+    Set<String> unsettled = tables.events().accountsWrittenOffAfter(position);
     tables.events().addToTotals();
-    balances.forEach(
-        (account, reply) -> {
-          if (reply instanceof Reply.Balance balance && !busy.contains(account)) {
-            adjust(tables, account, balance);
-          }
-        });
+    for (int i = 0; i < accounts.size(); i++) {
+      Events.Sum sum = figures.getOrDefault(accounts.get(i), new Events.Sum(0, 0));
+      int stewards = 0;
+      for (FeedSums sums : bySite.values()) {
+        FeedSums.Part part = sums.parts().get(i);
+        sum = sum.plus(new Events.Sum(part.purchased(), part.remaining()));
+        stewards += part.isStewards() ? 1 : 0;
+      }
+      if (stewards == 1 && !unsettled.contains(accounts.get(i))) {
+        adjust(tables, accounts.get(i), sum);
+      }
+    }
   }
 
   /**
    * An adjustment is dated at the archive's {@code through}, so it changes no complete statement.
    */
-  static void adjust(Tables tables, String account, Reply.Balance balance) {
+  static void adjust(Tables tables, String account, Events.Sum balance) {
     long units = balance.remaining() - tables.events().totalOf(account);
     long lostCredits = tables.events().notePurchased(account, balance.purchased());
     tables.lots().allowForLostDebits(account, lostCredits - units);

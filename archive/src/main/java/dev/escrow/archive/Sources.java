@@ -124,23 +124,17 @@ final class Sources implements Task, AutoCloseable {
     }
   }
 
-  /** The clients of the sites that are not fenced. */
-  List<EscrowClient> members() {
+  /** The sites that are not fenced. */
+  List<Source> members() {
     return archive.call(
-        tables ->
-            sites.stream()
-                .filter(site -> !tables.coverage().isFenced(site.site()))
-                .map(Source::client)
-                .toList());
+        tables -> sites.stream().filter(site -> !tables.coverage().isFenced(site.site())).toList());
   }
 
   /** The clients of the members that take new requests, as a retiring one does not. */
   List<EscrowClient> serving() {
-    List<EscrowClient> members = members();
-    return sites.stream()
+    return members().stream()
         .filter(site -> !watch.isRetiring(site.site()))
         .map(Source::client)
-        .filter(members::contains)
         .toList();
   }
 

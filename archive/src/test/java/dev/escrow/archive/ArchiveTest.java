@@ -10,7 +10,6 @@ import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
-import dev.escrow.api.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +19,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -194,7 +192,7 @@ class ArchiveTest {
           tables.events().addToTotals();
         });
     assertThat(statement("acme", 301, 1_000).cursor().complete()).isFalse();
-    archive.change(tables -> Reconciler.adjust(tables, "acme", new Reply.Balance(10, 2, Map.of())));
+    archive.change(tables -> Reconciler.adjust(tables, "acme", new Events.Sum(10, 8)));
     for (FakeFeed feed : List.of(east, west)) {
       feed.throughMillis = 2_000;
       feed.copyTo(archive);

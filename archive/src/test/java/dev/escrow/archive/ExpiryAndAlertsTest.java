@@ -8,8 +8,7 @@ import static dev.escrow.api.Event.Type.WITHDRAWAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.ClockError;
-import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
+import dev.escrow.api.FeedSums;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -22,7 +21,6 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -136,7 +134,7 @@ class ExpiryAndAlertsTest {
     archive.change(
         tables -> {
           tables.coverage().noteListed(1);
-          Reconciler.adjust(tables, ACME, new Reply.Balance(80, 31, Map.of()));
+          Reconciler.adjust(tables, ACME, new Events.Sum(80, 49));
         });
 
     assertThat(dueAt(200)).containsExactly(19L);
@@ -144,7 +142,6 @@ class ExpiryAndAlertsTest {
 
   /** See journal/bug-busy-account-is-never-adjusted.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void anAccountThatIsNeverIdleGetsItsAdjustment() {
     buy(1, "lot", 50, 100);
     copyThrough(2);
@@ -154,15 +151,22 @@ class ExpiryAndAlertsTest {
     archive.change(tables -> tables.coverage().noteListed(1));
     archive.change(tables -> tables.coverage().markUnreconciled(ACME, 0));
 
-    for (int jobs = 1; jobs <= 10; jobs++) {
-      long position = archive.call(tables -> tables.events().lastPosition());
-      west.add(20 + jobs, REDEMPTION, ACME, "job-" + jobs, 1);
-      Map<String, Reply> read = Map.of(ACME, new Reply.Balance(50, 30 + jobs, Map.of()));
-      copyThrough(21 + jobs);
-      archive.change(tables -> Reconciler.adjustThoseIdleSince(position, tables, read));
+    long position = archive.call(tables -> tables.events().lastPosition());
+    for (int job = 1; job <= 10; job++) {
+      west.add(20 + job, REDEMPTION, ACME, "job-" + job, 1);
     }
+    Set<String> members = Set.of("east", "west");
+    var atEast = new FeedSums(1, members, List.of(new FeedSums.Part(50, 50, true)));
+    var afterFourJobs = new FeedSums(5, members, List.of(new FeedSums.Part(0, -34, false)));
+    copyThrough(40);
 
-    KnownBug.showsIf(dueAt(200).isEmpty(), "the expiry still waits for the adjustment");
+    archive.change(
+        tables -> Reconciler.adjustAll(tables, List.of(ACME), Map.of("east", atEast), position));
+    assertThat(dueAt(200)).as("without a member's part").isEmpty();
+    var all = Map.of("east", atEast, "west", afterFourJobs);
+    archive.change(tables -> Reconciler.adjustAll(tables, List.of(ACME), all, position));
+
+    assertThat(archive.<Long>call(tables -> tables.historyOf(ACME).balanceAt(300))).isEqualTo(10);
     assertThat(dueAt(200)).containsExactly(10L);
   }
 
@@ -298,8 +302,7 @@ class ExpiryAndAlertsTest {
     east.add(2, THRESHOLD, ACME, "", 100);
     assertThat(alertsAt(3)).isEmpty();
 
-    archive.change(
-        tables -> Reconciler.adjust(tables, ACME, new Reply.Balance(500, 470, Map.of())));
+    archive.change(tables -> Reconciler.adjust(tables, ACME, new Events.Sum(500, 30)));
 
     assertThat(alertsAt(4)).containsExactly(30L);
   }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The archiver on real processes, from the first purchase to the loss of the whole cluster. */
@@ -228,9 +230,24 @@ class ArchiveIT {
   private void loseASiteWithUnarchivedEvents(Demo demo) throws Exception {
     node(demo, "sin").redeem("acme", "last-job", 5);
     demo.cluster().nodes("sin").getFirst().kill();
-    SharedDemo.await(
-        "sin is fenced",
-        () -> Run.escrow("fence", "sin", "--for-ever", "--dir", first).exit() == 0);
+    try (var iad =
+            EscrowClient.builder("iad", requireNonNull(demo.file().grpc().get("iad")))
+                .token(demo.file().token())
+                .build();
+        var busy = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          busy.scheduleWithFixedDelay(
+              () -> iad.setThreshold("acme", 0), 0, 20, TimeUnit.MILLISECONDS);
+      SharedDemo.await(
+          "sin is fenced",
+          () -> Run.escrow("fence", "sin", "--for-ever", "--dir", first).exit() == 0);
+      SharedDemo.await(
+          "even a busy account is reconciled",
+          () -> {
+            Balances.Basis basis = Balances.export(archive, _ -> {});
+            return basis.complete() && basis.sites().stream().anyMatch(Balances.Progress::isFenced);
+          });
+    }
     awaitStatements(demo);
     SharedDemo.await(
         "every account is reconciled", () -> Balances.export(archive, _ -> {}).complete());

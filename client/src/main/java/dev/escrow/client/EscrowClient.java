@@ -6,10 +6,12 @@ import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedMessages;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.FeedSums;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.ListAccountsRequest;
 import dev.escrow.api.v1.StatusResponse;
+import dev.escrow.api.v1.SumAccountsRequest;
 import dev.escrow.client.core.AttemptListener;
 import dev.escrow.client.core.Dispatcher;
 import dev.escrow.client.core.Retrier;
@@ -291,6 +293,20 @@ public final class EscrowClient implements AutoCloseable {
     refuseCallbacks();
     var request = ListAccountsRequest.newBuilder().setFrom(from).build();
     return feed.call(stub -> FeedMessages.toReply(stub.listAccounts(request)), nanosOf(timeout), 0);
+  }
+
+  /**
+   * Reads this site's parts of some accounts' balances, or nothing if that fails. It blocks, and
+   * takes a token with the role {@code archive} for all accounts.
+   */
+  public Optional<FeedSums> sums(List<String> accounts) {
+    refuseCallbacks();
+    var request = SumAccountsRequest.newBuilder().addAllAccounts(accounts).build();
+    return feed.call(
+        stub -> Optional.of(FeedMessages.toSums(stub.sumAccounts(request))),
+        failure -> Optional.empty(),
+        nanosOf(timeout),
+        0);
   }
 
   public Reply call(Call call) {

@@ -33,6 +33,7 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.View;
 import dev.escrow.ledger.proto.SiteProto;
 import dev.escrow.ledger.purchase.Subscriptions;
+import dev.escrow.ledger.read.SiteSums;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Index;
 import dev.escrow.ledger.state.LedgerStorage;
@@ -475,6 +476,10 @@ public final class Ledger {
 
   public Topology topology() {
     return site.topology;
+  }
+
+  public SiteSums sums() {
+    return new SiteSums(site, parts.holdings, parts.books, parts.losses, parts.unheardCloses);
   }
 
   /** What has been written off the accounts that this site stewards, from that position on. */

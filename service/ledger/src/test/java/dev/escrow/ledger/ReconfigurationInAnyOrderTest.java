@@ -10,6 +10,7 @@ import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.read.SiteSums;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Placement;
 import java.util.ArrayList;
@@ -195,6 +196,13 @@ class ReconfigurationInAnyOrderTest {
       assertThat(survivors()).noneMatch(site -> sites.ledger(site).isCounting());
       assertThat(balance.purchased()).as("purchased").isEqualTo(bought);
       assertThat(balance.heldBySite().stream().mapToLong(units -> units).sum()).isEqualTo(held);
+      var parts =
+          survivors()
+              .mapToObj(site -> sites.ledger(site).sums().of(List.of(ACME)).getFirst())
+              .toList();
+      assertThat(parts).filteredOn(SiteSums.Part::isStewards).hasSize(1);
+      assertThat(parts.stream().mapToLong(SiteSums.Part::purchased).sum()).isEqualTo(bought);
+      assertThat(parts.stream().mapToLong(SiteSums.Part::remaining).sum()).isEqualTo(held);
       assertThat(chargedTwice).as("charged twice").isZero();
       assertThat(writtenOff()).as("written off").isEqualTo(heldByLostSites);
       if (held > 0) {

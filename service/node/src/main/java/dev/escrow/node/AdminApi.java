@@ -3,6 +3,7 @@ package dev.escrow.node;
 import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.FeedSums;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.model.Loss;
 import java.util.List;
@@ -104,6 +105,9 @@ public interface AdminApi {
 
   /** Lists the accounts that the site has heard of. The reply may come on any thread. */
   void accounts(long from, Consumer<FeedReply> done);
+
+  /** Tells the site's parts of these accounts, unless this node may be behind its site. */
+  void sums(List<String> accounts, Consumer<Optional<FeedSums>> done);
 
   /** Registers an archiver, and has the site keep its later events for it. */
   void acknowledge(Acknowledgement word, Consumer<Reply> done);

@@ -5,6 +5,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.FeedSums;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Loss;
@@ -27,6 +28,8 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts an operator's orders through the log, and answers questions from this node's replica. */
@@ -150,6 +153,24 @@ record NodeOrders(
   @Override
   public void accounts(long from, Consumer<FeedReply> done) {
     feed.accounts(from, done);
+  }
+
+  @Override
+  public void sums(List<String> accounts, Consumer<Optional<FeedSums>> done) {
+    catchUp(isCurrent -> done.accept(isCurrent ? Optional.of(sumsOf(accounts)) : Optional.empty()));
+  }
+
+  private FeedSums sumsOf(List<String> accounts) {
+    Topology topology = node.ledger().topology();
+    return new FeedSums(
+        node.ledger().site.feed.lastSeq(),
+        IntStream.range(0, topology.size())
+            .filter(topology.roster()::has)
+            .mapToObj(translator::name)
+            .collect(Collectors.toSet()),
+        node.ledger().sums().of(accounts.stream().map(translator::account).toList()).stream()
+            .map(part -> new FeedSums.Part(part.purchased(), part.remaining(), part.isStewards()))
+            .toList());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.FeedSums;
 import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
@@ -272,6 +273,11 @@ public final class ScriptedNode implements Backend, AdminApi {
   @Override
   public void accounts(long from, Consumer<FeedReply> done) {
     done.accept(unlessStatus(from, new FeedReply.Accounts(List.of("acme"), OptionalLong.of(1))));
+  }
+
+  @Override
+  public void sums(List<String> accounts, Consumer<Optional<FeedSums>> done) {
+    done.accept(Optional.empty());
   }
 
   /** A read that starts at the number of an error's HTTP status fails with that error. */

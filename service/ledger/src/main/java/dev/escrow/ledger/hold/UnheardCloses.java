@@ -60,6 +60,18 @@ public final class UnheardCloses implements Component {
     return unitsByAccount.getOrDefault(account, 0L);
   }
 
+  /** By account, the captured units that the totals have, and the feed does not yet. */
+  public Map<Key, Long> chargedUnits() {
+    Map<Key, Long> units = new HashMap<>();
+    for (Announcements.Sent<Waiting> sent : byHold.all()) {
+      var charge = sent.waiting().close.charge();
+      if (charge != null) {
+        units.merge(charge.account(), charge.units(), Long::sum);
+      }
+    }
+    return units;
+  }
+
   void add(Close close) {
     add(close, site.topology.stewardOf(close.account()));
   }

@@ -127,6 +127,20 @@ class HoldsTest {
   }
 
   @Test
+  void aCaptureIsInItsSitesSumOnlyOnceItHasItsEvent() {
+    hold(EAST, JOB, 100, 60);
+    redeem(WEST, own("more than is free"), 1);
+    long seq = sites.ledger(EAST).site.feed.lastSeq();
+
+    send(EAST, CAPTURE, 30);
+
+    assertThat(sites.ledger(EAST).site.feed.lastSeq()).isEqualTo(seq);
+    assertThat(sites.ledger(EAST).sums().of(List.of(ACME)).getFirst().remaining()).isEqualTo(100);
+    sites.runUntilSettled();
+    assertThat(sites.ledger(EAST).sums().of(List.of(ACME)).getFirst().remaining()).isEqualTo(70);
+  }
+
+  @Test
   void aCapturedHoldReplaysAndTakesNoOtherChange() {
     hold(EAST, JOB, 50, 60);
     call(EAST, JOB, CAPTURE, 30);

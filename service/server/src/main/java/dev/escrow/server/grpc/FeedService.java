@@ -4,6 +4,7 @@ import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.Code;
 import dev.escrow.api.FeedMessages;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.FeedSums;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.AcknowledgeRequest;
@@ -13,11 +14,14 @@ import dev.escrow.api.v1.ListAccountsRequest;
 import dev.escrow.api.v1.ListAccountsResponse;
 import dev.escrow.api.v1.ListEventsRequest;
 import dev.escrow.api.v1.ListEventsResponse;
+import dev.escrow.api.v1.SumAccountsRequest;
+import dev.escrow.api.v1.SumAccountsResponse;
 import dev.escrow.server.ingress.FeedReads;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.View;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,20 @@ final class FeedService extends FeedGrpc.FeedImplBase {
         (node, _, done) -> node.accounts(request.getFrom(), done),
         reply -> FeedMessages.toMessage((FeedReply.Accounts) reply),
         out);
+  }
+
+  @Override
+  public void sumAccounts(SumAccountsRequest request, StreamObserver<SumAccountsResponse> out) {
+    Reply.Problem objection = Credentials.ACCESS.get().get().objectionToArchiving();
+    if (objection == null && request.getAccountsCount() > FeedSums.MOST_ACCOUNTS) {
+      objection =
+          new Reply.Problem(Code.INVALID, "name at most " + FeedSums.MOST_ACCOUNTS + " accounts");
+    }
+    if (objection != null) {
+      out.onError(Messages.toError(objection));
+      return;
+    }
+    ingress.order(node -> node.sums(request.getAccountsList(), sums -> answer(sums, out)));
   }
 
   @Override
@@ -82,6 +100,17 @@ final class FeedService extends FeedGrpc.FeedImplBase {
     return word.seq() < 0 || word.proof().round() < 0
         ? new Reply.Problem(Code.INVALID, "seq and round must be whole numbers from 0")
         : null;
+  }
+
+  private static void answer(Optional<FeedSums> sums, StreamObserver<SumAccountsResponse> out) {
+    if (sums.isPresent()) {
+      out.onNext(FeedMessages.toMessage(sums.get()));
+      out.onCompleted();
+    } else {
+      out.onError(
+          Messages.toError(
+              new Reply.Problem(Code.UNAVAILABLE, "this node may be behind its site")));
+    }
   }
 
   /** A page is encoded on the thread that read it, and not on one that carries redemptions. */
