@@ -441,7 +441,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A new site's slow clock changed a month that was invoiced](bug-new-sites-slow-clock.md) | Fixed |
 | Bug: [A drained site could not leave while the cluster got new accounts](bug-drained-site-cannot-leave.md) | Fixed |
 | Bug: [The example scheduler let work run unpaid](bug-example-scheduler-runs-unpaid.md) | Fixed |
-| Bug: [The console misled in ten small ways](bug-console-misled.md) | Fixed |
+| Bug: [The console misled in eleven small ways](bug-console-misled.md) | Fixed |
 | Bug: [A capture during an expiry cost units that never expire](bug-capture-during-an-expiry.md) | Fixed |
 | Bug: [After an upgrade, a moment of a fast clock expired fresh holds](bug-fresh-holds-expired-after-an-upgrade.md) | Fixed |
 | Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Open |

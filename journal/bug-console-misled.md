@@ -1,4 +1,4 @@
-# The console misled in ten small ways
+# The console misled in eleven small ways
 
 **Found by** a tester of release 1.0, in a real browser. The totals themselves were always right.
 
@@ -13,11 +13,12 @@
 | A token with curly quotes, or a silent node, gave the browser's own error | `fetch`'s errors were passed on | Each has a message |
 | A reload lost the account, and a second tab missed the load | The first was not kept, and the second was read once | They are kept, and polled |
 | An offline browser showed "0 of 3" and rates of 0 | No samples added up to 0 | It shows dashes |
+| The line under the demo's buttons told of a cut that a command had since healed | Only the buttons wrote it | The demo counts its orders, and the page replaces the line after any later one |
 | On a phone, the table's headings ran together | They had no padding | They have |
 
 **What was rejected.** Signing out at the first refusal would let one node with a wrong clock lock every operator out.
 
-**What remains.** The line under the demo's buttons tells of the last button, even after a command has healed its cut. A global balance has no field for a freeze, so `escrow balance` shows one only in a local balance.
+**What remains.** A global balance has no field for a freeze, so `escrow balance` shows one only in a local balance.
 
 **Cost.** None.
 

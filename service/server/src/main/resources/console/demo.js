@@ -18,10 +18,15 @@ export function offerDemo(port, token, sites, watchAccount) {
   };
   target.onchange();
 
+  // The number of the order that the line under the buttons tells of. A later one may undo it.
+  let toldOrder = Infinity;
+  const ordersBy = (response) => Number(response.headers.get("Escrow-Orders"));
+
   async function give(order, moral = "") {
     try {
       const response = await ask({ method: "POST", body: JSON.stringify(order) });
       const done = await response.text();
+      toldOrder = ordersBy(response);
       if (response.ok) say(byId("story"), `${done[0].toUpperCase()}${done.slice(1)}. ${moral}`);
       else say(byId("story"), done, "bad");
       return response.ok;
@@ -37,7 +42,10 @@ export function offerDemo(port, token, sites, watchAccount) {
     byId("load").lastElementChild.textContent = on ? "Stop load" : "Start load";
   };
   // Another tab, or a command, may start or stop the load.
-  const readLoad = () => ask().then(async (response) => noteLoad((await response.text()) === "loading"), sayGone);
+  const readLoad = () => ask().then(async (response) => {
+    if (ordersBy(response) > toldOrder) say(byId("story"), "Another tab or a command has acted since the last button.");
+    noteLoad((await response.text()) === "loading");
+  }, sayGone);
   readLoad();
   setInterval(readLoad, LOAD_PERIOD_MS);
   byId("load").onclick = async () => {

@@ -54,6 +54,11 @@ final class ConsoleIT {
 
     browser.click("#mend");
     browser.await("#health", "Every site is well");
+
+    browser.click("#cut");
+    browser.await("#story", ".*It sells from its own rights.*");
+    demo.command(Exit.YES, "fault heal");
+    browser.await("#story", "Another tab or a command has acted.*");
   }
 
   @Test

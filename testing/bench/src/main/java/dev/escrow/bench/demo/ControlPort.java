@@ -39,6 +39,9 @@ public final class ControlPort implements AutoCloseable {
   private final byte[] authorization;
   private final HttpServer server;
 
+  /** By this count a console learns that its last order is no longer the newest. */
+  private long orders;
+
   ControlPort(Saboteur saboteur, String token) throws IOException {
     this.saboteur = saboteur;
     authorization = ("Bearer " + token).getBytes(UTF_8);
@@ -88,7 +91,10 @@ public final class ControlPort implements AutoCloseable {
       answer(exchange, 401, "send the token of demo.json as 'Authorization: Bearer <token>'");
       return;
     }
-    if (exchange.getRequestMethod().equals("GET")) {
+    boolean isOrder = !exchange.getRequestMethod().equals("GET");
+    exchange.getResponseHeaders().set("Access-Control-Expose-Headers", "Escrow-Orders");
+    exchange.getResponseHeaders().set("Escrow-Orders", Long.toString(isOrder ? ++orders : orders));
+    if (!isOrder) {
       answer(exchange, 200, saboteur.isLoading() ? "loading" : "idle");
       return;
     }
