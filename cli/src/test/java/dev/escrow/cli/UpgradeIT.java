@@ -23,6 +23,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -72,8 +73,8 @@ class UpgradeIT {
       assertThat(iad.purchase("acme", iad.newId(), BOUGHT)).isInstanceOf(Reply.Yes.class);
       assertThat(fra.purchase("acme", fra.newId(), BOUGHT)).isInstanceOf(Reply.Yes.class);
       var history = new EarlierCalls(iad, fra);
-      assertThatAnArchiverComesTo(EarlierCalls.LEFT_BEFORE, released, cluster);
-      assertThatAnArchiverComesTo(EarlierCalls.LEFT_BEFORE, THIS, cluster);
+      Http oldArchiver = replaceTheArchiver(released, cluster);
+      awaitStatement(oldArchiver, EarlierCalls.LEFT_BEFORE);
       try (var atIad = new SteadyCallers(iad, "iad", "acme");
           var atFra = new SteadyCallers(fra, "fra", "acme")) {
         roll(cluster.nodes(), THIS);
@@ -81,6 +82,8 @@ class UpgradeIT {
         awaitCheckpointAfter(newestCheckpoint(one.getFirst()), one.getFirst());
         roll(one, released);
         roll(one, THIS);
+        awaitStatement(oldArchiver, EarlierCalls.LEFT_BEFORE);
+        awaitStatement(replaceTheArchiver(THIS, cluster), EarlierCalls.LEFT_BEFORE);
         Run finalized = upgrade(cluster, "--finalize");
         assertThat(finalized.exit()).as("%s", finalized).isEqualTo(Exit.YES);
         assertThat(get(one.getFirst(), "/v1/status").at("/protocol/active").asInt())
@@ -97,14 +100,12 @@ class UpgradeIT {
                 fra.balance("acme") instanceof Reply.Balance books && books.redeemed() == redeemed);
       }
       history.assertThatAllStandAndCloseTheHolds();
-      assertThatAnArchiverComesTo(EarlierCalls.LEFT_AFTER, THIS, cluster);
+      awaitStatement(replaceTheArchiver(THIS, cluster), EarlierCalls.LEFT_AFTER);
       cluster.nodes().forEach(UpgradeIT::assertThatItCouldReadEverything);
     }
   }
 
-  /** It takes the place of the last one, and runs on. */
-  private void assertThatAnArchiverComesTo(long closing, Path release, LocalCluster cluster)
-      throws Exception {
+  private Http replaceTheArchiver(Path release, LocalCluster cluster) throws Exception {
     String listen = "127.0.0.1:" + FreePorts.take(1).getFirst();
     String token = cluster.credentials().token();
     stopTheArchivers();
@@ -119,13 +120,19 @@ class UpgradeIT {
             .inheritIO()
             .start();
     archivers.add(archiver);
-    var http = new Http(URI.create("http://" + listen), token);
+    return new Http(URI.create("http://" + listen), token);
+  }
+
+  /** The statement ends now, so an archiver that has stopped copying never completes it. */
+  private static void awaitStatement(Http http, long closing) throws Exception {
+    String path =
+        "/v1/accounts/%s/statement?until=%s"
+            .formatted(EarlierCalls.ACCOUNT, Instant.ofEpochMilli(System.currentTimeMillis() + 1));
     await(
         "the statement is complete, and closes at " + closing,
         () -> {
           try {
-            JsonNode statement =
-                http.get("/v1/accounts/" + EarlierCalls.ACCOUNT + "/statement").json();
+            JsonNode statement = http.get(path).json();
             return statement.path("complete").asBoolean()
                 && statement.path("closing").asLong() == closing;
           } catch (IOException _) {

@@ -394,12 +394,7 @@ public sealed interface Request {
       case Retire _ -> out.tag(18);
       case Leave _ -> out.tag(19);
       case Acknowledge a ->
-          out.tag(26)
-              .text(a.archiver)
-              .count(a.seq)
-              .flag(a.everySite)
-              .count(a.round)
-              .word(a.nonce);
+          out.tag(26).text(a.archiver).count(a.seq).flag(a.everySite).count(a.round).word(a.nonce);
       case ReleaseArchiver r -> out.tag(27).text(r.archiver);
       case Credit c -> out.tag(7).count(c.totalUnits);
       case Reconcile r -> r.id.encode(out.tag(8).flag(r.block));
