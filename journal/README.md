@@ -407,7 +407,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [An expiry took a later purchase's units](bug-expiry-took-a-top-up.md) | Fixed |
 | Bug: [An export of a running cluster made expiring units last for ever](bug-live-export-lost-expiries.md) | Fixed |
 | Bug: [`"expires_at": null` got 400](bug-null-members.md) | Fixed |
-| Bug: [An account that is never idle gets no adjustment](bug-busy-account-is-never-adjusted.md) | Open |
+| Bug: [An account that is never idle gets no adjustment](bug-busy-account-is-never-adjusted.md) | Fixed |
 | Bug: [Units that were held at their expiry lasted for ever](bug-held-units-never-expired.md) | Fixed in part |
 | Bug: [A month of history slowed each expiry and export](bug-slow-expiry-and-export.md) | Fixed in part |
 | Bug: [The checks of a fence went by an account's first steward](bug-fence-checks-after-a-move.md) | Fixed |
