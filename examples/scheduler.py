@@ -6,6 +6,7 @@ If it is killed outright, the hold times out and the units come back, so run it 
 that ends its children too, as systemd does.
 
 Copies of one job take turns on this machine. A queue that feeds several machines must see to that.
+Only a hold's own site knows that its job has run, so send each delivery of a job to the same site.
 """
 
 import contextlib
@@ -101,5 +102,5 @@ if __name__ == "__main__":
     options = parser.parse_args()
     for stop in signal.SIGTERM, signal.SIGHUP:
         signal.signal(stop, signal.default_int_handler)
-    with only_copy(options.account, options.job), settings.connect(options) as client:
+    with only_copy(options.account, options.job), settings.connect(options, fails_over=False) as client:
         print(schedule(client, options.account, options.job, options.limit, options.command))

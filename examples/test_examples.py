@@ -4,8 +4,10 @@ import hmac
 import http.client
 import json
 import os
+import socket
 import subprocess
 import sys
+import tempfile
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -33,6 +35,20 @@ class Examples(unittest.TestCase):
         self.assertIn("costs nothing", schedule("failing", "100", "false"))
         self.assertIn("not started: insufficient", schedule("large", "5000", "true"))
         demo.wait_for_available(account, 900 - int(first.split()[1]) - 1)
+
+    def test_the_scheduler_starts_no_job_at_a_site_that_a_later_delivery_would_not_ask(self) -> None:
+        cluster = json.loads(Path(os.environ["ESCROW_DEMO"]).read_text())
+        with socket.socket() as dead, tempfile.NamedTemporaryFile("w") as file:
+            dead.bind(("127.0.0.1", 0))
+            cluster["sites"]["iad"] = [f"http://127.0.0.1:{dead.getsockname()[1]}"]
+            json.dump(cluster, file)
+            file.flush()
+            job = command("scheduler.py", "--demo", file.name, demo.account_with(900), "job", "5", "true")
+            with subprocess.Popen(job, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as scheduler:
+                assert scheduler.stdout
+                first_line = scheduler.stdout.readline()
+                scheduler.kill()
+        self.assertIn("no decision yet", first_line)
 
     def test_the_webhook_credits_racing_deliveries_once_and_forged_ones_never(self) -> None:
         account = demo.account_with(1)

@@ -460,3 +460,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Every pod could read its whole site's keys](bug-pods-share-keys.md) | Fixed |
 | Bug: [Callers trust a revoked node](bug-callers-trust-a-revoked-node.md) | Open |
 | Bug: [The documents contradicted each other](bug-documents-contradict.md) | Fixed |
+| Bug: [A new steward carried out calls that had had their 404](bug-new-steward-forgets-404s.md) | Fixed |
+| Bug: [With TLS, Python got no answer to a write from a far site](bug-python-and-a-far-site.md) | Fixed |
+| Bug: [The example scheduler ran a job again for free after a failover](bug-scheduler-reruns-after-a-failover.md) | Fixed |

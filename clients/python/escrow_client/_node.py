@@ -59,7 +59,7 @@ class Node:
         self._pid = os.getpid()
         self._stamp: tuple[str | None, float] | None = None  # With the time when it came. Release 1.0 gives none.
 
-    def send(self, request: Request, token: str, timeout_s: float) -> Members | Problem | OSError:
+    def send(self, request: Request, token: str, deadline: float) -> Members | Problem | OSError:
         """Returns an error if the node gave no answer of its own. The attempt may then have counted."""
         headers = {"Prefer": f"wait={request.wait_s}", "Content-Type": "application/json", "Escrow-Stamp": "none"}
         if token:
@@ -67,14 +67,14 @@ class Node:
         if request.id is not None:
             headers["Idempotency-Key"] = json.dumps(request.id)  # Quoted, so that an ID may have quotes itself.
         body = None if request.body is None else json.dumps(request.body).encode()
-        deadline = time.monotonic() + timeout_s
+        timeout_s = max(0.001, min(request.wait_s + request.slack_s, deadline - time.monotonic()))
         connection = self._connection()
         try:
-            if _open(connection, deadline) < timeout_s / 10:  # As when a name's first address is dead.
+            if _open(connection, timeout_s, deadline) < timeout_s / 10:  # As when a name's first address is dead.
                 self._idle.append(connection)
                 return OSError(f"{self._url}: connecting took the whole attempt")
             stamp = None if request.method == "GET" else self._fresh_stamp(connection, timeout_s)
-            left_s = _open(connection, deadline)
+            left_s = _open(connection, timeout_s, deadline)
             if stamp:
                 headers["Escrow-Stamp"] = f"{stamp}; within={int(1000 * left_s)}"
             connection.request(request.method, request.path, body, headers)
@@ -130,13 +130,13 @@ class Node:
         return http.client.HTTPConnection(*self._address)
 
 
-def _open(connection: http.client.HTTPConnection, deadline: float) -> float:
-    """Makes it ready for a request, and returns the time that is left for that."""
+def _open(connection: http.client.HTTPConnection, timeout_s: float, deadline: float) -> float:
+    """Makes it ready for a request, and returns the time for that. Connecting uses up only the call's time."""
     if not connection.sock:
-        connection.timeout = max(0.001, deadline - time.monotonic())
+        connection.timeout = max(0.001, min(timeout_s, deadline - time.monotonic()))
         connection.connect()
         connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-    left_s = max(0.001, deadline - time.monotonic())
+    left_s = max(0.001, min(timeout_s, deadline - time.monotonic()))
     connection.sock.settimeout(left_s)
     return left_s
 

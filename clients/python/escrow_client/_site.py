@@ -87,8 +87,7 @@ class Site:
 
     def _attempt(self, node: Node, request: Request, deadline: float, may_renew: bool = True) -> Members | Problem:
         token = self._tokens.current
-        timeout_s = max(0.001, min(request.wait_s + request.slack_s, deadline - time.monotonic()))
-        answer = node.send(request, token, timeout_s)
+        answer = node.send(request, token, deadline)
         if isinstance(answer, OSError):
             self._silent_until[node] = time.monotonic() + _AVOID_S
             answer = Problem("unavailable", str(answer))

@@ -80,3 +80,13 @@ class Connections(unittest.TestCase):
             self.assertRaises(TimeoutError, connection.recv, 1)
             connection.sendall(PAGE)
             self.assertEqual(call.result(), AccountPage([]))
+
+    def test_a_far_nodes_handshake_and_stamp_leave_a_write_its_time(self) -> None:
+        with Client(self.sites) as escrow:
+            call = self.caller.submit(escrow.set_threshold, "acme", 5)
+            connection = self.take_request()
+            time.sleep(0.6)  # The way there and back.
+            connection.sendall(STAMPED % b"first")
+            self.assertIn(b"Escrow-Stamp: first; within=1500\r", connection.recv(10_000))
+            connection.sendall(STAMPED % b"second")
+            self.assertTrue(call.result())

@@ -57,6 +57,9 @@ public final class RecentRefusals implements Component {
   /** No refusal is later than this. Most redemptions are, and so need no search. */
   private long latestMillis = Long.MIN_VALUE;
 
+  /** This site last became the steward of more accounts before this time. */
+  private long stewardBeforeMillis;
+
   private boolean news;
 
   /** Notes the refusal of a redemption that entered the log at that time. */
@@ -77,6 +80,15 @@ public final class RecentRefusals implements Component {
   /** Notes that a setting was given a value, which may be 0. */
   void addValue(Key account, Key setting, long value, long nowMillis) {
     add(setting, new Refusal(groupOf(account), value + 1, nowMillis, 0));
+  }
+
+  void addStewardship(long nowMillis) {
+    news = true;
+    stewardBeforeMillis = nowMillis + 1;
+  }
+
+  boolean anyStewardshipSince(long millis) {
+    return Math.max(0, millis) < stewardBeforeMillis;
   }
 
   /** Notes that an attempt under the ID has been turned back as stale. */
@@ -164,6 +176,7 @@ public final class RecentRefusals implements Component {
   public RecentRefusalsState save() {
     var state = RecentRefusalsState.newBuilder();
     state.setExpiredBeforeMillis(expiredBeforeMillis).addAllExpected(TimedKeys.save(expected));
+    state.setStewardBeforeMillis(stewardBeforeMillis);
     evictedBeforeMillis.forEach(
         (group, millis) -> state.addEvictionsBuilder().setGroup(group).setBeforeMillis(millis));
     byId.forEach(
@@ -182,6 +195,7 @@ public final class RecentRefusals implements Component {
   public void load(ByteString saved) throws InvalidProtocolBufferException {
     var state = RecentRefusalsState.parseFrom(saved);
     expiredBeforeMillis = state.getExpiredBeforeMillis();
+    stewardBeforeMillis = state.getStewardBeforeMillis();
     TimedKeys.load(state.getExpectedList(), expected);
     for (RecentRefusalsState.Eviction each : state.getEvictionsList()) {
       evictedBeforeMillis.put(each.getGroup(), each.getBeforeMillis());

@@ -6,6 +6,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.HoldCall;
+import dev.escrow.ledger.model.Topology;
 
 /**
  * Judges whether an attempt is <em>stale</em>: its caller may have given it up, and then had an
@@ -74,11 +75,13 @@ public final class Staleness {
    * that have no charge, so only those count here that found none at any site.
    */
   public boolean isStaleAfterPoll(Request.Refund refund) {
-    return isOvertaken(refund, keyOf(CHARGED_NOWHERE, refund.id().key()));
+    return isOvertaken(refund, keyOf(CHARGED_NOWHERE, refund.id().key()))
+        || precedesStewardship(refund);
   }
 
   public boolean isStale(Request.Purchase purchase) {
-    return isOvertaken(purchase, purchase.id().key());
+    return isOvertaken(purchase, purchase.id().key())
+        || (!purchase.id().minted() && precedesStewardship(purchase));
   }
 
   public boolean isStale(Request.Threshold threshold) {
@@ -114,6 +117,18 @@ public final class Staleness {
   /** Lookups are undecided for a moment, so that they cannot turn the purchase back for ever. */
   public void noteTurnedBack(Request.Purchase purchase) {
     recent.expect(purchase.id().key(), purchase.madeAt() != site.self, site.nowMillis);
+  }
+
+  /** A new steward lacks the last one's notes, so any call from before may have had its 404. */
+  public void onReconfigured(Topology before) {
+    if (judgesEveryChange()
+        && (site.topology.slotsOf(site.self) & ~before.slotsOf(site.self)) != 0) {
+      recent.addStewardship(site.nowMillis);
+    }
+  }
+
+  private boolean precedesStewardship(Request request) {
+    return request.ageMillis() > 0 && recent.anyStewardshipSince(awaitedMillis(request));
   }
 
   private boolean isOvertaken(Request request, Key subject) {

@@ -183,6 +183,7 @@ public final class Reads implements Component {
   /** Every open read starts again, so that it asks the present members. */
   @Override
   public void onReconfigured(Topology before) {
+    staleness.onReconfigured(before);
     if ((before.roster().members() & site.topology.configuration().lost()) != 0) {
       dateLostIds();
       lostIdsEndMillis = site.nowMillis + 1000 * (site.wallClock.retentionSeconds() + 1);
