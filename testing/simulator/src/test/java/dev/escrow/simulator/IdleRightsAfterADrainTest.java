@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.faults.NodeRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rights must come to rest once an account is idle, even while a site is retiring. */
 class IdleRightsAfterADrainTest {
@@ -21,7 +19,6 @@ class IdleRightsAfterADrainTest {
   private final Story story = new Story(1, SITES.toArray(String[]::new));
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void noRightsMoveAMinuteAfterTheLastCall() {
     for (String account : ACCOUNTS) {
       succeed("fra", Call.purchase(account, "order", 5000));
@@ -40,9 +37,7 @@ class IdleRightsAfterADrainTest {
     assertThat(story.ask(story.leader("iad"), Call.balance("a0")).reply())
         .isInstanceOfSatisfying(
             Reply.Balance.class, balance -> assertThat(balance.remaining()).isEqualTo(5003));
-    long moves = transfers() - before;
-    KnownBug.showsIf(moves >= ACCOUNTS.size(), moves + " transfers for idle accounts");
-    assertThat(moves).isZero();
+    assertThat(transfers()).isEqualTo(before);
   }
 
   private void succeed(String site, Call call) {

@@ -61,7 +61,7 @@ final class Shares {
     odds[book.steward()] += POOL_ODDS;
     lotUnits = Math.max(1, Math.rint(REQUESTS_PER_LOT * demand.requestUnits()));
     for (int site = 0; site < book.sites(); site++) {
-      undealt += book.reachable(site) ? (double) has(site) : 0;
+      undealt += book.hasAShare(site) ? (double) has(site) : 0;
     }
     balance = undealt;
 
@@ -80,10 +80,10 @@ final class Shares {
   private double deal(double[] shares, double units, double[] weights) {
     double whole = 0;
     for (int site = 0; site < shares.length; site++) {
-      whole += book.reachable(site) ? weights[site] : 0;
+      whole += book.hasAShare(site) ? weights[site] : 0;
     }
     for (int site = 0; site < shares.length && whole > 0; site++) {
-      shares[site] += book.reachable(site) ? units * weights[site] / whole : 0;
+      shares[site] += book.hasAShare(site) ? units * weights[site] / whole : 0;
     }
     return whole > 0 ? units : 0;
   }
@@ -91,7 +91,7 @@ final class Shares {
   private void dealLots() {
     double[] worths = new double[book.sites()];
     for (int site = 0; site < worths.length; site++) {
-      worths[site] = book.reachable(site) ? odds[site] * (1 - OVER_ONE_LOT) : 0;
+      worths[site] = book.hasAShare(site) ? odds[site] * (1 - OVER_ONE_LOT) : 0;
     }
     while (true) {
       int best = largest(worths);
@@ -166,7 +166,7 @@ final class Shares {
     int inReach = 0;
     int absent = 0;
     for (int site = 0; site < book.sites(); site++) {
-      if (book.reachable(site)) {
+      if (book.hasAShare(site)) {
         inReach++;
       } else if (book.takesLoans(site) && has(site) == 0) {
         absent++;

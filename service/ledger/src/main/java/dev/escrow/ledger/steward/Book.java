@@ -168,6 +168,17 @@ public final class Book {
     return (site.upSites() >> holder & 1) != 0;
   }
 
+  /**
+   * Whether some of the balance should lie at that site. The first version counts a drained site
+   * too, and so recalls rights for it that it can never lend.
+   */
+  public boolean hasAShare(int holder) {
+    return reachable(holder)
+        && (takesLoans(holder)
+            || holder == site.self
+            || site.upgrade.active() < ProtocolVersion.SECOND);
+  }
+
   /** The rights that may be lent: those in the pool that no waiting request needs. */
   public long pool() {
     return Math.max(0, row.get(POOL) - reserved);
