@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.context.Quota;
+import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.IndexReport.Match;
 import dev.escrow.ledger.holder.Holdings;
@@ -62,6 +63,12 @@ public final class Reads implements Component {
    * many units are unchecked, and a lookup is undecided.
    */
   private static final long INDEX_WAIT_MILLIS = 1_000;
+
+  /**
+   * A lookup's ask stays open until the watermarks pass it, and they advance only with a report
+   * that has room for the matches of all open asks. So further lookups wait their turn.
+   */
+  private static final int MAX_ASKS = IndexReport.MAX_MATCHES / 2;
 
   /** Takes the charges of the ID that a refund names. */
   public interface RefundTaker {
@@ -370,6 +377,9 @@ public final class Reads implements Component {
       return false;
     }
     if (read.ask == Position.START) {
+      if (byAsk.size() >= MAX_ASKS && site.upgrade.active() >= ProtocolVersion.SECOND) {
+        return false;
+      }
       read.ask = claims.openAsks.open(slot, id);
       byAsk.put(new AskPlace(slot, read.ask), read);
     }
