@@ -101,12 +101,6 @@ class BillingAccount:
         added = self.bought.at(call["sent"]) + refunded.at(call["sent"]) + self.credited.at(call["sent"])
         return added - self.spent_sent.at(call["got"], request_of(call)) - written_off
 
-    def name_for(self, promise: str, missing: int) -> str:
-        """Units that are missing are reported apart if they may be refunds that the lost site made while it was cut off."""
-        alone = [c for c in self.attempts("refund") if decider(c) == self.lost_site and c["got"] > self.timeline.loss["start"]]
-        unheard = Total((c["sent"], c["id"], c["units"]) for c in alone).at(math.inf)
-        return "fence_forgets_a_cut_off_refund" if 0 < missing <= unheard else promise
-
     def may_seem_partitioned(self, call: Call) -> bool:
         return any(self.timeline.may_seem_partitioned(s, call["sent"], call["got"]) for s in {call["site"], decider(call)})
 
@@ -166,7 +160,7 @@ class BillingAccount:
         elif code == "cut_off" and not self.may_seem_partitioned(call):
             yield "cut_off_while_connected", call, "no partition, and no heal too recent to count"
         elif code == "insufficient" and self.least_left(call) >= call["units"]:
-            yield self.name_for("wrong_refusal", self.least_left(call) - call["units"] + 1), call, f"at least {self.least_left(call)} units were left throughout"
+            yield "wrong_refusal", call, f"at least {self.least_left(call)} units were left throughout"
 
     def retry(self, call: Call) -> Findings:
         """A site replays its own yes with the full units, refunded or not. It replays nothing else, and only other units are `id_reused`."""
@@ -203,7 +197,7 @@ class BillingAccount:
         # Until the audit, a duplicate may still be on its way back.
         least = self.least_left(call) if call["phase"] == "resolved" else 0
         if not least <= view["remaining"] == view["purchased"] - view["redeemed"] <= most:
-            yield self.name_for("wrong_read", least - view["remaining"]), call, f"it says {view}, and callers know that {least} to {most} remain"
+            yield "wrong_read", call, f"it says {view}, and callers know that {least} to {most} remain"
         elif self.follows_the_fence(call):
             if call["phase"] == "resolved" and view["remaining"] + self.written_off > (most := self.most_left_or_written_off(call)):
                 yield "written_off_twice", call, f"{view['remaining']} remain and {self.written_off} were written off, of at most {most}"
@@ -259,6 +253,31 @@ class BillingAccount:
         return any(request_of(c) == request_of(call) and c["code"] in ("not_found", "insufficient", "cut_off", "frozen")
                    and c["sent"] < call["got"] and call["sent"] < c["got"] for c in self.calls)
 
+    def is_due_in_a_partition(self, call: Call) -> bool:
+        """A minted ID's refund needs only its site and that site's witnesses, once the faults have stood for a second."""
+        moment, *later = self.timeline.maybe.during(call["sent"] - lateness.GRACE_S, call["got"])
+        site = minted_site(call["id"]) if call["op"] == "refund" else None
+        if later or site not in {call["site"], *moment.reach[call["site"]]} - moment.lacks_witnesses - moment.outside - {self.lost_site}:
+            return False
+        if self.timeline.cut_began(call["sent"] - lateness.GRACE_S, call["got"]) or site in moment.leader_down:
+            return False
+        is_overdue = any((c["op"], c["id"], c["site"]) == ("refund", call["id"], call["site"]) and c["units"] == call["units"]
+                         and moment.start + lateness.GRACE_S <= c["sent"] <= call["sent"] - lateness.VERDICT_DUE_S for c in self.calls)
+        return is_overdue or call["code"] != "unavailable" or call["got"] - call["sent"] < lateness.NO_REPLY_S
+
+    def may_be_open(self, attempt: Call, time: float) -> bool:
+        """One without an answer is decided 500 ms after its end, or after the last fault that may have held it up."""
+        if attempt["code"] in ANSWERS:
+            return time < attempt["got"]
+        calm_since = attempt["got"]
+        moments = self.timeline.maybe.during(attempt["got"] - lateness.GRACE_S, time)
+        for moment, end in zip(moments, [*(m.start for m in moments[1:]), time]):
+            if decider(attempt) in moment.partitioned | moment.leader_down or moment.lossy or (attempt["site"], attempt["node"]) in moment.down:
+                calm_since = end + lateness.GRACE_S
+            elif end >= calm_since + lateness.CONNECTED_S:
+                return False
+        return True
+
     def in_time(self) -> Findings:
         """A refund or a freeze has two seconds, and must be complete if no fault is near. A withdrawal is timed like a redemption."""
         load = [c for c in self.calls if c["phase"] == "load"]
@@ -272,11 +291,12 @@ class BillingAccount:
                 yield "excused: the charge that it names was still being decided", call, ""
             elif self.asks_what_only_the_lost_site_knew(call):
                 yield "excused: only a fenced site can know of its charge", call, ""
-            elif waited > BROADCAST_S or is_calm and (call["code"] not in ANSWERS or is_yes(call) and not is_complete(call)):
+            elif (waited > BROADCAST_S or is_calm and is_yes(call) and not is_complete(call)
+                  or call["code"] not in ANSWERS and (is_calm or self.is_due_in_a_partition(call))):
                 yield "late_refund_or_freeze", call, f"{call.get('reply', call['code'])} after {1000 * waited:.0f} ms"
         for call in (c for c in load if c["op"] == "cancel"):
             attempts = [c for c in self.calls if c["op"] == "redeem" and (c["id"], decider(c)) == (call["id"], decider(call))]
-            meets_an_attempt = any(c["sent"] < call["got"] and (c["got"] > call["sent"] or c["code"] not in ANSWERS) for c in attempts)
+            meets_an_attempt = any(c["sent"] < call["got"] and self.may_be_open(c, call["sent"]) for c in attempts)
             if outcome := lateness.outcome_of(call, self.timeline):
                 is_excused = meets_an_attempt and call["got"] - call["sent"] <= CANCEL_S
                 yield "excused: an attempt under its ID was being decided" if is_excused else outcome, call, f"{call['code']} to a cancel"

@@ -6,6 +6,8 @@ from typing import Any
 from billing_recorder import END_OF_TIME
 from hold_answers import Call
 from hold_selftest import call, found
+from timeline import Timeline
+from verdict import examine
 
 UNTIL = "2027-01-08T00:00:03Z"
 
@@ -65,6 +67,29 @@ def honest() -> dict[str, Call]:
 class Billing(unittest.TestCase):
     def test_an_honest_record_passes(self) -> None:
         self.assertEqual(found(honest()), set())
+
+    def late(self, *calls: Call) -> set[str]:
+        """Site c is cut off from 10 s to 20 s."""
+        cut = dict(do="cut", a=["c"], b=["a", "b"], start=10, end=20, sure_start=10, sure_end=20)
+        timeline = Timeline([cut], {"sites": {site: ["0"] for site in "abc"}})
+        return {promise for promise in examine([each | dict(account="x.billing1") for each in calls], timeline)[0] if promise.startswith("late")}
+
+    def test_a_cut_excuses_a_minted_refund_only_if_its_site_is_out_of_reach_or_has_no_witness(self) -> None:
+        def refund(sent: float, at: str, minted_for: str) -> Call:
+            return call(sent, "refund", f"req_{minted_for}_01h455vb4pex5vsknk084sn02q", 1, "unavailable", site=at)
+
+        self.assertEqual(self.late(refund(10.5, "a", "a"), refund(15, "a", "c"), refund(15, "c", "c")), set())
+        self.assertEqual(self.late(refund(15, "a", "a")), {"late_refund_or_freeze"})
+        self.assertEqual(self.late(refund(15, "b", "a")), {"late_refund_or_freeze"})
+
+    def test_an_unanswered_attempt_excuses_a_cancel_only_until_it_must_have_been_decided(self) -> None:
+        def cancel(tried: float, sent: float) -> set[str]:
+            return self.late(call(tried, "redeem", "job", 1, "timeout", phase="opening"), call(sent, "cancel", "job", code="unavailable"))
+
+        self.assertEqual(cancel(1, 1.4) | cancel(11, 19) | cancel(11, 21.4), set())
+        self.assertEqual(cancel(1, 1.6), {"late_connected_undecided"})
+        self.assertEqual(cancel(11, 21.6), {"late_connected_undecided"})
+        self.assertEqual(cancel(1, 21.4), {"late_connected_undecided"})
 
     def test_each_lie_is_found(self) -> None:
         lies: list[tuple[str, str, dict[str, Any]]] = [

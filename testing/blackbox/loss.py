@@ -30,7 +30,7 @@ class Bereft(Account):
         buys = [c for c in calls if c["op"] == "buy" and may_charge(c)]
         known_to_heir = any(is_yes(c) and c["got"] < self.unheard_from for c in buys)
         self.inherited = bool(self.loss["heir"]) and (name in timeline.inherited or not known_to_heir)
-        self.surely_inherited = name in timeline.inherited or timeline.stewards == {self.lost}
+        self.surely_inherited = name in timeline.inherited or timeline.stewards == {self.lost} and not timeline.moves
         self.shaky = {c["id"]: c["units"] for c in buys if self.may_be_its_last_sale(c)}
         for call in buys:
             if is_yes(call) and not self.sold_while_cut_off(call, timeline):

@@ -462,7 +462,7 @@ class Ordeals(Nemesis):
             getattr(self, scene)(victim)
 
         together(lambda: self.demo.operate("move", old, "--to", new), disturb)
-        self.write(do="mark", why="move", site=old, start=start, end=now())
+        self.write(do="mark", why="move", site=old, to=new, done=old not in stewards(), start=start, end=now())
 
     def hold_on(self, _):
         pass

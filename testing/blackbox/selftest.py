@@ -527,6 +527,15 @@ class UnavailableWhilePartitioned(unittest.TestCase):
         self.assertEqual(self.undecided((12, 0.1), op="buy", cluster=CLUSTER | {"stewards": ["b"]}),
                          {"late_partitioned_gave_up_early"})
 
+    def test_a_move_changes_the_deciding_site_only_from_then_on(self):
+        def found(start, old, new):
+            move = dict(do="mark", why="move", site=old, to=new, done=True, start=start, end=start + 1)
+            return self.undecided((12, 0.1), op="buy", cluster=CLUSTER | {"stewards": [old]}, faults=[*CUT, move])
+
+        self.assertEqual(found(1, "b", "c"), set())
+        self.assertEqual(found(50, "b", "c"), {"late_partitioned_gave_up_early"})
+        self.assertEqual(found(1, "c", "b"), {"late_partitioned_gave_up_early"})
+
     def test_it_is_an_answer_to_a_new_purchase_at_a_site_that_reaches_too_few_others(self):
         self.assertEqual(self.undecided((12, 0.01), op="buy", site="c"), set())
         self.assertEqual(self.undecided((12, 0.21), op="buy", site="c"), {"late_partitioned_slow"})

@@ -10,7 +10,7 @@ it was certainly in force from `sure_start` to `sure_end`, if those are given.
 A node is down until it is ready again. `leader` is taken as true if left out. `lossy` only excuses
 lateness. Lines of `stuck`, `crashed` and `broken` are findings of whoever made the faults.
 Those of `lose`, `credit`, `reopen` and `written_off` are undertaker.py's. While a node is `absent` or a site `outside`, it is no member.
-A `mark` excuses nothing, and is only named beside the findings near it.
+A `mark` excuses nothing, and is only named beside the findings near it. That of a move also says where it went `to`.
 """
 
 import bisect
@@ -19,6 +19,7 @@ import math
 
 HEAL_NOTICED_S = 0.2
 MAJORITY_NOTICED_S = 1
+CALL_S = 0.5  # A call that was sent so long before a move may still be decided after it.
 CHANGING = ("new node", "retiring")  # Such a node is sound, but may or may not be a member, and need not answer.
 STEP_DOWN_S = 1  # A leader may go on relaying for this long after it has lost its majority.
 
@@ -93,8 +94,7 @@ class Timeline:
         self.stewards = set(cluster.get("stewards") or self.sites)
         self.faults = [f for f in lines if f["do"] in ("cut", "down", "lossy")]
         self.marks = [f for f in lines if f["do"] == "mark"]
-        if any(mark["why"] == "move" for mark in self.marks):
-            self.stewards = set(self.sites)
+        self.moves = sorted((mark for mark in self.marks if mark["why"] == "move"), key=lambda mark: mark["start"])
         self.fresh_yeses = {}
         self.retention_s = cluster.get("retention_s")
         strangers = [(f["start"], f["end"], f) for f in lines if f["do"] in ("absent", "outside")]
@@ -165,9 +165,16 @@ class Timeline:
                 or self.majority_returned(start - MAJORITY_NOTICED_S, end, self.sites))
 
     def stewards_at(self, time):
+        """A move may have been refused, so its old steward still counts unless the mark says that it was `done`."""
+        stewards = set(self.stewards)
+        for move in self.moves:
+            if time >= move["start"] - CALL_S:
+                stewards.add(move["to"])
+            if move["done"] and time >= move["end"]:
+                stewards.discard(move["site"])
         if self.loss and self.loss["heir"] and time >= self.loss["counted"]:
-            return self.stewards - {self.loss["site"]} | {self.loss["heir"]}
-        return self.stewards
+            return stewards - {self.loss["site"]} | {self.loss["heir"]}
+        return stewards
 
     def leader_failed(self, start, end, sites):
         return any(f["do"] == "down" and f.get("leader", True) and f["site"] in sites
