@@ -175,7 +175,7 @@ final class TrueBilling {
 
   /**
    * Each own ID's refund counts once, whether it was paid or written off. Only an incomplete call
-   * at a lost site may have been lost. No ID may have expired.
+   * at a lost site may have been lost, and only together with a witness. No ID may have expired.
    *
    * @param refunded the part of the balance's refunds that is own IDs'
    */
@@ -192,7 +192,9 @@ final class TrueBilling {
               own,
               call ->
                   (call.answer instanceof Answer.Refunded yes
-                          && (yes.complete() || (lost >> call.site & 1) == 0))
+                          && (yes.complete()
+                              || Integer.bitCount(lost) == 1
+                              || (lost >> call.site & 1) == 0))
                       || (call.answer == No.UNDECIDED
                           && call.isOrdered
                           && (lost >> call.site & 1) == 0));

@@ -3,6 +3,7 @@ package dev.escrow.workload.check;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.workload.faults.Era;
 import dev.escrow.workload.faults.Timeline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -109,14 +110,53 @@ final class Corrections {
     }
   }
 
-  /** Each of these needs every site, so it is timed only until the first fault. */
+  /**
+   * Each of these goes to every site, so it is timed until the first fault. A minted ID's refund
+   * needs only its site and that site's witnesses, so it is timed in a partition too.
+   */
   void time(Attempt attempt) {
     boolean isLate =
         attempt.endedNanos - attempt.sentNanos > ALLOWED_NANOS
             || (attempt.reply != null && !attempt.isFinal());
     if (isLate && timeline.eras().size() == 1) {
       verdicts.late(Cause.NO_FAULT, attempt, "no answer within 2000 ms");
+    } else if (isLate && isDueInAPartition(attempt)) {
+      verdicts.late(Cause.UNEXPLAINED, attempt, "no answer, though its site has its witnesses");
     }
+  }
+
+  private boolean isDueInAPartition(Attempt attempt) {
+    if (attempt.call().kind() != Call.Kind.REFUND || !attempt.request.isMinted()) {
+      return false;
+    }
+    Era era = timeline.eras().getLast();
+    int site = attempt.site();
+    int decider = attempt.decidingSite();
+    long settledNanos = era.fromNanos() + Limits.ADJUST_NANOS;
+    return era.isPartitioned(site)
+        && attempt.sentNanos >= settledNanos
+        && (attempt.node() == Attempt.ANY_NODE || !era.isFaulty(site, attempt.node()))
+        && !era.lacksMajority(site)
+        && !era.lacksMajority(decider)
+        && era.lossyAmong(era.audible(site)) == 0
+        && !Stretch.has(era.outOfReach(site), decider)
+        && !era.lacksWitnesses(decider)
+        && !awaitsItsFirstReply(attempt, settledNanos);
+  }
+
+  /** A site that has not replied in 150 ms excuses the attempts of the next 500 ms. */
+  private static boolean awaitsItsFirstReply(Attempt attempt, long settledNanos) {
+    long overdueNanos = attempt.sentNanos - Limits.CONNECTED_NANOS;
+    long waitedNanos = attempt.endedNanos - attempt.sentNanos;
+    return attempt.got(Code.UNAVAILABLE)
+        && waitedNanos >= Limits.FETCH_NANOS
+        && waitedNanos <= ALLOWED_NANOS
+        && attempt.request.earliest(
+                a ->
+                    a.site() == attempt.site()
+                        && a.sentNanos >= settledNanos
+                        && a.sentNanos < overdueNanos)
+            == null;
   }
 
   void settled(Attempt read, Reply.Balance balance) {

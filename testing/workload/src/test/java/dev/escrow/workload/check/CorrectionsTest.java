@@ -1,6 +1,7 @@
 package dev.escrow.workload.check;
 
 import static dev.escrow.workload.Examples.EAST;
+import static dev.escrow.workload.Examples.FAR;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
@@ -46,6 +47,16 @@ class CorrectionsTest {
     h.redeem(5).at(EAST, 200).gets(Code.INSUFFICIENT, 5);
     h.redeem(4).at(EAST, 200).gets(Code.INSUFFICIENT, 5);
     h.failsOnce(Check.WRONG_REFUSAL);
+  }
+
+  @Test
+  void aCutExcusesAMintedRefundOnlyAtFirstOrIfItsSiteIsOutOfReachOrHasNoWitness() {
+    var cut = new History(History.isolate(FAR));
+    cut.refundMinted(EAST, 1).at(EAST, 10_500).gets(Code.UNAVAILABLE, 5);
+    cut.refundMinted(FAR, 1).at(EAST, 12_000).gets(Code.UNAVAILABLE, 5);
+    cut.refundMinted(FAR, 1).at(FAR, 13_000).gets(Code.UNAVAILABLE, 5);
+    cut.refundMinted(EAST, 1).at(EAST, 14_000).gets(Code.UNAVAILABLE, 5);
+    cut.failsOnce(Check.LATE);
   }
 
   @Test

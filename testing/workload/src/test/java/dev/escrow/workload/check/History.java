@@ -65,6 +65,10 @@ final class History {
     return new Id(site, Call.redeem("acme", "minted", units));
   }
 
+  Id refundMinted(int site, long units) {
+    return new Id(site, Call.refund("acme", "minted", units));
+  }
+
   Id hold(int site, long units, long seconds) {
     return new Id(site, Call.hold("acme", "held", units, seconds));
   }
