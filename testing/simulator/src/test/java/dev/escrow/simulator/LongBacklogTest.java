@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.Node;
+import dev.escrow.node.config.Cluster;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.store.Store;
 import dev.escrow.workload.faults.NodeRef;
@@ -74,6 +75,15 @@ class LongBacklogTest {
     story.redeem("iad", story.ownId(), 1_000_000 - jobs).gets("yes", 500);
     story.pass(5000);
     assertThat(story.ledger("iad").indexInput().logged(0, 0).of(node.site())).isEqualTo(jobs);
+
+    // A new steward may ask for the stream again, so its files go only with their IDs.
+    Topology brief = Scenario.withRetention(story.ledger("iad").topology(), 5);
+    story
+        .cluster
+        .nodes()
+        .forEach(each -> each.setClusterFile(Cluster.of(brief, "secret", List.of(3, 3))));
+    story.pass(20_000);
+    assertThat(backlogFiles()).isLessThan(FEW);
   }
 
   @Test
