@@ -463,3 +463,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A new steward carried out calls that had had their 404](bug-new-steward-forgets-404s.md) | Fixed |
 | Bug: [With TLS, Python got no answer to a write from a far site](bug-python-and-a-far-site.md) | Fixed |
 | Bug: [The example scheduler ran a job again for free after a failover](bug-scheduler-reruns-after-a-failover.md) | Fixed |
+| [A family of seeds that mixes every feature](mixed-seeds.md) | Stands |
+| Bug: [Rights went back and forth for ever after a drain](bug-rights-recalled-for-a-drained-site.md) | Fixed |
+| Bug: [Many lookups after a fence stalled the duplicate index](bug-lookups-stall-the-index.md) | Fixed |

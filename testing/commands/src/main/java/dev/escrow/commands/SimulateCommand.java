@@ -54,7 +54,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--seeds",
       paramLabel = "N",
-      description = "Run this many seeds, each plain, with operations and with holds.")
+      description = "Run this many seeds, in each family of scenarios.")
   @Nullable Integer seeds;
 
   // Selects the scenarios that found the faults in journal/operations-in-the-seeds.md. The time
@@ -84,6 +84,11 @@ final class SimulateCommand implements Callable<Integer> {
 
   @Option(names = "--moves", description = "Run only the scenarios in which stewards change.")
   boolean moves;
+
+  @Option(
+      names = "--mixed",
+      description = "Run only the scenarios that mix all of those, and more.")
+  boolean mixed;
 
   @Option(names = "--from", paramLabel = "S", description = "The first of those seeds.")
   long firstSeed = 1;
@@ -188,9 +193,10 @@ final class SimulateCommand implements Callable<Integer> {
     if (billing) chosen.add(Seeds.Family.BILLING);
     if (cancels) chosen.add(Seeds.Family.CANCELS);
     if (moves) chosen.add(Seeds.Family.MOVES);
+    if (mixed) chosen.add(Seeds.Family.MIXED);
     if (chosen.size() > 1) {
       throw new IllegalArgumentException(
-          "give at most one of --operations, --holds, --billing, --cancels and --moves");
+          "give at most one of --operations, --holds, --billing, --cancels, --moves and --mixed");
     }
     return chosen.isEmpty() ? List.of(Seeds.Family.values()) : chosen;
   }
@@ -221,7 +227,7 @@ final class SimulateCommand implements Callable<Integer> {
         System.out.println(finished.report().summary());
         if (reportFile != null) Files.writeString(reportFile, finished.report().json());
       }
-      case Outcome.SurvivedFence survived -> {
+      case Outcome.Audited survived -> {
         survived.faults().forEach(System.out::println);
         survived
             .late()

@@ -35,6 +35,7 @@ final class Clients implements Service {
   private final World world;
   private final Client client;
   private final DeadlinesKept deadlines;
+  private final AgingIds agingIds;
   private final Listener listener;
   private final List<List<Dispatcher>> dispatchers = new ArrayList<>();
   private final Map<Integer, Integer> redirects = new HashMap<>();
@@ -47,7 +48,9 @@ final class Clients implements Service {
       int perSite,
       SimulatedCluster cluster,
       DeadlinesKept deadlines,
+      AgingIds agingIds,
       Listener listener) {
+    this.agingIds = agingIds;
     this.deadlines = deadlines;
     this.world = world;
     this.client = workload.client();
@@ -86,6 +89,11 @@ final class Clients implements Service {
   @Override
   public void send(Attempt attempt) {
     long sentNanos = world.nanos();
+    long timeoutNanos = client.timeoutNanos(attempt.call());
+    if (!agingIds.admit(attempt.call(), sentNanos + timeoutNanos)) {
+      world.schedule(timeoutNanos, () -> listener.ended(attempt, sentNanos, null));
+      return;
+    }
     boolean direct = !isRedirected(attempt.site());
     boolean pinned =
         attempt.node() != Attempt.ANY_NODE

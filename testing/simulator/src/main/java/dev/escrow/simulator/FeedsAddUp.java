@@ -1,9 +1,13 @@
 package dev.escrow.simulator;
 
+import static dev.escrow.simulator.LossesBounded.requireBetween;
+import static java.util.Objects.requireNonNull;
+
 import dev.escrow.api.Call;
 import dev.escrow.api.Event;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.feed.EventFeed;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.world.World;
 import java.util.HashMap;
@@ -13,11 +17,21 @@ import java.util.stream.Stream;
 
 /**
  * All sites' events add up to each complete balance that a client is given, unless a site has been
- * fenced. A balance is passed over if its account had an event while it was being read.
+ * lost. A balance is passed over if its account had an event while it was being read.
  */
 final class FeedsAddUp implements Histories.Reader {
   private static final class Account {
     long sum;
+    long writtenOff;
+    long refunded;
+
+    /** A survivor's duplicate may take over a lost site's refund, which lowers the write-off. */
+    long refundedSinceWriteOff;
+
+    // What the events of the site that is to be lost have added, and have taken off.
+    long addedByDoomed;
+    long takenByDoomed;
+
     long lastEventNanos = Long.MIN_VALUE;
   }
 
@@ -30,10 +44,12 @@ final class FeedsAddUp implements Histories.Reader {
 
   private final World world;
   private final Histories histories;
+  private final int doomed;
   private final List<Cursor> cursors;
   private final Map<String, Account> watched = new HashMap<>();
 
-  FeedsAddUp(World world, Histories histories) {
+  FeedsAddUp(World world, Histories histories, int doomed) {
+    this.doomed = doomed;
     this.world = world;
     this.histories = histories;
     cursors = Stream.generate(Cursor::new).limit(histories.siteCount()).toList();
@@ -61,16 +77,48 @@ final class FeedsAddUp implements Histories.Reader {
                     cursor.watchedNames.getOrDefault(keyed.namePosition(), "");
               });
       if (account != null) {
-        account.sum +=
+        long change =
             Event.Type.valueOf(event.type().shownName()).sign() * event.units() - event.refunded();
+        account.sum += change;
+        if (event.type() == EventType.WRITE_OFF) account.writtenOff += event.units();
+        if (event.type() == EventType.REFUND) {
+          account.refunded += event.units();
+          if (account.writtenOff > 0) account.refundedSinceWriteOff += event.units();
+        }
+        if (chapter.site() == doomed) {
+          account.addedByDoomed += Math.max(0, change);
+          account.takenByDoomed += Math.max(0, -change);
+        }
         account.lastEventNanos = world.nanos();
       }
     }
     cursor.seq = feed.lastSeq();
   }
 
+  /** The units of all the account's refund events. */
+  long refunded(String name) {
+    return requireNonNull(watched.get(name)).refunded;
+  }
+
+  /**
+   * Checks a settled account, though a site may have been lost. The feeds list the whole write-off,
+   * and their sum is off only by those of the lost site's events that the others have not heard of.
+   */
+  void checkSettled(String name, long remaining, long openCaptures) {
+    Account account = requireNonNull(watched.get(name));
+    long writtenOff = histories.writtenOff(name);
+    long highest = writtenOff + account.refundedSinceWriteOff;
+    requireBetween(name, "the feeds' write-offs", writtenOff, account.writtenOff, highest);
+    requireBetween(
+        name,
+        "the feeds",
+        remaining - account.takenByDoomed,
+        account.sum,
+        remaining + account.addedByDoomed + openCaptures);
+  }
+
   void answered(Call call, long sentNanos, Reply reply) {
-    if (!(reply instanceof Reply.Balance balance) || histories.fencedSites() != 0) return;
+    if (!(reply instanceof Reply.Balance balance) || histories.lostSites() != 0) return;
     Account account = watched.get(call.account());
     if (account != null
         && account.lastEventNanos < sentNanos

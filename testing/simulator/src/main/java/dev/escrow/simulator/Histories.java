@@ -9,6 +9,7 @@ import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
+import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,7 @@ final class Histories {
   private final List<History> sites;
   private final List<Reader> readers = new ArrayList<>();
   private long fencedSites;
+  private long lostSites;
 
   private boolean receiptsMayBeForged;
 
@@ -119,6 +121,28 @@ final class Histories {
   /** The sites that any site has fenced, as bits. */
   long fencedSites() {
     return fencedSites;
+  }
+
+  /** The same without those that have left by retiring. */
+  long lostSites() {
+    return lostSites;
+  }
+
+  /** What the account's steward lists as written off. */
+  long writtenOff(String account) {
+    return sum(
+        ~fencedSites,
+        ledger ->
+            ledger.writtenOff(0).losses().stream()
+                .filter(loss -> loss.account().equals(account))
+                .mapToLong(Loss::units)
+                .sum());
+  }
+
+  /** An import counts as the site's first entry, though no replica applies it. */
+  void beginWithImport(int site, Ledger imported) {
+    sites.get(site).chapters = 1;
+    sites.get(site).latest = imported;
   }
 
   /** A site may then be told that it went back in time, though it did not. */
@@ -241,6 +265,7 @@ final class Histories {
       history.digests[history.chapters++] = digest;
       history.latest = chapter.ledger();
       fencedSites |= chapter.ledger().topology().roster().fenced();
+      lostSites |= chapter.ledger().topology().configuration().lost();
       readers.forEach(reader -> reader.read(chapter));
     }
 

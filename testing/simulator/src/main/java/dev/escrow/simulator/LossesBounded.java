@@ -3,7 +3,6 @@ package dev.escrow.simulator;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Reply;
-import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
@@ -23,6 +22,7 @@ import java.util.function.Predicate;
  * A fence loses only what {@code docs/guarantees.md} lists. This reads the sites' histories, so it
  * knows what the lost site did, and which of its records reached another site before the fence.
  * Where the lost site sold and spent nothing and nothing was in flight, each bound is an equality.
+ * So it is if no site is lost.
  */
 final class LossesBounded implements Histories.Reader {
   private static final class Sale {
@@ -32,8 +32,7 @@ final class LossesBounded implements Histories.Reader {
     /** For a sale of the lost site, the records that tell each other site of it. */
     final List<List<Sent>> reports = new ArrayList<>();
 
-    /** Whether a yes was given for it while another site was not cut off. */
-    boolean acknowledgedInReach;
+    boolean acknowledged;
 
     Sale(int site, long units) {
       this.site = site;
@@ -47,10 +46,15 @@ final class LossesBounded implements Histories.Reader {
   /** One site's charge for an ID. */
   private record Payment(int site, long units) {}
 
+  private record Capture(int site, Key hold) {}
+
   private static final class Account {
     final Map<Key, Sale> sales = new HashMap<>();
     final Map<Key, Integer> creditedAt = new HashMap<>();
     final Map<Key, List<Payment>> payments = new HashMap<>();
+
+    /** The units of captures that await their answers. A steward may have counted them. */
+    long openCaptures;
   }
 
   private final Histories histories;
@@ -59,6 +63,7 @@ final class LossesBounded implements Histories.Reader {
   private final RightsInFlight inFlight;
   private final Map<Key, Account> accounts = new HashMap<>();
   private final Set<Key> soldToByLost = new HashSet<>();
+  private final Set<Capture> captures = new HashSet<>();
   private final List<Untold> untold = new ArrayList<>();
 
   LossesBounded(Histories histories, Topology founding, int lost) {
@@ -73,13 +78,24 @@ final class LossesBounded implements Histories.Reader {
     inFlight.read(chapter);
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) noteSale(purchase, chapter);
+      if (request instanceof Request.HoldCall call && call.action().charges()) {
+        account(call.account()).openCaptures += call.amount();
+      }
     }
     for (Chapter.Verdict verdict : chapter.verdicts()) {
+      if (verdict.request() instanceof Request.HoldCall call && call.action().charges()) {
+        noteCapture(call, verdict.answer(), chapter);
+      }
       if (!(verdict.answer() instanceof Answer.Yes yes)) continue;
-      if (verdict.request() instanceof Request.Purchase purchase) noteYes(purchase, chapter);
+      if (verdict.request() instanceof Request.Purchase purchase
+          && purchase.madeAt() == chapter.site()) {
+        noteYes(purchase);
+      }
       if (yes.replayed()) continue;
       if (verdict.request() instanceof Request.Purchase purchase) noteCredit(purchase, chapter);
-      if (verdict.request() instanceof Request.Redeem redeem) notePayment(redeem, chapter);
+      if (verdict.request() instanceof Request.Redeem redeem && !redeem.isHold()) {
+        notePayment(redeem, chapter);
+      }
     }
     if (chapter.site() == lost) {
       untold.stream().filter(news -> isReleased(news, chapter)).forEach(this::noteTold);
@@ -108,20 +124,16 @@ final class LossesBounded implements Histories.Reader {
     }
   }
 
-  private void noteYes(Request.Purchase purchase, Chapter chapter) {
-    Sale sale = account(purchase.account()).sales.get(purchase.id().key());
-    Ledger ledger = chapter.ledger();
-    int uncut = ledger.topology().roster().members() & ~ledger.view().cut();
-    if (sale == null || purchase.madeAt() != chapter.site()) return;
-    if (uncut != 1 << chapter.site()) {
-      sale.acknowledgedInReach = true;
-    }
+  /** Its caller's site has had a yes for it, whichever site decided it. */
+  void noteYes(Request.Purchase purchase) {
+    requireNonNull(account(purchase.account()).sales.get(purchase.id().key())).acknowledged = true;
   }
 
-  /** A caller has had a yes from a site that is not the lost one, whichever site decided it. */
-  void noteYesFromSurvivor(Request.Purchase purchase) {
-    requireNonNull(account(purchase.account()).sales.get(purchase.id().key())).acknowledgedInReach =
-        true;
+  private void noteCapture(Request.HoldCall call, Answer answer, Chapter chapter) {
+    account(call.account()).openCaptures -= call.amount();
+    if (answer instanceof Answer.Yes && captures.add(new Capture(chapter.site(), call.hold()))) {
+      notePayment(new Request.Redeem(call.account(), call.redemption(), call.amount()), chapter);
+    }
   }
 
   private void noteCredit(Request.Purchase purchase, Chapter chapter) {
@@ -140,7 +152,8 @@ final class LossesBounded implements Histories.Reader {
             .payments
             .computeIfAbsent(redeem.id().key(), _ -> new ArrayList<>());
     if (earlier.stream().anyMatch(other -> minted || other.site == chapter.site())) {
-      throw new BrokenInvariantException("site " + chapter.site() + " charged an ID again");
+      throw new BrokenInvariantException(
+          "site %d charged %s again".formatted(chapter.site(), redeem.id().label().unpack()));
     }
     earlier.add(new Payment(chapter.site(), redeem.units()));
   }
@@ -155,6 +168,11 @@ final class LossesBounded implements Histories.Reader {
         news.lanes.stream().map(lane -> histories.sent(lost, news.site, lane)).toList());
   }
 
+  /** A capture gets its event with its answer, so no feed has those that a lost site left open. */
+  long openCaptures(Key account) {
+    return account(account).openCaptures;
+  }
+
   /** Whether the surviving sites must know that the purchase was credited. */
   boolean mustBeRemembered(Request.Purchase purchase) {
     Sale sale = account(purchase.account()).sales.get(purchase.id().key());
@@ -163,7 +181,7 @@ final class LossesBounded implements Histories.Reader {
 
   private boolean mustBeRemembered(Sale sale) {
     return sale.site != lost
-        || sale.acknowledgedInReach
+        || sale.acknowledged
         || sale.reports.stream()
             .anyMatch(report -> report.stream().allMatch(histories::hasArrived));
   }
@@ -172,10 +190,10 @@ final class LossesBounded implements Histories.Reader {
    * Checks an account's settled figures, before any credit.
    *
    * @param held what the survivors hold
-   * @param askedRefunds the most that refunds can have freed at the survivors, or at the lost site
+   * @param paidRefunds the most that refunds can have freed at all sites together
    */
   void check(
-      String name, Key key, Reply.Balance balance, long held, long writtenOff, long askedRefunds) {
+      String name, Key key, Reply.Balance balance, long held, long writtenOff, long paidRefunds) {
     long purchased = balance.purchased();
     Account account = account(key);
 
@@ -183,19 +201,21 @@ final class LossesBounded implements Histories.Reader {
     long remembered = sold(account, this::mustBeRemembered);
     requireBetween(name, "the purchases", remembered, purchased - balance.refunded(), sold);
 
+    if (lost == Topology.NOBODY) requireBetween(name, "the write-off", 0, writtenOff, 0);
+
     long cost = cost(account);
     long unreported = paid(account, p -> p.site == lost);
     long charged = purchased - held - writtenOff;
-    requireBetween(name, "the charges", cost - unreported, charged, cost);
+    requireBetween(name, "the charges", cost - unreported, charged, cost + account.openCaptures);
 
     long missing = sold - cost - held - heldAtLostSite(key);
     long unreturned = account.payments.values().stream().mapToLong(this::mayStayUnreturned).sum();
     requireBetween(
         name,
         "the rights at no site",
-        -2 * askedRefunds,
+        -paidRefunds,
         missing,
-        inFlight.atMost(key) + unreturned);
+        inFlight.atMost(key) + unreturned + account.openCaptures);
   }
 
   /**
@@ -203,6 +223,7 @@ final class LossesBounded implements Histories.Reader {
    * holding. {@link RightsInFlight} counts the grants from another site.
    */
   private long heldAtLostSite(Key account) {
+    if (lost == Topology.NOBODY) return 0;
     int steward = requireNonNull(histories.latest(lost)).topology().stewardOf(account);
     long granted = steward == lost ? histories.heldInGrants(account, lost) : 0;
     return histories.held(account, 1L << lost) + granted;
@@ -240,7 +261,7 @@ final class LossesBounded implements Histories.Reader {
   static void requireBetween(String name, String what, long least, long found, long most) {
     if (found < least || found > most) {
       throw new BrokenInvariantException(
-          "after the fence, %s of account %s came to %d, and not %d to %d"
+          "in the end, %s of account %s came to %d, and not %d to %d"
               .formatted(what, name, found, least, most));
     }
   }

@@ -15,8 +15,12 @@ public sealed interface Operation {
    */
   record AddSite(double atS, boolean withRestarts) implements Operation {}
 
-  /** Has the steward of a random slot give its slots to a random member. */
-  record MoveSlots(double atS) implements Operation {}
+  /**
+   * Has the steward of a random slot give its slots to a random member.
+   *
+   * @param amongAll whether a site that joins, or that is to be lost, takes part
+   */
+  record MoveSlots(double atS, boolean amongAll) implements Operation {}
 
   /**
    * Loses a site for ever, fences it, and reopens the accounts that it stewarded.
@@ -33,6 +37,20 @@ public sealed interface Operation {
       double stopAfterS,
       double reopenAfterS)
       implements Operation {}
+
+  /** Drains a site, and removes it if the retention period lets it close during the run. */
+  record RetireSite(double atS, int site) implements Operation {}
+
+  /** Edits the retention period, which until then is the first figure. The two may be equal. */
+  record SetRetention(double atS, long fromSeconds, long toSeconds) implements Operation {}
+
+  /** Starts the founders from an earlier release's data: see {@link MigratedStart}. */
+  record Migrate() implements Operation {
+    @Override
+    public double atS() {
+      return 0;
+    }
+  }
 
   /** How a site is lost. */
   enum Manner {

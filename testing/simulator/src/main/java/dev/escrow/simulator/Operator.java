@@ -1,11 +1,13 @@
 package dev.escrow.simulator;
 
+import static dev.escrow.simulator.Procedure.is;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.membership.Retirement.Stage;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.AdminApi;
 import dev.escrow.node.config.Cluster;
@@ -16,6 +18,7 @@ import dev.escrow.simulator.Operation.LoseSite;
 import dev.escrow.simulator.Operation.Manner;
 import dev.escrow.simulator.Procedure.Question;
 import dev.escrow.workload.faults.NodeRef;
+import dev.escrow.workload.load.Driver;
 import dev.escrow.workload.model.Fault;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.world.World;
@@ -26,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +41,9 @@ import java.util.stream.IntStream;
 final class Operator {
   /** Each node reads the cluster file this often. */
   private static final long FILE_POLL_NANOS = 1_000_000_000;
+
+  /** A slot counts as suspended while its token is on its way, too. */
+  private static final double TOKEN_TRAVEL_S = 1;
 
   private final Scenario scenario;
   private final World world;
@@ -51,6 +59,9 @@ final class Operator {
 
   private Cluster file;
   private int lostSite = Topology.NOBODY;
+  private int retiredSite = Topology.NOBODY;
+  private boolean hasBlockedAPayment;
+  private boolean hasFencedAsMinority;
 
   /** {@code hold} begins a fault on the given nodes now, and returns the action that ends it. */
   Operator(
@@ -84,15 +95,18 @@ final class Operator {
     for (Operation operation : inOrder) {
       Procedure steps =
           switch (operation) {
-            case LoseSite _ -> newProcedure();
+            case LoseSite _, Operation.RetireSite _ -> newProcedure();
             case Operation.MoveSlots _ -> moves;
-            case ChangeMembers _, AddSite _ -> edits;
+            case ChangeMembers _, AddSite _, Operation.SetRetention _, Operation.Migrate _ -> edits;
           };
       long dueNanos = loadStartNanos + Workload.nanos(operation.atS());
       steps.until("the operation is due", () -> world.nanos() >= dueNanos);
       switch (operation) {
         case ChangeMembers change -> changeMembers(change, steps, loadEndNanos);
-        case Operation.MoveSlots _ -> moveSlots(steps, loadEndNanos);
+        case Operation.MoveSlots move -> moveSlots(move, steps, loadEndNanos);
+        case Operation.RetireSite retirement -> retireSite(retirement.site(), steps, loadEndNanos);
+        case Operation.SetRetention edit -> setRetention(edit.toSeconds(), steps);
+        case Operation.Migrate _ -> {}
         case AddSite join -> addSite(join, steps);
         case LoseSite loss -> loseSite(loss, steps);
       }
@@ -123,15 +137,31 @@ final class Operator {
           nodes.subList(before, nodes.size()).forEach(this::switchOn);
         });
     steps.pause(FILE_POLL_NANOS / 1e9);
-    steps.until("a site has its new members", () -> site == lostSite || hasMembers(site, members));
+    // After a fence by a minority, a large edit waits for an hour, which no run lasts.
+    BooleanSupplier isPutOff =
+        () -> hasFencedAsMinority && world.nanos() >= loadEndNanos + Driver.QUIET_NANOS;
+    steps.until(
+        "a site has its new members",
+        () -> isGone(site) || isPutOff.getAsBoolean() || hasMembers(site, members));
     steps.then(
         () -> {
-          if (site != lostSite) retired.forEach(node -> switchOff(nodes.get(node), false));
+          if (isPutOff.getAsBoolean()) return;
+          if (!isGone(site)) retired.forEach(node -> switchOff(nodes.get(node), false));
           // The audit needs every request decided, and a late retry here would only time out.
           world.schedule(
               Math.max(0, loadEndNanos - world.nanos()),
               () -> retired.forEach(node -> clients.forget(nodes.get(node))));
         });
+  }
+
+  private void setRetention(long seconds, Procedure steps) {
+    steps.then(
+        () -> {
+          Topology edited = Scenario.withRetention(file.topology(), seconds);
+          file = new Cluster(edited, file.secret(), file.listedCounts(), file.members());
+          sites().forEach(each -> nodesOf(each).forEach(this::handOutFileSoon));
+        });
+    steps.pause(FILE_POLL_NANOS / 1e9);
   }
 
   private void handOutFileSoon(NodeRef node) {
@@ -168,7 +198,7 @@ final class Operator {
           List<Integer> nodes = nodesOf(joiner).stream().map(NodeRef::node).toList();
           file =
               new Cluster(
-                  scenario.topology(),
+                  Scenario.withRetention(scenario.topology(), file.topology().retentionSeconds()),
                   file.secret(),
                   append(file.listedCounts(), nodes.size()),
                   append(file.members(), nodes));
@@ -187,28 +217,72 @@ final class Operator {
     awaitRestarts.run();
   }
 
-  /**
-   * It is tried until the load ends, so that the closing audit gets its quiet seconds. A site that
-   * is to be lost neither gives nor gets slots, since {@link #reopen} knows only its first ones.
-   */
-  private void moveSlots(Procedure steps, long loadEndNanos) {
+  /** It is tried until the load ends, so that the closing audit gets its quiet seconds. */
+  private void moveSlots(Operation.MoveSlots move, Procedure steps, long loadEndNanos) {
+    List<String> names = (move.amongAll() ? scenario.topology() : file.topology()).sites();
     int slot = dice.between(0, file.topology().slots() - 1);
-    int offset = dice.between(1, file.topology().size() - 1);
-    int doomed = scenario.loss().map(LoseSite::site).orElse(Topology.NOBODY);
+    int offset = dice.between(1, names.size() - 1);
+    int spared = move.amongAll() ? Topology.NOBODY : scenario.doomed();
     Consumer<Consumer<Reply>> send =
         done -> {
-          int from = ledger(doomed == 0 ? 1 : 0).topology().stewardOfSlot(slot);
+          int from = ledger(scenario.stayer()).topology().stewardOfSlot(slot);
           int heir = (from + offset) % file.topology().size();
           String to = file.topology().sites().get(heir);
-          if (world.nanos() < loadEndNanos && from != doomed && heir != doomed) {
+          if (world.nanos() < loadEndNanos && from != spared && heir != spared) {
             order(from, orders -> orders.moveTo(to, done));
           } else {
             done.accept(new Reply.Yes(0, to, true));
           }
         };
-    steps.ask(
-        "the move is taken",
-        () -> List.of(new Question(send, reply -> reply instanceof Reply.Yes)));
+    Predicate<Reply> isSettled =
+        reply -> reply instanceof Reply.Yes || (move.amongAll() && is(reply, Code.INVALID));
+    steps.ask("the move is taken", () -> List.of(new Question(send, isSettled)));
+  }
+
+  /** The drain is tried until the load ends. The site's callers stay, as careless ones would. */
+  private void retireSite(int site, Procedure steps, long loadEndNanos) {
+    BooleanSupplier isRetiring =
+        () -> site != lostSite && ledger(site).retirement() != Stage.NOT_RETIRING;
+    steps.repeatUntil(
+        "the drain is taken",
+        () -> order(site, orders -> orders.retire(_ -> {})),
+        () -> isRetiring.getAsBoolean() || site == lostSite || world.nanos() >= loadEndNanos);
+    if (scenario
+        .first(Operation.SetRetention.class)
+        .filter(edit -> edit.toSeconds() < AgingIds.WHOLE_RUN_SECONDS)
+        .isEmpty()) {
+      return;
+    }
+    // A lost steward's heir keeps its slots for as long as it blocks a payment, which is 30 days.
+    BooleanSupplier stays =
+        () ->
+            !isRetiring.getAsBoolean()
+                || (hasBlockedAPayment && ledger(site).topology().isSteward(site));
+    steps.repeatUntil(
+        "the drained site leaves",
+        () -> order(site, orders -> orders.leave(_ -> {})),
+        () -> stays.getAsBoolean() || isCountedOut(site));
+    steps.then(
+        () -> {
+          if (stays.getAsBoolean()) return;
+          cluster.giveUp(site);
+          nodesOf(site).forEach(node -> switchOff(node, false));
+          retiredSite = site;
+        });
+  }
+
+  private boolean isCountedOut(int site) {
+    return sites()
+        .filter(other -> other != site && !isGone(other))
+        .mapToObj(histories::latest)
+        .allMatch(
+            ledger ->
+                ledger == null
+                    || (ledger.topology().roster().isFenced(site) && !ledger.isCounting()));
+  }
+
+  private boolean isGone(int site) {
+    return site == lostSite || (histories.fencedSites() >> site & 1) != 0;
   }
 
   private Procedure takeUpWhileRunning(int site) {
@@ -226,12 +300,12 @@ final class Operator {
       steps.until(
           "a site is ready for a restart",
           () ->
-              site == lostSite
+              isGone(site)
                   || nodesOf(site).stream()
                       .allMatch(n -> off.containsKey(n) || cluster.isReady(n)));
       steps.then(
           () -> {
-            if (site == lostSite || off.containsKey(node)) return;
+            if (isGone(site) || off.containsKey(node)) return;
             switchOff(node, false);
             world.schedule(Workload.nanos(dice.scale(0.02, 0.3)), () -> switchOn(node));
           });
@@ -251,13 +325,12 @@ final class Operator {
           if (loss.manner() == Manner.DESTROYED) destroyLostSite();
         });
     steps.pause(loss.fenceAfterS());
-    boolean asMinority = file.topology().size() == 2;
     steps.ask(
         "the fence is taken",
         () ->
             List.of(
                 new Question(
-                    done -> order(anySurvivor(), orders -> orders.fence(name, asMinority, done)),
+                    done -> order(anySurvivor(), orders -> fence(orders, name, done)),
                     reply -> reply instanceof Reply.Yes)));
     steps.pause(loss.stopAfterS());
     steps.then(this::resendPayments);
@@ -267,7 +340,21 @@ final class Operator {
     }
     steps.then(this::destroyLostSite);
     steps.pause(loss.reopenAfterS());
-    if (scenario.topology().stewards().contains(site)) reopen(site, name, steps);
+    if (scenario.retiree() != Topology.NOBODY
+        || scenario
+            .first(Operation.MoveSlots.class)
+            .filter(Operation.MoveSlots::amongAll)
+            .isPresent()) {
+      reopenWhatIsSuspended(steps);
+    } else if (scenario.topology().stewards().contains(site)) {
+      reopen(site, steps);
+    }
+  }
+
+  private void fence(AdminApi orders, String name, Consumer<Reply> done) {
+    int gone = Long.bitCount(histories.fencedSites() | 1L << lostSite);
+    hasFencedAsMinority = scenario.topology().founders() - gone == 1;
+    orders.fence(name, hasFencedAsMinority, done);
   }
 
   /** Its callers turn to another site, as they would behind a load balancer. */
@@ -281,24 +368,46 @@ final class Operator {
     clients.payments().forEach(payment -> clients.call(anySurvivor(), payment, _ -> {}));
   }
 
-  private void reopen(int steward, String name, Procedure steps) {
+  private void reopen(int steward, Procedure steps) {
     var translator = new Translator(file);
-    List<Call> payments = new ArrayList<>();
-    int heir = file.topology().heirOf(steward);
-    steps.then(
+    String name = scenario.topology().sites().get(steward);
+    int slot = file.topology().stewards().indexOf(steward);
+    steps.ask(
+        "the payments are compared",
         () ->
             clients.payments().stream()
                 .filter(p -> file.topology().stewardOf(translator.account(p.account())) == steward)
-                .forEach(payments::add));
-    steps.ask("the payments are compared", () -> payments.stream().map(this::block).toList());
+                .map(this::block)
+                .toList());
     steps.ask(
         "the accounts are reopened",
         () ->
             List.of(
                 new Question(
-                    done -> order(heir, orders -> orders.reopen(name, done)),
+                    done -> order(heirOf(slot), orders -> orders.reopen(name, done)),
                     reply -> reply instanceof Reply.Yes)));
     steps.then(this::resendPayments);
+  }
+
+  /** After a move or a drain, only the members can tell which slots were lost. */
+  private void reopenWhatIsSuspended(Procedure steps) {
+    steps.until("the fence has settled", () -> isCountedOut(lostSite));
+    steps.pause(TOKEN_TRAVEL_S);
+    for (int steward : file.topology().stewards()) {
+      var reopening = new Procedure(world);
+      int slot = file.topology().stewards().indexOf(steward);
+      steps.then(
+          () -> {
+            if (ledger(heirOf(slot)).suspended().contains(steward)) reopen(steward, reopening);
+            reopening.start();
+          });
+      steps.until("a slot is open", reopening::isDone);
+    }
+  }
+
+  private int heirOf(int slot) {
+    String lost = scenario.topology().sites().get(lostSite);
+    return ledger(scenario.stayer()).topology().without(List.of(lost)).stewardOfSlot(slot);
   }
 
   private Question block(Call payment) {
@@ -307,9 +416,10 @@ final class Operator {
             order(
                 anySurvivor(),
                 orders -> orders.reconcile(payment.account(), payment.id(), true, done)),
-        reply ->
-            reply instanceof Reply.Yes
-                || (reply instanceof Reply.Problem no && no.code() == Code.EXPIRED));
+        reply -> {
+          hasBlockedAPayment |= is(reply, Code.EXPIRED);
+          return reply instanceof Reply.Yes || is(reply, Code.EXPIRED);
+        });
   }
 
   private void order(int site, Consumer<AdminApi> order) {
@@ -318,7 +428,8 @@ final class Operator {
 
   private int anySurvivor() {
     int founders = scenario.foundingFile().topology().size();
-    return (lostSite + dice.between(1, founders - 1)) % founders;
+    int site = (lostSite + dice.between(1, founders - 1)) % founders;
+    return site == scenario.retiree() ? scenario.stayer() : site;
   }
 
   private void switchOff(NodeRef node, boolean powerLoss) {
@@ -326,8 +437,9 @@ final class Operator {
     off.computeIfAbsent(node, _ -> hold.apply(stop, List.of(node)));
   }
 
-  /** The nodes of a lost site stay off. */
+  /** The nodes of a lost or retired site stay off. */
   private void switchOn(NodeRef node) {
+    if (node.site() == retiredSite) return;
     if (node.site() == lostSite && clients.isRedirected(lostSite)) return;
     cluster.node(node).setClusterFile(file);
     requireNonNull(off.remove(node)).run();

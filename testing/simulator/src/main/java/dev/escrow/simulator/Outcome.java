@@ -53,11 +53,11 @@ public sealed interface Outcome {
   }
 
   /**
-   * It lost a site, and passed the {@link AuditAfterFence}.
+   * It lost a site, and passed the {@link HistoryAudit}.
    *
    * @param faults what was injected and when, for people
    */
-  record SurvivedFence(List<String> faults, Map<Cause, Findings.Cases> late, long trace)
+  record Audited(List<String> faults, Map<Cause, Findings.Cases> late, long trace)
       implements Outcome {
     @Override
     public boolean passed() {

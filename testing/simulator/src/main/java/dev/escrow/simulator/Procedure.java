@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.world.World;
@@ -70,6 +71,24 @@ final class Procedure {
           if (world.nanos() - sentNanos >= RESEND_NANOS) send(open);
           return open.isEmpty();
         });
+  }
+
+  /** Takes the action every so often, unless or until its goal is reached. */
+  void repeatUntil(String goal, Runnable action, BooleanSupplier isDone) {
+    until(
+        goal,
+        () -> {
+          if (isDone.getAsBoolean()) return true;
+          if (world.nanos() - sentNanos >= RESEND_NANOS) {
+            sentNanos = world.nanos();
+            action.run();
+          }
+          return false;
+        });
+  }
+
+  static boolean is(Reply reply, Code code) {
+    return reply instanceof Reply.Problem problem && problem.code() == code;
   }
 
   private void send(List<Question> open) {

@@ -55,6 +55,18 @@ final class RandomLoad {
   void addBilling() {
     if (dice.chance(0.3)) addHolds();
     addRefunds();
+    addSomeWithdrawalsAndFreezes();
+  }
+
+  /** Adds each kind of call or not, whatever others there are. */
+  void addAnyKinds() {
+    if (dice.chance(0.5)) addHolds();
+    if (dice.chance(0.5)) addRefunds();
+    if (dice.chance(0.4)) cancelShare = dice.scale(0.05, 1);
+    addSomeWithdrawalsAndFreezes();
+  }
+
+  private void addSomeWithdrawalsAndFreezes() {
     if (dice.chance(0.6)) add(Op.WITHDRAW, steady(dice.scale(0.5, 10)), Dist.between(1, 8));
     if (dice.chance(0.5)) add(Op.FREEZE, steady(dice.scale(0.2, 2)), Dist.between(1, 1_500));
   }

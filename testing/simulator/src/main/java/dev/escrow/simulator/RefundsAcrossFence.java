@@ -1,30 +1,24 @@
 package dev.escrow.simulator;
 
 import dev.escrow.api.Call;
-import dev.escrow.api.MintedId;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * After a fence, a balance counts each refund that a survivor has acknowledged, whether it was paid
+ * After a fence, a balance counts each refund that any site has acknowledged, whether it was paid
  * or written off. It counts no ID's refund above the highest total that was asked for.
  */
 final class RefundsAcrossFence implements Histories.Reader {
-  private final String lostName;
-
   /** By account and ID, the highest total that entered any log. */
   private final Map<Key, Map<Key, Long>> asked = new HashMap<>();
 
-  /** By account and ID, the call with the highest total that a survivor has decided. */
+  /** By account and ID, the call with the highest total that has had a yes. */
   private final Map<List<String>, Call> acknowledged = new LinkedHashMap<>();
-
-  RefundsAcrossFence(String lostName) {
-    this.lostName = lostName;
-  }
 
   @Override
   public void read(Chapter chapter) {
@@ -37,21 +31,15 @@ final class RefundsAcrossFence implements Histories.Reader {
     }
   }
 
-  void noteYesFromSurvivor(Call refund) {
+  void noteYes(Call refund) {
     acknowledged.merge(
         List.of(refund.account(), refund.id()),
         refund,
         (one, other) -> one.units() >= other.units() ? one : other);
   }
 
-  /** Those that a survivor can be asked for again. */
-  List<Call> acknowledged() {
-    return acknowledged.values().stream().filter(call -> !namesTheLostSite(call)).toList();
-  }
-
-  private boolean namesTheLostSite(Call refund) {
-    MintedId minted = MintedId.parse(refund.id());
-    return minted != null && minted.site().equals(lostName);
+  Collection<Call> acknowledged() {
+    return acknowledged.values();
   }
 
   long asked(Key account) {

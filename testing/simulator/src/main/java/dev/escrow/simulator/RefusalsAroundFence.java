@@ -14,9 +14,11 @@ import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.faults.Era;
 import dev.escrow.workload.faults.Timeline;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -32,7 +34,10 @@ final class RefusalsAroundFence implements Histories.Reader {
   private static final long MARGIN_NANOS = 200_000_000;
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  /** An attempt at a redemption or a lookup, which has ended. */
+  private static final Set<Call.Kind> JUDGED =
+      EnumSet.of(Call.Kind.REDEEM, Call.Kind.HOLD, Call.Kind.WITHDRAW, Call.Kind.LOOKUP);
+
+  /** An attempt at a request for rights or a lookup, which has ended. */
   private record Ended(Attempt attempt, int decider, long sentNanos, long endedNanos) {}
 
   private record Charge(int site, Request.Redeem request) {}
@@ -49,6 +54,7 @@ final class RefusalsAroundFence implements Histories.Reader {
   private int counted;
 
   private long countedNanos;
+  private int fenced;
 
   /**
    * @param loadNanos the time since the start of load, as the timeline has it
@@ -65,6 +71,7 @@ final class RefusalsAroundFence implements Histories.Reader {
   @Override
   public void read(Chapter chapter) {
     int site = chapter.site();
+    fenced |= chapter.ledger().topology().roster().fenced();
     if ((counted >> site & 1) == 0
         && chapter.ledger().topology().roster().isFenced(lost)
         && !chapter.ledger().isCounting()) {
@@ -74,7 +81,8 @@ final class RefusalsAroundFence implements Histories.Reader {
     for (Chapter.Verdict verdict : chapter.verdicts()) {
       if (verdict.request() instanceof Request.Redeem redeem
           && verdict.answer() instanceof Answer.Yes yes
-          && !yes.replayed()) {
+          && !yes.replayed()
+          && !OldJobs.includes(redeem)) {
         charges.add(new Charge(site, redeem));
       }
     }
@@ -82,13 +90,13 @@ final class RefusalsAroundFence implements Histories.Reader {
 
   /** Whether every survivor has ended a census without the lost site. */
   boolean hasCensusEnded() {
-    return counted == (((1 << sites) - 1) & ~(1 << lost));
+    return (counted | fenced) == (1 << sites) - 1;
   }
 
   /** Follows the driver, which has given the attempt its reply. */
   void ended(Attempt attempt, long waitedNanos) {
     Call call = attempt.call();
-    if (call.kind() != Call.Kind.REDEEM && call.kind() != Call.Kind.LOOKUP) return;
+    if (!JUDGED.contains(call.kind())) return;
     Request request = ((Submission.Valid) translator.prepare(call)).request();
     var id = requireNonNull(request.id());
     long nowNanos = loadNanos.getAsLong();

@@ -102,7 +102,11 @@ final class RightsConserved implements Histories.Reader {
     chapters++;
     long ticket = chapter.ledger().nextTicket() - chapter.requests().size();
     for (Request request : chapter.requests()) {
-      if (request instanceof Request.Purchase purchase) count(purchase, chapter);
+      if (request instanceof Request.Purchase purchase
+          && watched.containsKey(purchase.account())
+          && !chapter.refusesEveryCopyOf(purchase)) {
+        count(purchase);
+      }
       if (request instanceof Request.Refund refund) count(refund, /* isSure= */ false);
       if (request instanceof Request.Credit credit && !chapter.refusesEveryCopyOf(credit)) {
         count(credit);
@@ -174,10 +178,9 @@ final class RightsConserved implements Histories.Reader {
   }
 
   /** A purchase counts in the entry that brings it, though its yes may be held back. */
-  private void count(Request.Purchase purchase, Chapter chapter) {
+  void count(Request.Purchase purchase) {
     Account account = watched.get(purchase.account());
     if (account == null || account.purchases.contains(purchase.id().key())) return;
-    if (chapter.refusesEveryCopyOf(purchase)) return;
     account.purchases.add(purchase.id().key());
     account.bought += purchase.units();
     account.lastStirredTide = tide;

@@ -37,6 +37,7 @@ final class RightsInFlight implements Histories.Reader {
 
   @Override
   public void read(Chapter chapter) {
+    if (site == Topology.NOBODY) return;
     int here = chapter.site();
     Topology topology = chapter.ledger().topology();
     noteArrivals(here);

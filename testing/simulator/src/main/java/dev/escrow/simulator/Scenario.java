@@ -124,7 +124,8 @@ public record Scenario(
 
   private static List<Operation> randomMoves(Dice dice, double withinS) {
     return IntStream.range(0, dice.between(1, 8))
-        .<Operation>mapToObj(_ -> new Operation.MoveSlots(dice.upTo(withinS)))
+        .<Operation>mapToObj(
+            _ -> new Operation.MoveSlots(dice.upTo(withinS), /* amongAll= */ false))
         .toList();
   }
 
@@ -155,10 +156,30 @@ public record Scenario(
         && plan.operations.stream().noneMatch(Operation.LoseSite.class::isInstance)) {
       plan = new RandomOperations(dice, faultsS);
     }
+    Consumer<RandomLoad> amend = withRefundsAndFence ? RandomLoad::addRefunds : _ -> {};
+    return randomAround(plan, faultsS, amend, seed, dice, network, placement);
+  }
+
+  /** The same, with every kind of call and of operation drawn independently. */
+  public static Scenario randomMixed(long seed, Wan network, Placement placement) {
+    var dice = new Dice(new SplittableRandom(seed).split().split());
+    double faultsS = dice.between(4, 10);
+    var plan = RandomOperations.ofAnyKinds(dice, faultsS);
+    return randomAround(plan, faultsS, RandomLoad::addAnyKinds, seed, dice, network, placement);
+  }
+
+  private static Scenario randomAround(
+      RandomOperations plan,
+      double faultsS,
+      Consumer<RandomLoad> amend,
+      long seed,
+      Dice dice,
+      Wan network,
+      Placement placement) {
     int sites = plan.listedNodes.size();
     Wan wan = network.only(dice.someOf(network.sites(), sites));
     var load = new RandomLoad(dice, sites, faultsS + OPERATING_S);
-    if (withRefundsAndFence) load.addRefunds();
+    amend.accept(load);
     List<Integer> stewards = topology(wan, plan.founders).stewards();
     var faults = new RandomFaults(dice, plan.fewestMembers, stewards, faultsS);
     return random(seed, dice, wan, plan.listedNodes, load, faults, plan.operations, placement);
@@ -293,22 +314,54 @@ public record Scenario(
   /** The cluster file before any operation. */
   Cluster foundingFile() {
     List<Integer> nodes = new ArrayList<>(workload.nodes());
+    long retentionSeconds = Topology.DEFAULT_RETENTION_SECONDS;
     for (Operation operation : operations) {
       switch (operation) {
         case Operation.ChangeMembers(_, int site, int added, _) ->
             nodes.set(site, nodes.get(site) - added);
         case Operation.AddSite _ -> nodes.removeLast();
-        case Operation.LoseSite _, Operation.MoveSlots _ -> {}
+        case Operation.SetRetention(_, long fromSeconds, _) -> retentionSeconds = fromSeconds;
+        case Operation.LoseSite _,
+            Operation.MoveSlots _,
+            Operation.RetireSite _,
+            Operation.Migrate _ -> {}
       }
     }
-    return Cluster.of(topology(workload.wan(), nodes.size()), "secret " + workload.seed(), nodes);
+    Topology topology = withRetention(topology(workload.wan(), nodes.size()), retentionSeconds);
+    return Cluster.of(topology, "secret " + workload.seed(), nodes);
+  }
+
+  static Topology withRetention(Topology topology, long seconds) {
+    return new Topology(topology.sites(), topology.stewards(), topology.rttMillis(), seconds)
+        .foundedBy(topology.founders());
   }
 
   Optional<Operation.LoseSite> loss() {
-    return operations.stream()
-        .filter(Operation.LoseSite.class::isInstance)
-        .map(Operation.LoseSite.class::cast)
-        .findFirst();
+    return first(Operation.LoseSite.class);
+  }
+
+  /** The site that is to be lost, or {@link Topology#NOBODY}. */
+  int doomed() {
+    return loss().map(Operation.LoseSite::site).orElse(Topology.NOBODY);
+  }
+
+  /** The site that is to retire, or {@link Topology#NOBODY}. */
+  int retiree() {
+    return first(Operation.RetireSite.class)
+        .map(Operation.RetireSite::site)
+        .orElse(Topology.NOBODY);
+  }
+
+  /** The first site that is neither lost nor retired. */
+  int stayer() {
+    return IntStream.range(0, workload.sites())
+        .filter(site -> site != doomed() && site != retiree())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  <T extends Operation> Optional<T> first(Class<T> kind) {
+    return operations.stream().filter(kind::isInstance).map(kind::cast).findFirst();
   }
 
   private static Topology topology(Wan network, int firstSites) {

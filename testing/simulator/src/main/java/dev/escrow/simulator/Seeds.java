@@ -39,7 +39,10 @@ public record Seeds(
     CANCELS,
 
     /** Moves of slots, and the calls of {@link #BILLING} in most seeds. */
-    MOVES;
+    MOVES,
+
+    /** Every kind of call and of {@link Operation}, each drawn independently of the others. */
+    MIXED;
 
     public String text() {
       return name().toLowerCase(Locale.ROOT);
@@ -95,6 +98,7 @@ public record Seeds(
           case BILLING -> Scenario.randomWithBilling(seed, network, placement);
           case CANCELS -> Scenario.randomWithCancels(seed, network, placement);
           case MOVES -> Scenario.randomWithMoves(seed, network, placement);
+          case MIXED -> Scenario.randomMixed(seed, network, placement);
           case HOLDS -> Scenario.randomWithHolds(seed, network, placement);
         };
     return scenario.withUdpBlocked(udpBlocked).withMachine(machine);
@@ -142,7 +146,7 @@ public record Seeds(
   private static boolean sameCourse(Outcome first, Outcome second) {
     return switch (first) {
       case Outcome.Finished a -> second instanceof Outcome.Finished b && a.trace() == b.trace();
-      case Outcome.SurvivedFence _, Outcome.BrokeDown _ -> first.equals(second);
+      case Outcome.Audited _, Outcome.BrokeDown _ -> first.equals(second);
     };
   }
 

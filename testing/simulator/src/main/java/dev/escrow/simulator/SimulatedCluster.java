@@ -1,7 +1,6 @@
 package dev.escrow.simulator;
 
 import dev.escrow.host.NodeId;
-import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.AdminApi;
 import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
@@ -14,6 +13,7 @@ import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
 import dev.escrow.world.World;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ final class SimulatedCluster implements Injector {
   private final Map<DiskCopy, MemoryDisk.Snapshot> diskCopies = new HashMap<>();
   private final Map<Direction, Wires.Fault> linkFaults = new HashMap<>();
   private List<Wires.Fault> unplugged = List.of();
-  private int givenUp = Topology.NOBODY;
+  private final BitSet givenUp = new BitSet();
 
   SimulatedCluster(
       World world, Wan wan, Cluster cluster, Node.Settings settings, Histories histories) {
@@ -83,6 +83,10 @@ final class SimulatedCluster implements Injector {
     founders.forEach(node -> node.machine().start());
   }
 
+  void startFrom(MigratedStart migration) {
+    founders.forEach(node -> node.startAfter(migration::convert));
+  }
+
   boolean isAllReady() {
     return founders.stream().allMatch(SimulatedNode::isReady);
   }
@@ -120,13 +124,13 @@ final class SimulatedCluster implements Injector {
 
   @Override
   public IntPredicate members(int site) {
-    boolean absent = site == givenUp || (site >= foundingSites && histories.latest(site) == null);
+    boolean absent = givenUp.get(site) || (site >= foundingSites && histories.latest(site) == null);
     return absent ? _ -> false : committedMembers(site)::contains;
   }
 
   /** The others have fenced the site and counted without it, so it partitions nobody any more. */
   void giveUp(int site) {
-    givenUp = site;
+    givenUp.set(site);
   }
 
   /**

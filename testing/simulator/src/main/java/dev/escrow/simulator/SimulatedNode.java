@@ -16,6 +16,7 @@ import dev.escrow.world.World;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class SimulatedNode {
   private final Set<ClientStream> streams = new LinkedHashSet<>();
   private Cluster cluster;
   private @Nullable Running running;
+  private @Nullable BiConsumer<Host, Runnable> offlineWork;
   private LongConsumer onLead = _ -> {};
   private Supplier<List<SimulatedNode>> everyNode = List::of;
   private long calls;
@@ -217,7 +219,23 @@ final class SimulatedNode {
     clockOffsetMillis = millis;
   }
 
+  /** Starts the machine, and the node only once that work on its disk has called back. */
+  void startAfter(BiConsumer<Host, Runnable> work) {
+    offlineWork = work;
+    machine.start();
+  }
+
+  private void endOfflineWork() {
+    offlineWork = null;
+    machine.kill();
+    machine.start();
+  }
+
   private void boot(Host host) {
+    if (offlineWork != null) {
+      offlineWork.accept(host, () -> world.schedule(0, this::endOfflineWork));
+      return;
+    }
     powered = true;
     listedSites = cluster.topology().size();
     resetStreams();

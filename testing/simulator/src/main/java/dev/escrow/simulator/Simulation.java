@@ -2,10 +2,13 @@ package dev.escrow.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.Reply;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
 import dev.escrow.workload.check.Attempt;
+import dev.escrow.workload.check.Check;
 import dev.escrow.workload.faults.FaultSchedule;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.faults.Timeline;
@@ -19,8 +22,10 @@ import dev.escrow.workload.report.Report;
 import dev.escrow.workload.report.Results;
 import dev.escrow.world.World;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -57,12 +62,15 @@ public final class Simulation {
   private final Utilization utilization;
   private final LeaderChanges leaderChanges;
   private final Clients clients;
-  private final @Nullable AuditAfterFence fenceAudit;
+  private final @Nullable HistoryAudit historyAudit;
+  private final AgingIds agingIds;
+  private final LooseEnds looseEnds = new LooseEnds();
   private final @Nullable RefusalsAroundFence fenceRefusals;
   private final Driver driver;
   private final Alarm driverAlarm;
   private final Set<String> toldExamples = new HashSet<>();
   private BooleanSupplier isOperatorDone = () -> true;
+  private @Nullable OldJobs oldJobs;
   private long loadStartNanos;
 
   public Simulation(Scenario scenario) {
@@ -80,7 +88,7 @@ public final class Simulation {
     conservation = new RightsConserved(histories);
     insights = new Insights(workload, layout, histories, world.wires(), timeline);
     refusals = new RefusalsFounded(world, histories);
-    feeds = new FeedsAddUp(world, histories);
+    feeds = new FeedsAddUp(world, histories, scenario.doomed());
     histories.addReader(feeds);
     histories.addReader(conservation);
     histories.addReader(refusals);
@@ -100,18 +108,24 @@ public final class Simulation {
     if (workload.faults().stream().noneMatch(fault -> fault.action() instanceof Fault.Clock)) {
       histories.addReader(deadlines);
     }
+    agingIds = new AgingIds(scenario, world);
     clients =
-        new Clients(world, workload, scenario.testbed().clients(), cluster, deadlines, this::ended);
+        new Clients(
+            world,
+            workload,
+            scenario.testbed().clients(),
+            cluster,
+            deadlines,
+            agingIds,
+            this::ended);
     // A site that has yet to join cannot take opening purchases.
     if (founding.topology().size() < workload.sites()) clients.redirect(workload.sites() - 1, 0);
-    fenceAudit =
-        scenario
-            .loss()
-            .map(
-                loss ->
-                    new AuditAfterFence(
-                        scenario, loss.site(), world, cluster, histories, clients, translator))
-            .orElse(null);
+    historyAudit =
+        scenario.loss().isPresent() || scenario.retiree() != Topology.NOBODY || agingIds.mayExpire()
+            ? new HistoryAudit(
+                scenario, world, cluster, histories, clients, translator, feeds, agingIds)
+            : null;
+    if (historyAudit != null) histories.addReader(looseEnds);
     fenceRefusals =
         scenario
             .loss()
@@ -147,13 +161,18 @@ public final class Simulation {
   private Outcome run(Consumer<String> progress, BooleanSupplier done, Supplier<Results> results) {
     tell(progress, Progress.START);
     try {
-      cluster.start();
+      if (scenario.first(Operation.Migrate.class).isPresent()) {
+        migrate();
+      } else {
+        cluster.start();
+      }
       runUntil(cluster::isAllReady, "start");
       driverAlarm.set();
       runUntil(driver::isOpened, "open its accounts");
       startLoadAt(world.nanos() + Driver.QUIET_NANOS);
-      if (fenceAudit != null) return finishAfterFence(fenceAudit);
+      if (historyAudit != null) return finishBy(historyAudit);
       runUntil(done, "finish");
+      auditOldJobs();
     } catch (RuntimeException e) {
       return new Outcome.BrokeDown(e, loadNanos() / 1e9, timeline.events());
     }
@@ -171,16 +190,63 @@ public final class Simulation {
     return scenario.testbed().machine() != MachineKind.INSTANT;
   }
 
-  private Outcome finishAfterFence(AuditAfterFence audit) {
+  private void migrate() {
+    var start = new MigratedStart(scenario, world, histories);
+    var accounts = new Accounts(workload);
+    for (int account = 0; account < accounts.count(); account++) {
+      long allowance = accounts.allowance(account);
+      if (allowance > 0) {
+        conservation.count(
+            start.addAccount(Call.purchase(accounts.name(account), "opening", allowance), 0));
+      }
+    }
+    oldJobs = new OldJobs(scenario, world, start, /* withOwnIds= */ !agingIds.mayExpire());
+    cluster.startFrom(start);
+  }
+
+  private void auditOldJobs() {
+    if (oldJobs != null) {
+      ask("the old accounts are read", oldJobs.audit(scenario.stayer(), clients, histories));
+    }
+  }
+
+  private void ask(String goal, List<Procedure.Question> questions) {
+    var steps = new Procedure(world);
+    steps.ask(goal, () -> questions);
+    steps.start();
+    runUntil(steps::isDone, "get its answers");
+  }
+
+  /** Unless a site is lost, the workload's checks of each answer hold without its audit. */
+  private void checkAnswers() {
+    Map<Check, Long> wrong = new EnumMap<>(Check.class);
+    wrong.putAll(driver.progress().violations());
+    wrong.keySet().removeAll(List.of(Check.LATE, Check.UNSETTLED));
+    if (!wrong.isEmpty()) {
+      throw new BrokenInvariantException(
+          "wrong answers " + wrong + ": " + driver.examplesOfViolations());
+    }
+  }
+
+  private Outcome finishBy(HistoryAudit audit) {
     long loadEndNanos = loadStartNanos + Workload.nanos(workload.durationS());
     runUntil(() -> world.nanos() >= loadEndNanos, "end its load");
     driverAlarm.cancel();
+    if (looseEnds.mayExist()) {
+      runUntil(() -> world.nanos() >= loadEndNanos + Driver.QUIET_NANOS, "end its calls");
+      ask("the holds and freezes have ended", looseEnds.tieUp(scenario.stayer(), clients));
+    }
     runUntil(isOperatorDone, "finish its operations");
     long auditNanos = world.nanos() + Driver.QUIET_NANOS;
     runUntil(() -> world.nanos() >= auditNanos, "settle");
-    requireNonNull(fenceRefusals).checkFinality();
+    if (fenceRefusals == null) {
+      checkAnswers();
+    } else {
+      fenceRefusals.checkFinality();
+    }
+    auditOldJobs();
     runUntil(audit.start()::isDone, "finish its audit");
-    return new Outcome.SurvivedFence(timeline.events(), driver.lateByCause(), world.trace());
+    return new Outcome.Audited(timeline.events(), driver.lateByCause(), world.trace());
   }
 
   private void tell(Consumer<String> progress, Progress earlier) {
@@ -218,6 +284,11 @@ public final class Simulation {
           faultAlarm.set();
         };
     if (!scenario.operations().isEmpty()) startOperator(faults, faultAlarm);
+    OldJobs jobs = oldJobs;
+    if (jobs != null) {
+      long endNanos = startNanos + Workload.nanos(workload.durationS());
+      world.schedule(waitNanos, () -> jobs.retryUntil(endNanos, clients));
+    }
     if (scenario.stragglers()) {
       histories.addReader(new Stragglers(world, workload, startNanos, strike));
     }
@@ -298,11 +369,11 @@ public final class Simulation {
 
   private void ended(Attempt attempt, long sentNanos, @Nullable Reply reply) {
     insights.noteNeeds(attempt, world.nanos() - sentNanos, reply);
-    if (reply == null) {
+    if (reply == null || agingIds.explain(attempt.call(), reply)) {
       driver.timedOut(attempt, world.nanos());
     } else {
       insights.answered(attempt, world.nanos() - sentNanos, reply);
-      if (fenceAudit != null) fenceAudit.answered(attempt, reply);
+      if (historyAudit != null) historyAudit.answered(attempt, reply);
       feeds.answered(attempt.call(), sentNanos, reply);
       driver.answered(attempt, reply, world.nanos());
     }

@@ -1,6 +1,5 @@
 package dev.escrow.simulator;
 
-
 import dev.escrow.api.Call;
 import dev.escrow.workload.faults.NodeRef;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.escrow.simulator;
 
+import static dev.escrow.simulator.Procedure.is;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
@@ -9,7 +10,6 @@ import dev.escrow.api.Reply;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
-import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
@@ -26,14 +26,15 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The closing audit of a run that has lost a site. The workload's own audit does not apply, since
- * callers cannot know which of the lost site's answers the other sites heard of.
+ * The closing audit of a run in which a site goes or IDs expire. The workload's own audit does not
+ * apply, since callers cannot learn the fate of every request. So this reads the sites' histories.
  *
  * <p>It replays yeses and payments, holds each balance to {@link LossesBounded}, credits what was
  * written off, redeems all that remains at one site, and asks for one unit more.
  */
-final class AuditAfterFence {
+final class HistoryAudit {
   private static final int MOST_REPLAYS = 300;
+  private static final long STILL_NANOS = 2_000_000_000;
 
   private final World world;
   private final Dice dice;
@@ -43,61 +44,73 @@ final class AuditAfterFence {
   private final Translator translator;
   private final LossesBounded bounds;
   private final RefundsAcrossFence refunds;
-  private final int lost;
-  private final String lostName;
-  private final List<Integer> survivors;
+  private final FeedsAddUp feeds;
+  private final AgingIds agingIds;
+  private final List<String> siteNames;
+  private final List<Integer> survivors = new ArrayList<>();
+  private final int retiree;
   private final List<String> accounts;
   private final List<Attempt> yeses = new ArrayList<>();
   private final Map<String, Long> held = new HashMap<>();
+  private long stirredNanos;
 
-  AuditAfterFence(
+  HistoryAudit(
       Scenario scenario,
-      int lost,
       World world,
       SimulatedCluster cluster,
       Histories histories,
       Clients clients,
-      Translator translator) {
+      Translator translator,
+      FeedsAddUp feeds,
+      AgingIds agingIds) {
     this.world = world;
     this.cluster = cluster;
     this.histories = histories;
     this.clients = clients;
     this.translator = translator;
-    this.lost = lost;
+    this.feeds = feeds;
+    this.agingIds = agingIds;
     dice = new Dice(world.splitRandom());
-    lostName = scenario.topology().sites().get(lost);
-    survivors =
-        IntStream.range(0, scenario.workload().sites()).filter(s -> s != lost).boxed().toList();
+    siteNames = scenario.topology().sites();
+    retiree = scenario.retiree();
     var all = new Accounts(scenario.workload());
     accounts = IntStream.range(0, all.count()).mapToObj(all::name).toList();
-    bounds = new LossesBounded(histories, scenario.foundingFile().topology(), lost);
+    bounds = new LossesBounded(histories, scenario.foundingFile().topology(), scenario.doomed());
     histories.addReader(bounds);
-    refunds = new RefundsAcrossFence(lostName);
+    refunds = new RefundsAcrossFence();
     histories.addReader(refunds);
+    histories.addReader(this::noteStirring);
     clients.recordPayments();
+  }
+
+  private void noteStirring(Chapter chapter) {
+    if (!chapter.verdicts().isEmpty() || !chapter.transfers().isEmpty())
+      stirredNanos = world.nanos();
   }
 
   /** Remembers a yes that the surviving sites must replay. */
   void answered(Attempt attempt, Reply reply) {
-    if (reply instanceof Reply.Yes
-        && attempt.call().kind() == Call.Kind.PURCHASE
-        && attempt.site() != lost) {
-      bounds.noteYesFromSurvivor(purchaseOf(attempt.call()));
-    }
-    if (reply instanceof Reply.Refund && attempt.site() != lost) {
-      refunds.noteYesFromSurvivor(attempt.call());
-    }
-    MintedId minted = MintedId.parse(attempt.call().id());
-    if (reply instanceof Reply.Yes
-        && attempt.call().kind() == Call.Kind.REDEEM
-        && attempt.site() != lost
-        && (minted == null || !minted.site().equals(lostName))) {
-      yeses.add(attempt);
-    }
+    Call call = attempt.call();
+    if (reply instanceof Reply.Refund) refunds.noteYes(call);
+    if (!(reply instanceof Reply.Yes)) return;
+    if (call.kind() == Call.Kind.PURCHASE) bounds.noteYes(purchaseOf(call));
+    if (call.kind() == Call.Kind.REDEEM) yeses.add(attempt);
+  }
+
+  /** A minted ID goes with its site, and an own ID that is forgotten would count afresh. */
+  private boolean canBeReplayed(Call call) {
+    MintedId minted = MintedId.parse(call.id());
+    return minted == null
+        ? !agingIds.mayExpire()
+        : survivors.contains(siteNames.indexOf(minted.site()));
   }
 
   /** Begins the audit. The load and the operator must have stopped ten seconds ago. */
   Procedure start() {
+    IntStream.range(0, siteNames.size())
+        .filter(site -> (histories.fencedSites() >> site & 1) == 0)
+        .forEach(survivors::add);
+    yeses.removeIf(yes -> !survivors.contains(yes.site()) || !canBeReplayed(yes.call()));
     for (int site : survivors) {
       Ledger ledger = requireNonNull(histories.latest(site));
       if (ledger.isCounting() || ledger.topology().roster().members() != members()) {
@@ -107,8 +120,7 @@ final class AuditAfterFence {
     var steps = new Procedure(world);
     checkBalances(steps);
     steps.ask("the yeses are replayed", this::replays);
-    if (!refunds.acknowledged().isEmpty())
-      steps.ask("the refunds are replayed", this::refundReplays);
+    steps.ask("the refunds are replayed", this::refundReplays);
     steps.ask(
         "the payments are retried", () -> clients.payments().stream().map(this::retry).toList());
     checkBalances(steps);
@@ -130,6 +142,8 @@ final class AuditAfterFence {
   }
 
   private boolean isStill() {
+    // Generations of a fraction of a second keep the lanes busy for ever.
+    if (agingIds.mayExpire() && world.nanos() - stirredNanos > STILL_NANOS) return true;
     for (int from : survivors) {
       for (int to : survivors) {
         for (Lane lane : Lane.ALL) {
@@ -155,19 +169,23 @@ final class AuditAfterFence {
                 expect(
                     yes.site(),
                     yes.call(),
-                    reply -> reply instanceof Reply.Yes again && again.replayed()))
+                    reply ->
+                        (reply instanceof Reply.Yes again && again.replayed())
+                            || agingIds.explain(yes.call(), reply)))
         .toList();
   }
 
   private List<Question> refundReplays() {
-    List<Call> calls = refunds.acknowledged();
+    List<Call> calls = refunds.acknowledged().stream().filter(this::canBeReplayed).toList();
     return dice.someOf(calls, Math.min(calls.size(), MOST_REPLAYS)).stream()
         .map(
             call ->
                 expect(
                     dice.oneOf(survivors),
                     call,
-                    reply -> reply instanceof Reply.Refund again && again.replayed()))
+                    reply ->
+                        (reply instanceof Reply.Refund again && again.replayed())
+                            || agingIds.explain(call, reply)))
         .toList();
   }
 
@@ -194,28 +212,23 @@ final class AuditAfterFence {
         Call.balance(name),
         reply -> {
           if (!(reply instanceof Reply.Balance balance)) return false;
-          bounds.check(name, key, balance, held(name), writtenOff(name), refunds.asked(key));
+          long paidRefunds = Math.min(2 * refunds.asked(key), feeds.refunded(name));
+          bounds.check(name, key, balance, held(name), histories.writtenOff(name), paidRefunds);
+          feeds.checkSettled(name, balance.remaining(), bounds.openCaptures(key));
           refunds.check(name, key, balance.refunded());
           return balance.remaining() == held(name);
         });
   }
 
-  private long writtenOff(String name) {
-    Ledger any = requireNonNull(histories.latest(survivors.getFirst()));
-    int steward = any.topology().stewardOf(translator.account(name));
-    return requireNonNull(histories.latest(steward)).writtenOff(0).losses().stream()
-        .filter(loss -> loss.account().equals(name))
-        .mapToLong(Loss::units)
-        .findFirst()
-        .orElse(0);
-  }
-
   private List<Question> credits() {
-    return accounts.stream().filter(name -> writtenOff(name) > 0).map(this::credit).toList();
+    return accounts.stream()
+        .filter(name -> histories.writtenOff(name) > 0)
+        .map(this::credit)
+        .toList();
   }
 
   private Question credit(String name) {
-    long units = writtenOff(name);
+    long units = histories.writtenOff(name);
     return new Question(
         done ->
             cluster.order(dice.oneOf(survivors), dice, orders -> orders.credit(name, units, done)),
@@ -224,15 +237,15 @@ final class AuditAfterFence {
 
   private List<Question> drains() {
     return accounts.stream()
-        .map(name -> Call.redeem(name, "audit-all", held(name) + writtenOff(name)))
+        .map(name -> Call.redeem(name, "audit-all", held(name) + histories.writtenOff(name)))
         .filter(call -> call.units() > 0)
-        .map(call -> expect(dice.oneOf(survivors), call, reply -> reply instanceof Reply.Yes))
+        .map(call -> expect(anySpender(), call, reply -> reply instanceof Reply.Yes))
         .toList();
   }
 
   private Question overdraw(String name) {
     Call call = Call.redeem(name, "audit-one-more", 1);
-    return expect(dice.oneOf(survivors), call, reply -> is(reply, Code.INSUFFICIENT));
+    return expect(anySpender(), call, reply -> is(reply, Code.INSUFFICIENT));
   }
 
   private List<Question> forEachAccount(Function<String, Question> question) {
@@ -247,11 +260,11 @@ final class AuditAfterFence {
           if (reply instanceof Reply.Problem problem && problem.code().unresolved()) return false;
           if (isRight.test(reply)) return true;
           throw new BrokenInvariantException(
-              "after the fence, %s at site %d got %s".formatted(call, site, reply));
+              "in the audit, %s at site %d got %s".formatted(call, site, reply));
         });
   }
 
-  private static boolean is(Reply reply, Code code) {
-    return reply instanceof Reply.Problem problem && problem.code() == code;
+  private int anySpender() {
+    return dice.oneOf(survivors.stream().filter(site -> site != retiree).toList());
   }
 }
