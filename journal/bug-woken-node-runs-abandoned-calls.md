@@ -33,3 +33,10 @@ So a plain refund through a follower was `unavailable` long after a 404. Our tes
 A plain call that follows a 404 at another site within one trip gets `unavailable` once. Until version 12 is active the old behaviour remains.
 
 **Test.** `AbandonedCallsTest` plays each case at the steward and away from it, with own and minted IDs. It also shows that a caller who still waits is served, and that harmless lookups stop nothing.
+
+## A late charge at a restarted node
+
+In a recorded run of a build without this fix, a site charged an ID 6 s after two lookups' 404s. Two redemptions, a hold and, 3 s later, a capture of that ID had timed out there. A tester could not rule out the redemptions, which would have been another bug.
+
+The site's feed shows that it was the capture. The node was working off its calls in order, 11.5 s behind. The redemptions on either side of the charge had first been sent within 0.1 s of the capture, and so 3 s after the ID's own redemptions.
+And the feed has no timeout of that ID's hold of 8 s, though it has that of the hold which was sent next. We did not stage that run again. Its calls had no stamps, so [the misdated stamp](bug-returned-node-misdates-a-stamp.md) had no part in it.

@@ -1,7 +1,6 @@
 package dev.escrow.node;
 
 import dev.escrow.api.Call;
-import dev.escrow.api.CallBatches;
 import dev.escrow.api.Code;
 import dev.escrow.api.IdsInPaths;
 import dev.escrow.api.Priority;
@@ -18,40 +17,31 @@ import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
-import dev.escrow.node.request.SeenEntries;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns callers' submissions into attempts, and the attempts' answers into replies. */
 final class CallIntake {
   private final Node node;
   private final Loop loop;
   private final int site;
-  private final long startedNanos;
   private final Translator translator;
   private final Attempts attempts;
   private final CallRouter router;
-  private final SeenEntries seen;
   private final ClientPace pace;
 
-  CallIntake(
-      Node node,
-      Host host,
-      Translator translator,
-      Attempts attempts,
-      CallRouter router,
-      SeenEntries seen) {
+  CallIntake(Node node, Host host, Translator translator, Attempts attempts, CallRouter router) {
     this.node = node;
     this.translator = translator;
     this.attempts = attempts;
     this.router = router;
-    this.seen = seen;
     loop = host.loop();
-    startedNanos = loop.nanos();
     pace = new ClientPace(loop);
     site = host.self().site();
   }
@@ -97,7 +87,7 @@ final class CallIntake {
                   lookup,
                   offer.earliestNanos,
                   offer.dated,
-                  offer.seenEntries,
+                  offer.stamp,
                   offer.deadlineNanos,
                   offer.tag),
               new Replying(origin.caller, this, found -> replay(found, units), origin.modest),
@@ -123,7 +113,8 @@ final class CallIntake {
                 Attempt.Source.CALLER,
                 origin,
                 offer.tag);
-        attempt.awaitedNanos = dateOf(offer, nowNanos);
+        attempt.awaitedNanos = offer.stamp == null ? offer.earliestNanos : nowNanos;
+        attempt.stamp = offer.stamp;
         attempt.datedByCaller = offer.dated;
         attempt.revivable = origin.caller.answersQuestions();
         attempt.awaitsDecision = awaitsDecision;
@@ -137,14 +128,6 @@ final class CallIntake {
         router.admit(attempt);
       }
     }
-  }
-
-  private long dateOf(Offer offer, long nowNanos) {
-    if (offer.seenEntries == Attempt.DATED_HERE) {
-      return offer.earliestNanos;
-    }
-    long seenNanos = seen.nanosAt(offer.seenEntries, startedNanos - CallBatches.MAX_TIMEOUT_NANOS);
-    return nowNanos - Math.max(nowNanos - seenNanos, nowNanos - offer.earliestNanos);
   }
 
   private Reply reply(Attempt attempt, Answer answer) {
@@ -170,11 +153,11 @@ final class CallIntake {
       Submission submission,
       long earliestNanos,
       boolean dated,
-      long seenEntries,
+      @Nullable SiteMoment stamp,
       long deadlineNanos,
       long tag) {
     Offer(Submission submission, long earliestNanos, boolean dated, long deadlineNanos, long tag) {
-      this(submission, earliestNanos, dated, Attempt.DATED_HERE, deadlineNanos, tag);
+      this(submission, earliestNanos, dated, null, deadlineNanos, tag);
     }
   }
 
@@ -198,9 +181,9 @@ final class CallIntake {
 
     @Override
     public void addAfter(
-        long entries, Call call, long earliestNanos, long deadlineNanos, long tag) {
+        SiteMoment stamp, Call call, long earliestNanos, long deadlineNanos, long tag) {
       offers.add(
-          new Offer(translator.prepare(call), earliestNanos, false, entries, deadlineNanos, tag));
+          new Offer(translator.prepare(call), earliestNanos, false, stamp, deadlineNanos, tag));
     }
 
     @Override

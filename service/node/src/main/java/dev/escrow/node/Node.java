@@ -36,6 +36,7 @@ import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
 import dev.escrow.node.request.OtherClock;
 import dev.escrow.node.request.SeenEntries;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
 import dev.escrow.node.status.Counters;
@@ -175,7 +176,7 @@ public final class Node {
     router =
         new CallRouter(
             this, host, log, attempts, forwarding, ledgerClock, interregnum, ticker, counters);
-    intake = new CallIntake(this, host, translator, attempts, router, seen);
+    intake = new CallIntake(this, host, translator, attempts, router);
     reporter =
         new StatusReporter(this, host, log, store, translator, packetRouter, clockAlarm, counters);
     indexes =
@@ -296,9 +297,9 @@ public final class Node {
     return intake.open(caller);
   }
 
-  /** How many entries of its log it has applied. For any thread. */
-  public long appliedEntries() {
-    return seen.latest();
+  /** How far its site has surely got by now. For any thread. */
+  public SiteMoment moment() {
+    return forwarding.moments().now(seen.latest(), loop.nanos());
   }
 
   /** An {@link Intake} of one call, which has just been made. */
@@ -496,6 +497,7 @@ public final class Node {
       outboxes.flushAll();
       if (log.leads()) {
         leader = takeLead(interregnum.takeBriefing());
+        forwarding.moments().noteLead(log.term());
       }
       router.reroute(unanswered);
     }

@@ -8,6 +8,7 @@ import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.server.ingress.Backend;
@@ -34,8 +35,8 @@ public record NodeBackend(Node node) implements Backend {
   }
 
   @Override
-  public long appliedEntries() {
-    return node.appliedEntries();
+  public SiteMoment moment() {
+    return node.moment();
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.escrow.node.AdminApi;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.node.status.Readiness;
 import dev.escrow.raft.model.DiskSpace;
@@ -52,8 +53,8 @@ public final class ScriptedNode implements Backend, AdminApi {
 
   final Queue<Seen> seen = new ConcurrentLinkedQueue<>();
   final Queue<String> ordered = new ConcurrentLinkedQueue<>();
-  final Queue<Long> stampedEntries = new ConcurrentLinkedQueue<>();
   final Queue<String> modestAccounts = new ConcurrentLinkedQueue<>();
+  final Queue<SiteMoment> stamped = new ConcurrentLinkedQueue<>();
   volatile boolean ready = true;
   volatile int leader = 0;
   volatile @Nullable Instant newestEntry;
@@ -91,8 +92,8 @@ public final class ScriptedNode implements Backend, AdminApi {
   }
 
   @Override
-  public long appliedEntries() {
-    return 7;
+  public SiteMoment moment() {
+    return new SiteMoment(7, 1, 0);
   }
 
   @Override
@@ -113,8 +114,8 @@ public final class ScriptedNode implements Backend, AdminApi {
 
       @Override
       public void addAfter(
-          long entries, Call call, long earliestNanos, long deadlineNanos, long tag) {
-        stampedEntries.add(entries);
+          SiteMoment stamp, Call call, long earliestNanos, long deadlineNanos, long tag) {
+        stamped.add(stamp);
         add(call, earliestNanos, deadlineNanos, tag);
       }
 

@@ -2,6 +2,7 @@ package dev.escrow.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.server.ingress.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ class StampsTest {
     ScriptedNode.Seen call = freeze(stamp + "; within=600000");
 
     assertThat(call.earliestNanos() - stampedNanos).isNegative();
-    assertThat(server.node.stampedEntries).isEmpty();
+    assertThat(server.node.stamped).isEmpty();
   }
 
   @Test
@@ -39,17 +40,18 @@ class StampsTest {
   }
 
   @Test
-  void anotherNodesStampDatesACallByItsEntriesIfItIsOfThisSite() {
-    String site = newStamp().split("\\.", 4)[3];
-    freeze(new Stamp(site, 5, 1, -1).text() + "; within=1000");
-    freeze(new Stamp("elsewhere", 6, 1, -1).text() + "; within=1000");
+  void anotherNodesStampDatesACallByItsMomentIfItIsOfThisSite() {
+    String site = newStamp().split("\\.", 6)[5];
+    var moment = new SiteMoment(5, 2, -9);
+    freeze(new Stamp(site, moment, 1, -1).text() + "; within=1000");
+    freeze(new Stamp("elsewhere", new SiteMoment(6, 2, -9), 1, -1).text() + "; within=1000");
     freeze("none");
 
-    assertThat(server.node.stampedEntries).containsExactly(5L);
+    assertThat(server.node.stamped).containsExactly(moment);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "1.2.3.iad", "1.2.iad; within=5", "1.2.3.iad; within=-5"})
+  @ValueSource(strings = {"", "1.2.3.4.5.iad", "1.2.iad; within=5", "1.2.3.4.5.iad; within=-5"})
   void aCallWithAMalformedStampIsNotRunUndated(String stamp) {
     assertThat(askToFreeze(stamp).outcome()).isEqualTo("400 invalid");
     assertThat(server.node.seen).isEmpty();

@@ -19,6 +19,7 @@ import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.workload.model.Wan;
 import dev.escrow.workload.model.WorkloadFile;
@@ -217,13 +218,21 @@ final class Story {
     return asked;
   }
 
-  /** The call has the stamp of a node that had applied so many entries. */
-  Asked askWithStamp(NodeRef at, Call call, long entries) {
+  /**
+   * The call has the stamp that another node gave at that moment. As at a real port, its arrival is
+   * known only to within 20 ms.
+   */
+  Asked askWithStamp(NodeRef at, Call call, SiteMoment stamp) {
     var running = requireNonNull(cluster.site(at.site()).get(at.node()).running());
     var asked = new Asked();
     long nowNanos = running.loop().nanos();
     Intake intake = running.node().intake(asked);
-    intake.addAfter(entries, call, nowNanos, nowNanos + Duration.ofSeconds(2).toNanos(), 0);
+    intake.addAfter(
+        stamp,
+        call,
+        nowNanos - Duration.ofMillis(20).toNanos(),
+        nowNanos + Duration.ofSeconds(2).toNanos(),
+        0);
     running.loop().execute(intake::submit);
     return asked;
   }

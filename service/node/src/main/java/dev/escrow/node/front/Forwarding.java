@@ -26,6 +26,7 @@ import dev.escrow.node.request.Forwarded.Parked;
 import dev.escrow.node.request.OtherClock;
 import dev.escrow.node.request.Questions;
 import dev.escrow.node.request.SeenEntries;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.request.Slots;
 import dev.escrow.node.request.Throttle;
 import dev.escrow.node.wire.Outboxes;
@@ -134,6 +135,7 @@ public final class Forwarding {
 
   private long ledgerReadNanos;
   private LeaderReadings readings = new LeaderReadings(-1);
+  private final SiteMoments moments = new SiteMoments();
 
   // As the leader.
   private final Map<Long, Follower> followers = new HashMap<>();
@@ -194,11 +196,16 @@ public final class Forwarding {
     }
   }
 
+  public SiteMoments moments() {
+    return moments;
+  }
+
   private void noteReading(long term, long leaderNanos) {
     if (term != readings.term) {
       readings = new LeaderReadings(term);
     }
     readings.note(host.loop().nanos(), leaderNanos);
+    moments.noteReading(term, leaderNanos);
   }
 
   /**
@@ -306,11 +313,9 @@ public final class Forwarding {
               attempt.copy(
                   deadlineNanos,
                   leaderAheadNanos(now),
-                  dateOf(attempt),
-                  seen.before(attempt.surelyAwaitedNanos()),
-                  attempt.mayGoElsewhere()
-                      ? readings.before(attempt.surelyAwaitedNanos())
-                      : OptionalLong.empty()));
+                  attempt.stamp == null ? dateOf(attempt) : deadlineNanos + leaderAheadNanos(now),
+                  entriesBefore(attempt),
+                  attempt.mayGoElsewhere() ? readingBefore(attempt) : OptionalLong.empty()));
         });
     for (int first = 0; first < copies.size(); first += MAX_BATCH) {
       probeNanos = now;
@@ -335,6 +340,18 @@ public final class Forwarding {
 
   private void sendEmptyBatch(long nowNanos) {
     sendBatch(List.of(), List.of(), nowNanos);
+  }
+
+  private long entriesBefore(Attempt attempt) {
+    SiteMoment stamp = attempt.stamp;
+    return stamp == null ? seen.before(attempt.surelyAwaitedNanos()) : stamp.entries();
+  }
+
+  private OptionalLong readingBefore(Attempt attempt) {
+    SiteMoment stamp = attempt.stamp;
+    return stamp == null
+        ? readings.before(attempt.surelyAwaitedNanos())
+        : stamp.nanosIn(readings.term);
   }
 
   private long dateOf(Attempt attempt) {

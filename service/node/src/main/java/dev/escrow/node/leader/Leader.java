@@ -315,7 +315,9 @@ public final class Leader {
   }
 
   public void accept(Attempt attempt) {
-    if (attempt.source == Attempt.Source.CALLER) {
+    if (attempt.stamp != null) {
+      attempt.placeAt(attempt.stamp, term);
+    } else if (attempt.source == Attempt.Source.CALLER) {
       long sinceNanos = attempt.surelyAwaitedNanos();
       attempt.seenEntries =
           sinceNanos - electedNanos > 0 ? Attempt.DATED_HERE : seen.before(sinceNanos);

@@ -106,6 +106,13 @@ public final class Attempt {
    */
   OptionalLong seenNanos = OptionalLong.empty();
 
+  /**
+   * The moment in its caller's stamp, if another node gave that. A proxy may have held the call
+   * ever since, so the two figures above come from this, and they alone place it among the
+   * refusals. Its date has no margins, which could only make a fresh call seem stale.
+   */
+  public @Nullable SiteMoment stamp;
+
   /** Whether a copy may be charged although an earlier one was refused. */
   public boolean outlivesRefusals;
 
@@ -160,7 +167,8 @@ public final class Attempt {
     long number = copy.number();
     var attempt =
         new Attempt(number, request, nowNanos, copy.deadlineNanos(), source, origin, number);
-    attempt.awaitedNanos = copy.awaitedNanos();
+    attempt.awaitedNanos =
+        copy.awaitedNanos() == copy.deadlineNanos() ? nowNanos : copy.awaitedNanos();
     attempt.datedByCaller = copy.datedByCaller();
     attempt.revivable = copy.revivable();
     attempt.seenEntries = copy.seenEntries();
@@ -187,6 +195,7 @@ public final class Attempt {
     next.askedNanos = askedNanos;
     next.awaitedNanos = awaitedNanos - (nowNanos - arrivedNanos) / 5;
     next.datedByCaller = datedByCaller;
+    next.stamp = stamp;
     next.revivable = revivable;
     next.followsUnconfirmed = unconfirmed;
     next.awaitsDecision = awaitsDecision;
@@ -217,13 +226,22 @@ public final class Attempt {
   public void confirmedAt(long nanos) {
     awaitedNanos = nanos;
     datedByCaller = false;
+    stamp = null;
     seenEntries = DATED_HERE;
     seenNanos = OptionalLong.of(nanos);
   }
 
+  /** Places an attempt of this leader's own caller by its stamp. */
+  public void placeAt(SiteMoment moment, long term) {
+    seenEntries = moment.entries();
+    seenNanos = moment.nanosIn(term);
+  }
+
   /** A moment of this leader's before which its caller had not given up, if any is known. */
   public OptionalLong notGivenUpBefore() {
-    return source == Source.CALLER ? OptionalLong.of(surelyAwaitedNanos()) : seenNanos;
+    return source == Source.CALLER && stamp == null
+        ? OptionalLong.of(surelyAwaitedNanos())
+        : seenNanos;
   }
 
   /** Its age by that date, rounded up, since the ledger's clock has whole milliseconds. */

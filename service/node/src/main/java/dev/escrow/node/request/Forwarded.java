@@ -14,7 +14,8 @@ import java.util.OptionalLong;
  *
  * @param number the same in every copy of the attempt
  * @param deadlineNanos on that leader's clock, so that it holds through a pause at either end
- * @param awaitedNanos on that clock, and never too late, see {@link Attempt#awaitedNanos}
+ * @param awaitedNanos on that clock, and never too late, see {@link Attempt#awaitedNanos}. A call
+ *     that its stamp alone places has its deadline here, and is dated as it arrives
  * @param datedByCaller see {@link Attempt#datedByCaller}
  * @param revivable see {@link Attempt#revivable}
  * @param seenEntries of that leader's ledger, see {@link Attempt#seenEntries}

@@ -20,11 +20,9 @@ public interface Intake {
     add(call, earliestNanos, deadlineNanos, tag);
   }
 
-  /**
-   * Likewise, where the call may have been made as soon as the site had applied so many entries,
-   * though it has come only now.
-   */
-  default void addAfter(long entries, Call call, long earliestNanos, long deadlineNanos, long tag) {
+  /** Likewise, where the call may have been made at that moment, though it has come only now. */
+  default void addAfter(
+      SiteMoment stamp, Call call, long earliestNanos, long deadlineNanos, long tag) {
     add(call, earliestNanos, deadlineNanos, tag);
   }
 

@@ -45,12 +45,6 @@ public final class SeenEntries {
     return latestEntries;
   }
 
-  /** A moment before which no more than so many entries were known, or else that one. */
-  public long nanosAt(long entries, long longAgoNanos) {
-    Marks.Mark<Seen> mark = marks.lastMark(each -> each.known().entries <= entries);
-    return mark == null ? longAgoNanos : mark.nanos() + 1;
-  }
-
   /** The least that the ledger's clock showed in the entry that followed so many. */
   public long millisAfter(long entries) {
     Seen seen = marks.last(mark -> mark.known().entries - 1 <= entries);

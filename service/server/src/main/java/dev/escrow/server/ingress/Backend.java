@@ -5,6 +5,7 @@ import dev.escrow.node.AdminApi;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.time.Instant;
@@ -12,8 +13,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a server needs of the node inside it. All but {@link #intake} and {@link #appliedEntries}
- * runs on the node's loop.
+ * What a server needs of the node inside it. All but {@link #intake} and {@link #moment} runs on
+ * the node's loop.
  */
 public interface Backend {
   /** The task is to run soon after each change of the site's leader. */
@@ -24,7 +25,7 @@ public interface Backend {
 
   Intake intake(Caller caller);
 
-  long appliedEntries();
+  SiteMoment moment();
 
   AdminApi orders();
 

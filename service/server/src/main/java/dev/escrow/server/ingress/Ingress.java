@@ -11,6 +11,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.node.AdminApi;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SiteMoment;
 import dev.escrow.server.machine.Arrivals;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -127,7 +127,7 @@ public final class Ingress {
   }
 
   public Stamp stamp() {
-    return new Stamp(view().site(), backend.appliedEntries(), process, loop.nanos());
+    return new Stamp(view().site(), backend.moment(), process, loop.nanos());
   }
 
   public Guard guard() {
@@ -188,7 +188,7 @@ public final class Ingress {
     private long waitedNanos;
     private long earliestNanos;
     private boolean datedByCaller;
-    private OptionalLong stampedEntries = OptionalLong.empty();
+    private @Nullable SiteMoment stamped;
 
     // Written on the loop.
     private volatile long crossingNanos;
@@ -212,7 +212,7 @@ public final class Ingress {
     public void noteArrival(long earliestNanos) {
       this.earliestNanos = earliestNanos;
       datedByCaller = false;
-      stampedEntries = OptionalLong.empty();
+      stamped = null;
     }
 
     /**
@@ -222,7 +222,7 @@ public final class Ingress {
     public long noteStamp(Stamp stamp, long withinNanos, long deadlineNanos) {
       if (stamp.process() != process) {
         if (stamp.site().equals(view().site())) {
-          stampedEntries = OptionalLong.of(stamp.entries());
+          stamped = stamp.moment();
         }
         return deadlineNanos;
       }
@@ -266,8 +266,8 @@ public final class Ingress {
       int ticket = tickets.issue(tag, call.kind(), arrivedNanos);
       if (datedByCaller) {
         intake.addDated(call, earliestNanos, deadlineNanos, ticket);
-      } else if (stampedEntries.isPresent()) {
-        intake.addAfter(stampedEntries.getAsLong(), call, earliestNanos, deadlineNanos, ticket);
+      } else if (stamped != null) {
+        intake.addAfter(stamped, call, earliestNanos, deadlineNanos, ticket);
       } else {
         intake.add(call, earliestNanos, deadlineNanos, ticket);
       }
