@@ -3,9 +3,7 @@ package dev.escrow.ledger;
 import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.Sites.Pending;
-import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
@@ -13,11 +11,10 @@ import dev.escrow.ledger.model.Request;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One site is down, and two others charge the same job. A request that only the duplicate's units
- * cover should wait for them. {@link ReturnedUnitsTest} checks that its retry is served. See
+ * cover waits for them. {@link ReturnedUnitsTest} checks that no other does. See
  * journal/bug-cut-off-behind-a-duplicate.md.
  */
 class CutOffBehindADuplicateTest {
@@ -41,7 +38,6 @@ class CutOffBehindADuplicateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRequestThatOnlyTheDuplicateCoversWaitsForTheBacklog() {
     chargeItAgainInACutThatHeals();
     Pending all = sites.send(EAST, job("all", inReach));
@@ -53,7 +49,6 @@ class CutOffBehindADuplicateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void itWaitsForADuplicateThatHasQueuedBehindTheBacklog() {
     sites.cutOff(1 << WEST | 1 << DOWN);
     sites.settle(WEST, job("in the cut", 10));
@@ -67,7 +62,6 @@ class CutOffBehindADuplicateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void itWaitsForADuplicateThatNoCutHasHeldUp() {
     sites.send(WEST, job("twice", 100));
     Pending all = sites.send(EAST, job("all", inReach));
@@ -77,7 +71,6 @@ class CutOffBehindADuplicateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void itWaitsThoughTheSiteThatIsDownHasSpendingToReport() {
     sites.heal();
     sites.settle(DOWN, job("unreported", 100));
@@ -88,7 +81,6 @@ class CutOffBehindADuplicateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void itWaitsThoughTheDuplicateWasPaidFromAGift() {
     sites.see(WEST, 0, 1 << STEWARD | 1 << DOWN);
     long held = sites.ledger(WEST).held(ACME);
@@ -102,7 +94,6 @@ class CutOffBehindADuplicateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void itWaitsThoughAnHeirHasYetToFindTheFirstPayment() {
     Sites five = new Sites(5, 50, new EvenSplit());
     five.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 6_000, STEWARD));
@@ -132,6 +123,6 @@ class CutOffBehindADuplicateTest {
   private static void assertServedOnceTheIdsArrive(Sites sites, Pending request) {
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.runUntilQuiet();
-    assertThat(KnownBug.showsAs(No.CUT_OFF, request.answer)).isInstanceOf(Yes.class);
+    assertThat(request.answer).isInstanceOf(Yes.class);
   }
 }

@@ -417,9 +417,11 @@ class FenceTest {
     sites.isolate(STEWARD);
     sites.send(HEIR, new Request.Fence(STEWARD, false));
 
-    assertThat(sites.send(HEIR, redeem("job", 50)).answer).isEqualTo(No.CUT_OFF);
+    Pending job = sites.send(HEIR, redeem("job", 49));
+    assertThat(job.answer).isNull();
     sites.runUntilSettled();
-    assertExactlyLeft(50, HEIR);
+    assertThat(job.isYes()).isTrue();
+    assertExactlyLeft(1, HEIR);
   }
 
   @Test

@@ -43,46 +43,10 @@ class ReturnedUnitsTest {
     return new Request.Redeem(ACME, own(id), units);
   }
 
-  /** A partition's refusal does not wait for the index, but must not outlast the duplicate. */
-  private static void assertServedByItsRetry(Sites sites, Pending first, long units) {
-    assertThat(first.isYes() || first.answer == No.CUT_OFF).as("%s", first.answer).isTrue();
-    assertThat(sites.settle(EAST, job("all", units))).isInstanceOf(Yes.class);
-  }
-
   private void chargeItAgainInACutThatHeals() {
     sites.cutOff(1 << WEST | 1 << DOWN);
     sites.settle(WEST, job("twice", 100));
     sites.isolate(DOWN);
-  }
-
-  @Test
-  void aRequestThatOnlyTheDuplicateCoversIsCutOffUntilTheBacklogHasArrived() {
-    chargeItAgainInACutThatHeals();
-    Pending all = sites.send(EAST, job("all", inReach));
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    sites.reload(STEWARD);
-    sites.elapse(500);
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    assertThat(all.answer).isEqualTo(No.CUT_OFF);
-
-    sites.runUntilQuiet();
-    assertServedByItsRetry(sites, all, inReach);
-  }
-
-  @Test
-  void aDuplicateThatQueuedBehindTheBacklogServesARetry() {
-    sites.cutOff(1 << WEST | 1 << DOWN);
-    sites.settle(WEST, job("in the cut", 10));
-    sites.isolate(DOWN);
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    sites.send(WEST, job("twice", 100));
-    sites.elapse(1_000);
-    sites.deliverCharges(WEST, STEWARD, 1);
-    Pending all = sites.send(EAST, job("all", inReach - 10));
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    sites.runUntilQuiet();
-
-    assertServedByItsRetry(sites, all, inReach - 10);
   }
 
   @Test
@@ -124,43 +88,9 @@ class ReturnedUnitsTest {
     assertThat(sites.settle(EAST, job("all", inReach))).isInstanceOf(Yes.class);
   }
 
-  @Test
-  void aCutOffDoesNotWaitForTheIndex() {
-    assertThat(askJustBehindADuplicate().answer).isEqualTo(No.CUT_OFF);
-  }
-
-  @Test
-  void aDuplicateServesARetryThoughTheSiteThatIsDownHasSpendingToReport() {
-    sites.heal();
-    sites.settle(DOWN, job("unreported", 100));
-    sites.isolate(DOWN);
-    chargeItAgainInACutThatHeals();
-    Pending all = sites.send(EAST, job("all", inReach));
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    sites.runUntilQuiet();
-
-    assertServedByItsRetry(sites, all, inReach);
-  }
-
-  @Test
-  void aDuplicateThatWasPaidFromAGiftServesARetry() {
-    sites.see(WEST, 0, 1 << STEWARD | 1 << DOWN);
-    long held = sites.ledger(WEST).held(ACME);
-    assertThat(sites.settle(WEST, job("all that is here", held))).isInstanceOf(Yes.class);
-    assertThat(sites.settle(WEST, job("twice", 100))).isInstanceOf(Yes.class);
-    sites.isolate(DOWN);
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    sites.deliverCharges(WEST, STEWARD, 1);
-    Pending all = sites.send(EAST, job("all", inReach - held));
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    sites.runUntilQuiet();
-
-    assertServedByItsRetry(sites, all, inReach - held);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aDuplicateThatAnHeirFindsServesARetry(boolean idComesFirst) {
+  void aRequestWaitsForADuplicateThatAnHeirFinds(boolean idComesFirst) {
     Sites five = new Sites(5, 50, new EvenSplit());
     int south = 4;
     five.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 6_000, STEWARD));
@@ -182,7 +112,7 @@ class ReturnedUnitsTest {
     five.runUntilQuiet(List.of(Lane.URGENT));
     five.runUntilQuiet();
 
-    assertServedByItsRetry(five, all, left);
+    assertThat(all.answer).isInstanceOf(Yes.class);
   }
 
   @Test
@@ -229,6 +159,24 @@ class ReturnedUnitsTest {
 
     Invariants.check(tooMuch.answer == No.CUT_OFF, "it is refused once that member takes IDs");
     assertThat(meanwhile).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void noRequestWaitsForAStreamThatBrokeOffInAnEarlierGeneration() {
+    sites.heal();
+    sites.runUntilSettled();
+    long generation = sites.ledger(STEWARD).site.generations.current();
+    while (sites.ledger(STEWARD).site.generations.current() == generation) {
+      sites.elapse(60_000);
+      sites.runUntilQuiet(List.of(Lane.URGENT));
+    }
+    sites.isolate(DOWN);
+    sites.settle(EAST, job("in the next generation", 100));
+    sites.elapse(5_000);
+    sites.runUntilQuiet();
+    long left = sites.heldEverywhere(ACME) - sites.ledger(DOWN).held(ACME);
+
+    assertThat(sites.settle(EAST, job("too much", left + 1))).isEqualTo(No.CUT_OFF);
   }
 
   @Test

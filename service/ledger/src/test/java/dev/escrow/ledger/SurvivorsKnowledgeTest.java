@@ -326,8 +326,8 @@ class SurvivorsKnowledgeTest extends LossStories {
     sites.deliver(EAST, STEWARD, Lane.URGENT);
     sites.runUntilSettled();
 
-    assertThat(first.answer).isEqualTo(No.CUT_OFF);
-    assertThat(retry.answer).isEqualTo(No.CUT_OFF);
+    assertThat(first.answer).isEqualTo(No.UNDECIDED);
+    assertThat(retry.answer).isEqualTo(No.INSUFFICIENT);
     assertThat(sites.ledger(STEWARD).writtenOff(0).losses())
         .containsExactly(new Loss("acme", 5, 0));
   }

@@ -144,7 +144,13 @@ public final class Comparisons implements Component {
     return position <= least[slot].of(payer) && hasReachedGeneration(slot, position);
   }
 
-  /** The same for the ask at that position. */
+  /** The same, but only against these members' charges. */
+  public boolean isCheckedAmong(int members, int slot, int payer, long position) {
+    return position <= least[slot].of(payer)
+        && Position.generation(position) <= lowestGeneration(slot, members);
+  }
+
+  /** As {@link #isChecked}, for the ask at that position. */
   public boolean isAskChecked(int slot, long position) {
     return position <= least[slot].asks() && hasReachedGeneration(slot, position);
   }
@@ -155,8 +161,12 @@ public final class Comparisons implements Component {
 
   /** The generation of the lowest watermark of any member, in any range. */
   public long lowestGeneration(int slot) {
+    return lowestGeneration(slot, site.topology.roster().members());
+  }
+
+  private long lowestGeneration(int slot, int members) {
     long lowest = Long.MAX_VALUE;
-    for (int rest = site.topology.roster().members(); rest != 0; rest &= rest - 1) {
+    for (int rest = members; rest != 0; rest &= rest - 1) {
       lowest = Math.min(lowest, least[slot].of(Integer.numberOfTrailingZeros(rest)));
     }
     return Position.generation(lowest);

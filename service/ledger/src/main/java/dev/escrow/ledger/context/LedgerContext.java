@@ -158,6 +158,15 @@ public final class LedgerContext {
     return view.cut() != 0;
   }
 
+  /**
+   * Whether a refusal may be {@code cut_off}. A newly fenced site still counts as cut off, but its
+   * rights are no longer balance, so from version 12 refusals wait until the books are counted.
+   */
+  public boolean maySayCutOff() {
+    int writtenOff = upgrade.active() >= ProtocolVersion.SECOND ? topology.roster().fenced() : 0;
+    return (view.cut() & ~writtenOff) != 0;
+  }
+
   public Reach stewardReach(Key account) {
     return view.of(topology.stewardOf(account));
   }

@@ -69,6 +69,11 @@ public final class Reconfiguration implements Component {
     return awaited[slot] == 0;
   }
 
+  /** Whether these members have all restated the slot. */
+  public boolean isRestatedBy(int slot, int members) {
+    return (awaited[slot] & members) == 0;
+  }
+
   public boolean isComplete() {
     return site.topology.slotsWhere(this::isComplete) == site.topology.allSlots();
   }

@@ -219,7 +219,7 @@ public final class GivenLeases implements Component {
   void decide(long ticket, Redeem request) {
     Key id = request.id().key();
     Leased lease = live.get(id);
-    if (lease != null && lateRefusals.repeat(lease.refusal, request)) {
+    if (lease != null && site.maySayCutOff() && lateRefusals.repeat(lease.refusal, request)) {
       site.answer(ticket, No.CUT_OFF);
       return;
     }

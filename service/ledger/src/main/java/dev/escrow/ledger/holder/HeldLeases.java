@@ -73,7 +73,7 @@ public final class HeldLeases implements Component {
   }
 
   public boolean areOfUseFor(int decider) {
-    return site.partitioned()
+    return site.maySayCutOff()
         && site.view.up(decider)
         && site.topology.rttMillis(site.self, decider) > FAR_MILLIS;
   }

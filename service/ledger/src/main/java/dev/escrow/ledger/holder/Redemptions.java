@@ -158,7 +158,7 @@ public final class Redemptions {
     }
     if (answer == null && isInDoubt(attempt.id())) {
       answer = keepPromiseLocally(attempt);
-    } else if (answer == null && site.partitioned()) {
+    } else if (answer == null && site.maySayCutOff()) {
       answer = lateRefusals.take(request);
     }
     return answer != null ? answer : objectionToWaiting(attempt);

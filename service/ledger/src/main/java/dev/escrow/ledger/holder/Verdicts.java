@@ -307,7 +307,7 @@ public final class Verdicts implements Component {
     // The steward may see a cut that this site does not, and cannot be sure what is here.
     boolean unfounded =
         reason == No.CUT_OFF
-            && (!site.partitioned()
+            && (!site.maySayCutOff()
                 || localRights.applyAsLong(attempt.account()) >= attempt.units());
     outcomes.refuse(attempt, unfounded ? No.UNDECIDED : reason, lacking);
   }

@@ -425,8 +425,26 @@ public final class Book {
 
   /** The most that duplicates could bring back of the spending that these members have reported. */
   long unchecked(int holders) {
-    return sum(holders & members(), at -> get(SPENT, at) - checkedSpent(at))
+    return sum(holders & members(), this::uncheckedSpent)
         + books.voids.dueTo(holders & members(), account);
+  }
+
+  /**
+   * The same for the duplicates that can be found while only these members are in reach. Another's
+   * stream may have broken off in an earlier generation, and then nothing later is ever checked.
+   */
+  long uncheckedAmong(int members) {
+    int slot = site.topology.slotOf(account);
+    IntToLongFunction open =
+        at ->
+            site.comparisons.isCheckedAmong(members, slot, at, position(at))
+                ? 0
+                : uncheckedSpent(at);
+    return sum(members, open) + books.voids.dueTo(members, account);
+  }
+
+  private long uncheckedSpent(int at) {
+    return get(SPENT, at) - checkedSpent(at);
   }
 
   public long checkedSpent(int holder) {

@@ -8,7 +8,9 @@ import dev.escrow.ledger.model.Message.Counted;
 import dev.escrow.ledger.model.Message.GrantCopy;
 import dev.escrow.ledger.model.Message.Ping;
 import dev.escrow.ledger.model.Message.Refuse;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.RefusalsProto;
 import dev.escrow.ledger.state.Component;
 import java.util.Arrays;
@@ -64,7 +66,7 @@ public final class Refusals implements Component {
     if (line.mayHavePassedBatch) {
       refuseAsInsufficient(book, line, hasTime);
     }
-    if (site.partitioned()) {
+    if (site.maySayCutOff()) {
       refuseAsCutOff(book, line, hasTime);
     }
     while (!line.batches.isEmpty() && hasTime.getAsBoolean()) {
@@ -78,7 +80,12 @@ public final class Refusals implements Component {
 
   /** An own ID is first compared, since a site in reach may have charged it already. */
   private void refuseAsCutOff(Book book, ClaimQueue line, BooleanSupplier hasTime) {
-    long inReach = book.within(site.uncutSites());
+    long counted = book.within(site.uncutSites());
+    if (line.mostUnits <= counted) {
+      return;
+    }
+    long inReach = counted + uncounted(book);
+    line.awaitsIndex |= inReach > counted;
     if (line.mostUnits <= inReach) {
       return;
     }
@@ -93,6 +100,24 @@ public final class Refusals implements Component {
     if (catchingUp == 0 && hasTime.getAsBoolean()) {
       line.mostUnits = inReach;
     }
+  }
+
+  /**
+   * The most that the sites in reach may have beyond the book's rights. Spending that the index has
+   * yet to compare may be a duplicate, and a new steward knows only what has been restated to it.
+   */
+  private long uncounted(Book book) {
+    if (site.upgrade.active() < ProtocolVersion.SECOND) {
+      return 0;
+    }
+    Topology topology = site.topology;
+    int slot = topology.slotOf(book.account);
+    boolean tookOver =
+        topology.firstStewardOf(book.account) != site.self
+            || (topology.movedSlots() >> slot & 1) != 0;
+    return tookOver && !site.reconfiguration.isRestatedBy(slot, site.uncutSites())
+        ? Units.PLENTY
+        : book.uncheckedAmong(site.uncutSites());
   }
 
   /**
