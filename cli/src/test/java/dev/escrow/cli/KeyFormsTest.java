@@ -190,6 +190,13 @@ class KeyFormsTest {
   }
 
   @Test
+  void noNodeStartsWithAListThatBreaksOffBetweenTwoCertificates() throws Exception {
+    replace("nodes.pem", "cat iad-0.pem");
+
+    assertThatThrownBy(this::load).hasMessageContaining("lacks spiffe://escrow/iad/iad-1");
+  }
+
+  @Test
   void aSuccessorWithTheSameNameDoesNotHideTheAuthoritysEnd() throws Exception {
     replace("ca.pem", "rm iad-?.pem; openssl req -x509 -key ca.key -subj /CN=ours -days 3");
     assertThat(init()).isZero();

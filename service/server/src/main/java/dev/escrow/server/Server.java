@@ -177,9 +177,7 @@ public final class Server {
       return;
     }
     file = newestFile;
-    if (addsSite) {
-      folder.addSites(file, settings.self());
-    }
+    folder.takeUp(file, settings.self());
     network.reconfigure(file);
     node.reconfigure(file.cluster());
   }

@@ -76,6 +76,25 @@ class ServerTest {
   }
 
   @Test
+  void noNodeStartsWithAFileInWhichOthersHaveChangedPlaces() {
+    DataFolder.claim(data, file, SELF).close();
+    var swapped = new ClusterFile.Site("fra", file.sites().getLast().nodes().reversed());
+
+    assertRefused(withSites(List.of(file.sites().getFirst(), swapped)), SELF, "fra-0 has moved");
+    DataFolder.claim(data, file, SELF).close();
+  }
+
+  @Test
+  void aDamagedRecordOfThoseIsMadeAgain() throws Exception {
+    DataFolder.claim(data, file, SELF).close();
+    Files.writeString(data.resolve("positions.json"), "damaged");
+
+    DataFolder.claim(data, file, SELF).close();
+
+    assertThat(data.resolve("positions.json")).content().contains("fra-1");
+  }
+
+  @Test
   void aFileThatAddsASiteMustSayThatItIsNew() {
     var stewards = List.of("iad");
     var sites = file.sites();

@@ -281,14 +281,8 @@ public record ClusterFile(
     require(
         next.nodeIds().containsAll(nodeIds()),
         "a node that leaves stays listed, and is named in retired");
+    NodePositions.of(this).checkKeptBy(next);
     for (int site = 0; site < sites.size(); site++) {
-      List<String> names = sites.get(site).nodeNames();
-      for (String name : names) {
-        int position = next.sites.get(site).nodeNames().indexOf(name);
-        require(
-            position < 0 || position == names.indexOf(name),
-            name + " has moved; a node keeps its position, and new ones are appended");
-      }
       List<Integer> earlier = sites.get(site).returns();
       require(
           next.sites.get(site).returns().stream().limit(earlier.size()).toList().equals(earlier),

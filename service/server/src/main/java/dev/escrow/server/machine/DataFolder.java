@@ -10,6 +10,7 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.JsonFiles;
+import dev.escrow.server.config.NodePositions;
 import dev.escrow.server.config.OwnerOnly;
 import dev.escrow.server.config.SetupException;
 import java.io.IOException;
@@ -108,7 +109,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Locks the folder, making it if need be. If it is not this node's, nothing changes. */
   public static DataFolder claim(Path folder, ClusterFile file, NodeId self) {
-    return claim(folder, locked -> locked.bindTo(Owner.of(file, self), file.topology().founders()));
+    return claim(folder, locked -> locked.takeUp(file, self));
   }
 
   /** Locks the folder, and lets go of it again if the check fails. */
@@ -147,9 +148,33 @@ public final class DataFolder implements AutoCloseable {
     labels().forEach(copy -> JsonFiles.write(copy, raised));
   }
 
-  /** Records a running node's new sites, so that it cannot start again with an older file. */
-  public void addSites(ClusterFile file, NodeId self) {
+  /**
+   * Records the file's sites and nodes, so that this node cannot start again with one that lacks a
+   * site or has moved a node.
+   */
+  public void takeUp(ClusterFile file, NodeId self) {
     bindTo(Owner.of(file, self), file.topology().founders());
+    Path record = folder.resolve("positions.json");
+    NodePositions known = positionsIn(record);
+    try {
+      known.checkKeptBy(file);
+    } catch (SetupException moved) {
+      throw new SetupException(
+          "in the cluster file, %s; put the nodes back in the order of %s, or delete that file if the other nodes have never had that order"
+              .formatted(moved.getMessage(), record));
+    }
+    if (!known.equals(NodePositions.of(file))) {
+      JsonFiles.write(record, NodePositions.of(file));
+    }
+  }
+
+  /** Release 1.0 kept no such record, and a damaged one is made again. */
+  private static NodePositions positionsIn(Path record) {
+    try {
+      return JsonFiles.read(record, NodePositions.class);
+    } catch (SetupException unreadable) {
+      return new NodePositions(List.of());
+    }
   }
 
   /** Where the node's own files go. */

@@ -41,10 +41,10 @@ final class NodeKeys {
   /** These count as unlisted, so that the rest of the list still revokes what it should. */
   private volatile List<String> onOtherCurves = List.of();
 
-  NodeKeys(Path path, PrivateKey ownKey) {
+  NodeKeys(Path path, PrivateKey ownKey, List<String> needed) {
     this.path = path;
     this.ownKey = ownKey;
-    read(List.of());
+    read(needed);
   }
 
   /** The keys in such a file, by the URIs of their nodes. */
@@ -107,10 +107,15 @@ final class NodeKeys {
         PrivateKey own = AgreementKeys.of(ownKey);
         List<String> odd = new ArrayList<>();
         Map<String, X509Certificate> certificates = certificatesIn(path);
-        // Such a list is an old one, or a copy that broke off.
+        // Such a list is an old one, or a copy that broke off. A running node may get the cluster
+        // file with a new node first.
         for (String uri : needed) {
-          if (byUri.containsKey(uri) && !certificates.containsKey(uri)) {
-            throw new SetupException(path + " lacks " + uri + ", which the cluster file names");
+          if ((byUri.isEmpty() || byUri.containsKey(uri)) && !certificates.containsKey(uri)) {
+            throw new SetupException(
+                path
+                    + " lacks "
+                    + uri
+                    + ", which the cluster file names; copy the whole of the list that escrow init made for that file");
           }
         }
         for (var node : certificates.entrySet()) {

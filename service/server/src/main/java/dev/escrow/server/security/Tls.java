@@ -61,7 +61,7 @@ public final class Tls {
           "%s.key is an %s key; issue an ECDSA P-256 or an RSA key"
               .formatted(folder.resolve(name), key.getAlgorithm()));
     }
-    var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key);
+    var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key, urisIn(file));
     return new Tls(new OwnCertificate(folder, name, uri(file, self), key, nodes), nodes);
   }
 
@@ -156,7 +156,7 @@ public final class Tls {
 
   /** Takes up a new list of the nodes, a renewed certificate and new authorities. It may block. */
   public void reload(ClusterFile file) {
-    nodes.reload(file.nodeIds().stream().map(node -> uri(file, node)).toList());
+    nodes.reload(urisIn(file));
     own.reload();
   }
 
@@ -223,6 +223,10 @@ public final class Tls {
   public @Nullable SecretKey secretSharedWith(ClusterFile file, NodeId peer) {
     NodeKeys.Listed listed = nodes.find(uri(file, peer));
     return listed == null ? null : listed.sharedSecret();
+  }
+
+  private static List<String> urisIn(ClusterFile file) {
+    return file.nodeIds().stream().map(node -> uri(file, node)).toList();
   }
 
   static String uri(ClusterFile file, NodeId node) {
