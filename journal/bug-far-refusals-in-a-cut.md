@@ -9,6 +9,9 @@
 
 **Cause.** By reading, the caller is told to retry after 150 ms, and `RemoteCalls` keeps the late answer for that retry. `LateAnswer.lasts` leaves out `FROZEN`, `CANCELLED` and `NO_SUCH_HOLD`, so each retry asks anew. It takes `EXCEEDS_HOLD` to stay true, though the hold can close.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A minted ID stays cancelled for as long as it can be used, so that answer is now kept for the retry. It costs nothing.
 
-**Test.** The four tests of `FarRefusalsInACutTest` are expected to fail.
+**What remains.** No one cure serves the rest, and none has been built. A freeze can end, a hold can be made, and an open hold can close, all before the retry comes. Keeping such an answer would trade a stall for a wrong answer, as `exceeds` shows.
+Each would need a lease, as a far `cut_off` has, for which every unfreeze, hold and close in a partition would wait.
+
+**Test.** `FarRefusalsInACutTest.aRetryLearnsThatItsIdIsCancelled` failed before. The other three tests of that class are expected to fail.

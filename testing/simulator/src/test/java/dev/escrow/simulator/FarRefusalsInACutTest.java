@@ -32,7 +32,6 @@ class FarRefusalsInACutTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRetryLearnsThatItsIdIsCancelled() {
     succeed(Call.cancel(ACCOUNT, id));
     cutOffTheThirdSite();
