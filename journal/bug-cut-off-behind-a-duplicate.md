@@ -1,6 +1,6 @@
 # `cut_off` for units that a duplicate's return would cover
 
-**Partly superseded** by [the duplicate index](duplicate-index.md): `cut_off` no longer waits for a duplicate.
+**Partly superseded** by [the duplicate index](duplicate-index.md): the first fix went with the old ledger, and [the bug came back](#it-came-back).
 
 **How it showed.** An independent tester kept one site down on real processes, cut off another, had one job charged on both sides, and healed that cut.
 For as long as the cut's backlog took to cross, a request that needed the duplicate's units was told `cut_off`, where the contract says `unavailable`. Its retries were then refused for up to a minute after the units were back. That breaks P23 and P26.
@@ -52,4 +52,16 @@ So after one own ID of one unit, every retry is `unavailable` until that member 
 
 ## It came back
 
-Since [the duplicate index](duplicate-index.md), a `cut_off` no longer waits for duplicates, and `ReturnedUnitsTest` was changed to accept that. An audit of the tests found it. The six stories of `CutOffBehindADuplicateTest` ask for the yes again, and are expected to fail. No new fix has been tried yet.
+Since [the duplicate index](duplicate-index.md), a `cut_off` no longer waits for duplicates, and `ReturnedUnitsTest` was changed to accept that. An audit of the tests found it. The six stories of `CutOffBehindADuplicateTest` ask for the yes again, and all failed.
+
+**The second fix** needs no new state or message. For its ceiling, a steward already knows how much of each site's reported spending the index has yet to compare, and which voids are open. From version 12 a `cut_off` adds those of the sites in reach (`Refusals.uncounted`).
+A request within that sum waits, and is `unavailable` if the index takes too long. A larger one is refused at once, which also keeps [the heir's stall](#what-remains) away.
+
+**What went wrong first.** We used the ceiling's own sum. That calls spending checked only once *every* member's stream has reached its generation. So if a cut came just as a generation began, nothing that was spent later would have been checked, and requests would have waited until the heal.
+Only the streams in reach now count (`Book.uncheckedAmong`). `ReturnedUnitsTest.noRequestWaitsForAStreamThatBrokeOffInAnEarlierGeneration` failed without that.
+
+**The tests.** The six stories pass unchanged. `ReturnedUnitsTest` had the same six with weakened assertions. Five of those copies are deleted, and the heir's, which tries two orders, asks for the yes again.
+
+**The cost.** In a partition, a request that lacks no more than the account has just spent under own IDs waits for the index. While the index is stalled or has a backlog, it is `unavailable`.
+
+**What it does not cover,** by reading. A site that is cut off from the steward refuses at once, since no duplicate can be found before the heal. Nor does a `cut_off` wait for a fenced payer's records, whose recovery may need the site that is cut off.

@@ -15,8 +15,12 @@
 | `demo` did not start with a small `-Xmx` | The launcher's soft limit of 4 GiB exceeded it | The launcher sizes that heap only if the operator has not | `CommandsIT.theDemosJvmStartsWithASmallHeap` |
 
 **What was rejected.** Turning off all of Jackson's coercion would refuse `"604800"`, which release 1.0 reads rightly.
-Requiring `nodes.pem` to list every node of the cluster file would raise an alarm whenever one of the two files arrives first.
+At a running node, requiring `nodes.pem` to list every node of the cluster file would raise an alarm whenever one of the two files arrives first.
 
-**What remains.** A node that starts has no earlier file to compare with. It takes a file in which other nodes have moved, or a `nodes.pem` that ends exactly between two certificates.
+**A node that starts** had no earlier file to compare with, so a restart took up the very file that the running node had ignored. Its data folder now records every node's position in `positions.json`, and the same rule judges both cases (`NodePositions`).
+That is a file of its own, since release 1.0 must still read `owner.json`. A node also refuses to start unless `nodes.pem` lists every node of its cluster file, so that list must be handed out first.
+The tests are `ServerTest.noNodeStartsWithAFileInWhichOthersHaveChangedPlaces` and `KeyFormsTest.noNodeStartsWithAListThatBreaksOffBetweenTwoCertificates`.
+
+**What remains.** A node on an empty folder, or on one of release 1.0, has no record, and takes any order. Only its peers could tell it, and their greeting has no room for that.
 
 **Cost.** Nothing changes on a call's path.

@@ -13,4 +13,13 @@
 **What remains.** Another client, or the same one after a restart or 100,000 more moves, does not know of the move, and the cut-off home site cannot. The only cure is to ask every site before any `cut_off` of an own ID.
 A client that is cut off with its site would then never get an answer, against the promise of one within 200 ms, so we did not build it. Minted IDs never move.
 
+**Why no design ends it.** This argument has had no second reader. Take a site that is cut off together with a new client, and has no rights left. That client sends an own ID.
+
+1. In one history, another site has charged the ID since the cut began. In the other, nobody has, and that site has spent the same units on another job.
+2. The site and the client receive exactly the same in both, so they give the same answer in both.
+3. A yes overspends in the second history. A refusal denies a charged job in the first.
+4. That leaves `unavailable` until the heal, for every own ID that a cut-off site cannot pay. But the fifth promise lets that site refuse and wants an answer in 200 ms, and the contract owes a retry its verdict.
+
+The argument does not cover a client that can still reach the other site, as the test's can. Asking every site before each `cut_off` of an own ID would cure that case, at the price of a round trip to the farthest site, and of a timeout for each that is out of reach.
+
 **Test.** `CallsAfterAFailoverTest.itsRetryIsNotRefusedAtHomeAfterTheYesCameTooLate`, and the scenes of retries in `clients/scenes.txt`. `CallsAfterAFailoverTest.norIsARetryThroughAnotherClient` is expected to fail.

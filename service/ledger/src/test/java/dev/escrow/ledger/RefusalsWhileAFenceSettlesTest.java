@@ -9,6 +9,7 @@ import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,6 +25,12 @@ class RefusalsWhileAFenceSettlesTest {
   private static final Key ACME = Sites.key("acme");
 
   private final Sites sites = new Sites(4, 50, new EvenSplit());
+
+  RefusalsWhileAFenceSettlesTest() {
+    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 4_000, STEWARD));
+    sites.elapse(5_000);
+    sites.runUntilSettled();
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {STEWARD, OTHER})
@@ -41,10 +48,21 @@ class RefusalsWhileAFenceSettlesTest {
     assertThat(tooMuch.answer).isEqualTo(No.INSUFFICIENT);
   }
 
-  private Pending askWhileItSettles(int lost, long beyondTheBalance) {
-    sites.settle(STEWARD, new Request.Purchase(ACME, "acme", own("order"), 4_000, STEWARD));
-    sites.elapse(5_000);
+  @Test
+  void anHeirInAPartitionWaitsForTheMembersInReachAndForNoOther() {
+    long inReach = sites.ledger(HEIR).held(ACME) + sites.ledger(SLOW).held(ACME);
+    sites.isolate(STEWARD);
+    sites.send(HEIR, new Request.Fence(STEWARD, true));
+    sites.cutOff(1 << STEWARD | 1 << OTHER);
+    Pending all = sites.send(HEIR, new Request.Redeem(ACME, own("job"), inReach));
+    runWithoutTheSlowSite();
     sites.runUntilSettled();
+
+    assertThat(all.answer).isInstanceOf(Yes.class);
+    assertThat(sites.settle(HEIR, new Request.Redeem(ACME, own("more"), 1))).isEqualTo(No.CUT_OFF);
+  }
+
+  private Pending askWhileItSettles(int lost, long beyondTheBalance) {
     long left = 4_000 - sites.ledger(lost).held(ACME);
     sites.isolate(lost);
     sites.runUntilQuiet();
