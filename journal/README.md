@@ -424,7 +424,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The Java library kept a token that was forbidden](bug-java-library-kept-a-forbidden-token.md) | Fixed |
 | Bug: [A job that another site had charged was refused at home](bug-refused-after-a-failover.md) | Fixed within one client |
 | Bug: [The Python and TypeScript libraries did not date their calls](bug-undated-library-calls.md) | Fixed |
-| Bug: [In a cut, a far site's refusals never come, or are out of date](bug-far-refusals-in-a-cut.md) | Open |
+| Bug: [In a cut, a far site's refusals never come, or are out of date](bug-far-refusals-in-a-cut.md) | Fixed only for `cancelled` |
 | Bug: [Events were dropped before they were archived](bug-events-dropped-unarchived.md) | Fixed |
 | Bug: [A waiting read of the feed outlived its token and its caller](bug-waiting-reads-of-the-feed.md) | Fixed |
 | Bug: [A statement after a gap was complete, with wrong balances](bug-complete-statement-after-a-gap.md) | Fixed |
@@ -450,11 +450,12 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Fixed |
 | Bug: [The books do not settle within 10 s of a long cut](bug-settling-behind-a-backlog.md) | Open |
 | Bug: [Python failed every call if a name's first address was dead](bug-python-dead-first-address.md) | Fixed |
-| Bug: [A node that was away takes an old stamp for fresh](bug-returned-node-misdates-a-stamp.md) | Open |
+| Bug: [A node that was away takes an old stamp for fresh](bug-returned-node-misdates-a-stamp.md) | Fixed |
 | Bug: [The known counts of late answers rose](bug-known-late-counts-rose.md) | Open |
 | Bug: [A lost site's fast clock hides its gap](bug-gap-of-a-fast-site.md) | Fixed |
 | Bug: [Freezes keep a drained site from leaving](bug-freezes-keep-a-drained-site.md) | Fixed |
-| Bug: [A fresh stamp seems stale at another node](bug-fresh-stamp-seems-stale.md) | Open |
+| Bug: [A fresh stamp seems stale at another node](bug-fresh-stamp-seems-stale.md) | Fixed |
+| Bug: [`cut_off` while a fence settles](bug-cut-off-while-a-fence-settles.md) | Fixed |
 | Bug: [One site's impossible figures halted its steward](bug-odd-report-halts-a-steward.md) | Fixed |
 | Bug: [One caller's flood got the others' calls turned away](bug-one-caller-crowds-out-others.md) | Fixed in part |
 | Bug: [Every pod could read its whole site's keys](bug-pods-share-keys.md) | Fixed |
