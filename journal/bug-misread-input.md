@@ -18,7 +18,7 @@
 At a running node, requiring `nodes.pem` to list every node of the cluster file would raise an alarm whenever one of the two files arrives first.
 
 **A node that starts** had no earlier file to compare with, so a restart took up the very file that the running node had ignored. Its data folder now records every node's position in `positions.json`, and the same rule judges both cases (`NodePositions`).
-That is a file of its own, since release 1.0 must still read `owner.json`. A node also refuses to start unless `nodes.pem` lists every node of its cluster file, so that list must be handed out first.
+That is a file of its own, since release 1.0 must still read `owner.json`. A node also refuses to start unless `nodes.pem` lists every node of its cluster file that is not retired, so that list must be handed out first.
 The tests are `ServerTest.noNodeStartsWithAFileInWhichOthersHaveChangedPlaces` and `KeyFormsTest.noNodeStartsWithAListThatBreaksOffBetweenTwoCertificates`.
 
 **What remains.** A node on an empty folder, or on one of release 1.0, has no record, and takes any order. Only its peers could tell it, and their greeting has no room for that.

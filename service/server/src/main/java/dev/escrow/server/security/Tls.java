@@ -61,7 +61,13 @@ public final class Tls {
           "%s.key is an %s key; issue an ECDSA P-256 or an RSA key"
               .formatted(folder.resolve(name), key.getAlgorithm()));
     }
-    var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key, urisIn(file));
+    // The list may already have given a retired node's position to a new one.
+    List<String> needed =
+        file.nodeIds().stream()
+            .filter(node -> file.sites().get(node.site()).members().contains(node.number()))
+            .map(node -> uri(file, node))
+            .toList();
+    var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key, needed);
     return new Tls(new OwnCertificate(folder, name, uri(file, self), key, nodes), nodes);
   }
 
@@ -156,7 +162,7 @@ public final class Tls {
 
   /** Takes up a new list of the nodes, a renewed certificate and new authorities. It may block. */
   public void reload(ClusterFile file) {
-    nodes.reload(urisIn(file));
+    nodes.reload(file.nodeIds().stream().map(node -> uri(file, node)).toList());
     own.reload();
   }
 
@@ -223,10 +229,6 @@ public final class Tls {
   public @Nullable SecretKey secretSharedWith(ClusterFile file, NodeId peer) {
     NodeKeys.Listed listed = nodes.find(uri(file, peer));
     return listed == null ? null : listed.sharedSecret();
-  }
-
-  private static List<String> urisIn(ClusterFile file) {
-    return file.nodeIds().stream().map(node -> uri(file, node)).toList();
   }
 
   static String uri(ClusterFile file, NodeId node) {
