@@ -467,3 +467,5 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [A family of seeds that mixes every feature](mixed-seeds.md) | Stands |
 | Bug: [Rights went back and forth for ever after a drain](bug-rights-recalled-for-a-drained-site.md) | Fixed |
 | Bug: [Many lookups after a fence stalled the duplicate index](bug-lookups-stall-the-index.md) | Fixed |
+| Bug: [Commands kept to a first site that had left](bug-commands-keep-to-a-site-that-left.md) | Fixed |
+| Bug: [Most commands sent their token to a dismissed machine](bug-commands-trust-a-dismissed-machine.md) | Fixed |

@@ -6,6 +6,7 @@ import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.AuthoritiesFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -23,7 +24,10 @@ final class ClusterOptions {
   @Option(names = "--dir", paramLabel = "DIR", description = "The demo's folder (default: .demo).")
   Path dir = DemoFile.DEFAULT_FOLDER;
 
-  @Option(names = "--site", paramLabel = "SITE", description = "The site to ask.")
+  @Option(
+      names = "--site",
+      paramLabel = "SITE",
+      description = "The site to ask (default: the first that has not left).")
   @Nullable String site;
 
   @Option(
@@ -63,6 +67,7 @@ final class ClusterOptions {
   @Mixin ClearText clearText = new ClearText();
 
   private @Nullable TrustManager trust;
+  private @Nullable String defaultSite;
 
   /** The authorities of --ca. All clients share them, since the file may be a pipe. */
   synchronized TrustManager trust() {
@@ -98,8 +103,21 @@ final class ClusterOptions {
     return sites;
   }
 
-  /** The site that was named, or else the first. */
+  /** The site that was named, or else the first that has not left. */
   String site() {
+    if (site != null || config == null) {
+      return namedOrFirstSite();
+    }
+    try {
+      defaultSite = defaultSite == null ? DefaultSite.of(this) : defaultSite;
+      return defaultSite;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** For a command whose other options, such as a place in a feed, hold only at one site. */
+  String namedOrFirstSite() {
     return site == null ? sites().keySet().iterator().next() : site;
   }
 

@@ -58,7 +58,7 @@ final class EventsCommand implements Callable<Integer> {
             EventQuery.MAX_LIMIT,
             account,
             follow ? FOLLOWING_PATIENCE : Duration.ZERO);
-    try (EscrowClient client = cluster.connect(cluster.site())) {
+    try (EscrowClient client = cluster.connect(cluster.namedOrFirstSite())) {
       while (true) {
         FeedReply reply = client.events(query);
         if (!(reply instanceof FeedReply.Events page)) {

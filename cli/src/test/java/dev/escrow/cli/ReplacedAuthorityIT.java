@@ -59,6 +59,23 @@ final class ReplacedAuthorityIT {
     assertThat(callersTrustTheStolenOne()).isFalse();
   }
 
+  @Test
+  void noCommandSendsItsTokenToARevokedNode() throws Exception {
+    cluster.startAndAwait("iad-0");
+    assertThat(cluster.escrow("buy", "acme", "5").exit()).isZero();
+
+    cluster.init("--revoke", "iad-0");
+
+    assertThat(cluster.escrow("buy", "acme", "5", "--timeout=5").exit()).isNotZero();
+    assertThat(
+            cluster
+                .get(cluster.port("iad-0"), "/v1/accounts/acme")
+                .json()
+                .path("purchased")
+                .asLong())
+        .isEqualTo(5);
+  }
+
   private boolean callersTrustTheStolenOne() throws CertificateException {
     var factory = CertificateFactory.getInstance("X.509");
     var certificate =

@@ -226,7 +226,8 @@ final class StatusReporter {
   private void addAlarmsOfDisks(
       ReplicatedLog.Progress progress, Objections objections, List<String> alarms) {
     if (progress.ownSpace() != DiskSpace.AMPLE) {
-      alarms.add("this node's disk is nearly full; give it more space");
+      alarms.add(
+          "this node's disk is nearly full; give it more space, unless its log says that writes fail for another reason");
     }
     if (progress.majoritySpace() != DiskSpace.AMPLE) {
       alarms.add(

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * and no node can pass for another.
  */
 public final class Tls {
+  static final String URI_PREFIX = "spiffe://escrow/";
   private static final int URI_NAME = 6;
 
   /** A handshake that a cut has interrupted is better started again. */
@@ -222,7 +223,7 @@ public final class Tls {
   }
 
   private static String uriPrefix(ClusterFile file, int site) {
-    return "spiffe://escrow/" + file.sites().get(site).name() + "/";
+    return URI_PREFIX + file.sites().get(site).name() + "/";
   }
 
   /** What only this node and the peer know, or null if the peer is not listed. For any thread. */
