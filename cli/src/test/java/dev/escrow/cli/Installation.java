@@ -31,7 +31,7 @@ final class Installation implements AutoCloseable {
 
   final Path dir;
   final String token;
-  private ClusterFile file;
+  private final ClusterFile file;
   private final HttpClient client;
   private final Map<String, Process> processes = new HashMap<>();
 
@@ -68,13 +68,6 @@ final class Installation implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .sslContext(Tls.trusting(dir.resolve("tls/ca.pem")))
             .build();
-  }
-
-  /** Edits the cluster file of a cluster of one site, and makes any new certificates. */
-  void list(ClusterFile.Site site) {
-    file = new ClusterFile(file.secret(), null, file.stewards(), null, List.of(site));
-    file.write(dir.resolve("cluster.json"));
-    init();
   }
 
   void init(String... options) {

@@ -63,9 +63,7 @@ public record ClusterFile(
       nodes = List.copyOf(required(nodes, "nodes"));
       require(
           !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,
-          "a site has 1 to "
-              + MAX_NODES_PER_SITE
-              + " nodes, retired ones included; give a new node a retired one's position, as docs/operating.md says");
+          "a site has 1 to " + MAX_NODES_PER_SITE + " nodes, retired ones included");
       List<String> names = nodes.stream().map(Member::name).toList();
       require(returned == null || names.containsAll(returned), "returned names a site's own nodes");
       require(

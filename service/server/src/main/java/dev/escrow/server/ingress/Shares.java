@@ -37,11 +37,9 @@ public final class Shares {
     return own <= Math.max(MODEST_PLACES, taken.get() / MODEST_SHARES);
   }
 
-  /** Whether the token's next place is a reserved one, while a few other tokens have more. */
+  /** Whether the token's next place is a reserved one, while few tokens have any. */
   boolean hasReserveFor(String token, int coming) {
-    int own = takenByToken.getOrDefault(token, 0);
-    return own + coming < RESERVED_PER_TOKEN
-        && taken.get() > 2 * own
+    return takenByToken.getOrDefault(token, 0) + coming < RESERVED_PER_TOKEN
         && takenByToken.size() < MOST_RESERVES;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterFileTest {
   private static final String VALID =
@@ -150,7 +152,10 @@ class ClusterFileTest {
   }
 
   @Test
-  void aSixtyFifthPositionIsRefusedWithTheWayToReuseOne() {
+  @ExpectedToFail(
+      value = "retired nodes keep their positions: see journal/bug-positions-for-life.md",
+      withExceptions = KnownBug.class)
+  void aSiteOfSixtyCanReplaceAFifthNode() {
     List<ClusterFile.Member> nodes =
         IntStream.range(0, 65)
             .mapToObj(number -> "iad-" + number)
@@ -161,8 +166,12 @@ class ClusterFileTest {
             .toList();
     List<String> retired = nodes.stream().limit(5).map(ClusterFile.Member::name).toList();
 
-    assertThatThrownBy(() -> new ClusterFile.Site("iad", nodes, retired))
-        .hasMessageContaining("a retired one's position");
+    try {
+      assertThat(new ClusterFile.Site("iad", nodes, retired).members()).hasSize(60);
+    } catch (SetupException refusal) {
+      KnownBug.showsIf(refusal.toString().contains("1 to 64 nodes"), "the 65th name is refused");
+      throw refusal;
+    }
   }
 
   /** The file would then be the one that old images have. */
