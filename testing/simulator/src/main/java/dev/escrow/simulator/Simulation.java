@@ -145,7 +145,16 @@ public final class Simulation {
 
   /** Tells how far it has got every so often, and what went wrong: a run may take an hour. */
   public Outcome run(Consumer<String> progress) {
-    return run(progress, () -> driver.isDone() && isOperatorDone.getAsBoolean(), driver::results);
+    var rest = new RightsAtRest(world);
+    histories.addReader(rest);
+    Outcome outcome =
+        run(progress, () -> driver.isDone() && isOperatorDone.getAsBoolean(), driver::results);
+    try {
+      if (!(outcome instanceof Outcome.BrokeDown)) runUntil(rest.watch(), "come to rest");
+      return outcome;
+    } catch (RuntimeException e) {
+      return new Outcome.BrokeDown(e, loadNanos() / 1e9, timeline.events());
+    }
   }
 
   /** Likewise, but it ends with the load. So it checks each answer, and no closing balance. */
