@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
     name = "move",
     description = {
       "Give the accounts that a site stewards to another site. It takes the role admin.",
-      "Every site must be in reach. Until all have sent the new steward their totals, a request that those accounts cannot cover is unavailable instead of insufficient."
+      "Every site must be in reach. The other site first fetches those accounts' own IDs; if that takes long, run this again at least once a minute. Then, until all have sent the new steward their totals, a request that those accounts cannot cover is unavailable instead of insufficient."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

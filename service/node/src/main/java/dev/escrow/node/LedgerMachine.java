@@ -177,6 +177,12 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
+  public boolean hasTakenCalls() {
+    Leader leader = node.leader();
+    return leader != null && leader.hasTakenCalls();
+  }
+
+  @Override
   public boolean isCold() {
     return store.isCold();
   }

@@ -56,6 +56,30 @@ class HandOverTest {
     asked.forEach(call -> call.gets("yes", 400));
   }
 
+  /** The second leader may not have had a tick yet: seed 7000001 with operations. */
+  @Test
+  void aLeadThatIsPassedOnAtOnceCostsAPurchaseFromAfarNoTrip() {
+    for (long atMillis = 400; atMillis < 425; atMillis += 5) {
+      var story = new Story(3, "gru", "sin");
+      NodeRef first = story.leader("sin");
+      story.world.schedule(atMillis * 1_000_000, () -> story.passTheLead(first));
+      story.world.schedule(atMillis * 1_000_000, () -> passOnOnceAnotherLeads(story, first));
+      List<Story.Asked> asked =
+          story.everyMilli(600, _ -> story.ask(first, Call.purchase(ACCOUNT, story.ownId(), 1)));
+      asked.forEach(call -> call.gets("yes", 450));
+    }
+  }
+
+  private static void passOnOnceAnotherLeads(Story story, NodeRef old) {
+    IntStream.range(0, 3)
+        .mapToObj(node -> new NodeRef(old.site(), node))
+        .filter(node -> !node.equals(old) && story.node(node).leads())
+        .findFirst()
+        .ifPresentOrElse(
+            story::passTheLead,
+            () -> story.world.schedule(100_000, () -> passOnOnceAnotherLeads(story, old)));
+  }
+
   @Test
   void aLeaderThatStallsWhileItsSuccessorIsElectedCostsAPurchaseFromAfarNoTrip() {
     var story = new Story(3, "fra", "syd");

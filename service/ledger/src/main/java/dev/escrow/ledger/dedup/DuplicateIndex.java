@@ -46,6 +46,7 @@ public final class DuplicateIndex {
   private @Nullable Overflow overflow;
   private @Nullable Progress earlier;
   private boolean hasOverflowed;
+  private boolean expectsSlot;
   private int rewinds;
   private long stored;
 
@@ -244,10 +245,15 @@ public final class DuplicateIndex {
     return (input.topology().readersOf(slot, payer) >> input.self() & 1) != 0;
   }
 
+  /** Says whether the slot is about to be moved to this site. */
+  public void setExpectsSlot(boolean expects) {
+    expectsSlot = expects;
+  }
+
   /** The steward's successors index their own streams too, so that they can take over quickly. */
   private boolean lacksOwnRecords() {
     int steward = input.topology().stewardOfSlot(slot);
-    return (steward == input.self() || reads(steward))
+    return (steward == input.self() || reads(steward) || expectsSlot)
         && cursor(input.self()) < input.ownStreams().end(slot);
   }
 

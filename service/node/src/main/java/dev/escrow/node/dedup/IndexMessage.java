@@ -66,6 +66,12 @@ sealed interface IndexMessage {
   /** From a payer's new leader, which knows no cursors. */
   record FetchAgain() implements IndexMessage {}
 
+  /**
+   * From the steward's leader to the replicas of its {@link NextSteward}, at each poll. They fetch
+   * every member's stream, and answer with their {@link Status}. Version 11 has no such message.
+   */
+  record FetchAll() implements IndexMessage {}
+
   /** From a recovering replica to a member's leader, which answers under that configuration. */
   record ListSources(Configuration configuration, long round) implements IndexMessage {}
 
@@ -114,6 +120,7 @@ sealed interface IndexMessage {
       case ReadPage m -> m.request.encode(out.tag(m.request.namesPayers() ? 15 : 8));
       case Page m -> m.page.encode(out.tag(m.page.request().namesPayers() ? 16 : 9));
       case Survey _ -> out.tag(10);
+      case FetchAll _ -> out.tag(20);
     }
     return out.take();
   }
@@ -141,6 +148,7 @@ sealed interface IndexMessage {
       case 8, 15 -> new ReadPage(RecoveryRequest.decode(in, tag == 15));
       case 9, 16 -> new Page(RecoveryPage.decode(in, tag == 16));
       case 10 -> new Survey();
+      case 20 -> new FetchAll();
       default -> throw new MalformedException("an unknown kind of index message");
     };
   }

@@ -16,6 +16,7 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.dedup.IndexMessage.Custody;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.FetchAgain;
+import dev.escrow.node.dedup.IndexMessage.FetchAll;
 import dev.escrow.node.dedup.IndexMessage.Page;
 import dev.escrow.node.dedup.IndexMessage.Poll;
 import dev.escrow.node.dedup.IndexMessage.ReadPage;
@@ -85,6 +86,7 @@ final class IndexReplica {
   private int epoch;
   private int rewinds;
   private long polledNanos;
+  private long fetchedAllNanos;
   private long spacingNanos;
 
   /** The nodes that the last poll named. */
@@ -113,6 +115,7 @@ final class IndexReplica {
     self = host.self().site();
     node = host.self().number();
     polledNanos = loop.nanos() - POLL_LASTS_NANOS;
+    fetchedAllNanos = polledNanos;
     index = new DuplicateIndex(slot, storage, ledger.get().indexInput(), this::wake);
     recovery = new RecoveryExchange(loop, slot, node, index, toSite);
   }
@@ -165,11 +168,12 @@ final class IndexReplica {
     followLedger();
     switch (IndexMessage.decode(letter.message())) {
       case Poll poll when site == self -> onPoll(poll);
-      case Survey _ when site == self -> sendStatus();
+      case Survey _ when site == self -> sendStatus(self);
       case FetchAgain _ -> {
         inflows.get(site).lastFetch = null;
         fetch(inflows.get(site));
       }
+      case FetchAll _ -> fetchAll(site);
       case Sources sources -> recovery.onSources(site, sources, ledger.get());
       case ReadPage(var request) -> recovery.serve(site, letter.author(), request);
       case Page(var page) -> recovery.onPage(site, letter.author(), page);
@@ -211,7 +215,7 @@ final class IndexReplica {
       takeEmptyBatches();
     }
     recovery.onPoll(ledger.get(), present);
-    sendStatus();
+    sendStatus(self);
     inflows.forEach(this::fetch);
     IndexReport report = index.report();
     if (report != null) {
@@ -219,7 +223,7 @@ final class IndexReplica {
     }
   }
 
-  private void sendStatus() {
+  private void sendStatus(int site) {
     int sites = ledger.get().topology().size();
     var status =
         new Status(
@@ -229,7 +233,7 @@ final class IndexReplica {
             ledger.get().indexInput().guardsCopies()
                 ? new Custody(index.saved(), isPolled() && index.isLevel() ? present : 0)
                 : null);
-    toSite.accept(Letter.toLeader(slot, node, status), self);
+    toSite.accept(Letter.toLeader(slot, node, status), site);
   }
 
   /** A slice's ranges are reported together, so the first stands for all. */
@@ -240,9 +244,25 @@ final class IndexReplica {
   private void fetch(Inflow inflow) {
     Topology topology = ledger.get().topology();
     int payer = inflow.payer;
-    if (!topology.roster().has(payer) || !Bits.has(topology.readersOf(slot, payer), self)) {
-      return;
+    if (topology.roster().has(payer) && Bits.has(topology.readersOf(slot, payer), self)) {
+      sendFetch(inflow);
     }
+  }
+
+  /** A payer serves a site that is not its reader only for as long as the fetches keep coming. */
+  private void fetchAll(int steward) {
+    if (isPolled()) {
+      for (int payer : Bits.of(ledger.get().topology().roster().members() & ~(1 << self))) {
+        inflows.get(payer).lastFetch = null;
+        sendFetch(inflows.get(payer));
+      }
+      fetchedAllNanos = loop.nanos();
+      sendStatus(steward);
+    }
+  }
+
+  private void sendFetch(Inflow inflow) {
+    int payer = inflow.payer;
     var fetch = new Fetch(epoch, index.cursor(payer));
     // A new epoch would only bring the same batches to a queue that is still full.
     if (!fetch.equals(inflow.lastFetch) && inflow.bytes <= Feed.MAX_UNACKNOWLEDGED_BYTES) {
@@ -330,6 +350,7 @@ final class IndexReplica {
     if (isPolled()) {
       long stored = index.stored();
       IntakePace.Stream pace = inflows.get(self).pace;
+      index.setExpectsSlot(loop.nanos() - fetchedAllNanos < POLL_LASTS_NANOS);
       index.advance(ledger.get().indexInput(), !pace.holdsBack());
       pace.took(index.stored() - stored, index.backlog(self));
     } else {

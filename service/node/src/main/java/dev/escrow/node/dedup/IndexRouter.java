@@ -10,10 +10,14 @@ import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.dedup.ChargeSource.Agreement;
 import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
+import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
+import dev.escrow.node.dedup.IndexMessage.FetchAll;
 import dev.escrow.node.dedup.IndexMessage.ListSources;
 import dev.escrow.node.dedup.IndexMessage.Poll;
 import dev.escrow.node.dedup.IndexMessage.Report;
@@ -23,7 +27,9 @@ import dev.escrow.node.dedup.IndexMessage.Survey;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -45,6 +51,9 @@ public final class IndexRouter {
   /** The same for records that a site only stores. */
   private static final long COPIES_SPACING_NANOS = MILLISECONDS.toNanos(100);
 
+  /** So few records cross a link in its first window, no slower than the question for them. */
+  private static final long FEW_RECORDS = 128;
+
   private final Host host;
   private final int self;
   private final long term;
@@ -61,6 +70,9 @@ public final class IndexRouter {
   private final StreamSenders senders;
   private final PendingReports reports;
   private final Safekeeping safekeeping;
+
+  /** By slot. */
+  private final Map<Integer, NextSteward> nextStewards = new HashMap<>();
 
   // How many hops have gone to each node, and come from it.
   private final long[] sent = new long[Long.SIZE];
@@ -128,6 +140,7 @@ public final class IndexRouter {
       polls.beginRound();
       for (int slot = 0; slot < slots; slot++) {
         poll(slot, nowNanos);
+        pollNextSteward(slot, nowNanos);
       }
       recovering = false;
       for (IndexReport stored : safekeeping.takeReports(nowNanos)) {
@@ -149,6 +162,52 @@ public final class IndexRouter {
     }
     long surveyed = choice.beginPoll(slot, recovering, nowNanos);
     deliver(self, Letter.toNodes(slot, host.self().number(), surveyed, new Survey()));
+  }
+
+  /**
+   * Has that site fetch the streams of this steward's slots, and tells whether an order to move
+   * them there need wait no longer. One that the ledger will refuse or replay does not wait.
+   */
+  public boolean prepareMoveTo(int site) {
+    Topology topology = ledger.topology();
+    if (ledger.activeVersion() < ProtocolVersion.SECOND
+        || site == self
+        || !topology.roster().has(site)
+        || topology.isRetiring(site)) {
+      return true;
+    }
+    boolean isPrepared = true;
+    for (int slot : Bits.of(topology.slotsOf(self))) {
+      if (site != topology.configuration().heirOf(slot) && hasLongStream(slot)) {
+        NextSteward next =
+            nextStewards.compute(
+                slot,
+                (_, last) -> last != null && last.site == site ? last : new NextSteward(site));
+        next.onOrder(host.loop().nanos());
+        isPrepared &= next.hasCaughtUp();
+      }
+    }
+    return isPrepared;
+  }
+
+  private boolean hasLongStream(int slot) {
+    return !Positions.byPayer(_ -> FEW_RECORDS).reach(cursors.compared(slot));
+  }
+
+  private void pollNextSteward(int slot, long nowNanos) {
+    NextSteward next = nextStewards.get(slot);
+    if (next == null) {
+      return;
+    }
+    if (next.isGivenUp(nowNanos)
+        || ledger.topology().stewardOfSlot(slot) != self
+        || !ledger.topology().roster().has(next.site)) {
+      nextStewards.remove(slot);
+    } else if (ledger.view().up(next.site)) {
+      next.onPoll(cursors.compared(slot));
+      Letter letter = Letter.toReplicas(slot, host.self().number(), new FetchAll());
+      pipes.write(next.site, letter.encode(), /* awaited= */ false);
+    }
   }
 
   private void chooseReplicas(long nowNanos) {
@@ -249,9 +308,17 @@ public final class IndexRouter {
       case ListSources question -> listSources(letter.slot(), author, question);
       case Status status when author.site() == self ->
           onStatus(letter.slot(), author.number(), status, now);
+      case Status status -> onFarStatus(letter.slot(), author.site(), status);
       case Report(var report) when author.site() == self && report.slot() == letter.slot() ->
           onReport(author.number(), report, now);
       default -> throw new MalformedException("an index message that is not for a leader");
+    }
+  }
+
+  private void onFarStatus(int slot, int site, Status status) {
+    NextSteward next = nextStewards.get(slot);
+    if (next != null && next.site == site) {
+      next.onStatus(status, ledger.topology().roster().members());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.escrow.node.dedup;
 
 import dev.escrow.ledger.dedup.ChargeSource.Agreement;
 import dev.escrow.ledger.dedup.IndexInput;
+import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.ChargeRecord;
@@ -52,6 +53,11 @@ final class StreamCursors {
       current &= cursor.position() >= watermark(slot, status.ranges(), payer);
     }
     return current;
+  }
+
+  /** How far the log has each stream compared, in the range that is furthest on. */
+  Positions compared(int slot) {
+    return Positions.byPayer(payer -> watermark(slot, ChargeRecord.ALL_RANGES, payer));
   }
 
   private long watermark(int slot, int ranges, int payer) {

@@ -77,6 +77,10 @@ final class StreamSender {
     }
   }
 
+  void forgetFeeds() {
+    feeds.clear();
+  }
+
   /** How far some replica of the site has the stream, if any has said. */
   OptionalLong acknowledged() {
     return feeds.values().stream().mapToLong(Feed::acknowledged).max();

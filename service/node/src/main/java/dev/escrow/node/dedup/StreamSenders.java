@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which sites get each of this site's streams: its readers, and for each reader that is cut
- * off a <i>stand-in</i>, which is the next site in reach on the slot's preference list.
+ * off a <i>stand-in</i>, which is the next site in reach on the slot's preference list. Any other
+ * site that fetches a stream is its <i>guest</i>, as a {@link NextSteward} is.
  */
 final class StreamSenders {
   /** A connected reader has every charge that is this old. */
@@ -23,6 +24,9 @@ final class StreamSenders {
 
   /** A cut is declared within 10 s even without UDP, so its reader has the charges this old. */
   private static final long CUT_READER_LAG_NANOS = SECONDS.toNanos(15);
+
+  /** A guest fetches at each poll. */
+  private static final long GUEST_STAYS_NANOS = SECONDS.toNanos(3);
 
   private final NodeId self;
   private final Pipes pipes;
@@ -34,6 +38,10 @@ final class StreamSenders {
 
   /** For each slot, the readers that have been told of this leader. */
   private final int[] greeted;
+
+  // For each slot, its guests, and when one last fetched.
+  private final int[] guests;
+  private final long[] guestNanos;
 
   private @Nullable Configuration configuration;
   private int cut;
@@ -52,6 +60,8 @@ final class StreamSenders {
     this.recentEnds = recentEnds;
     receivers = new int[slots][0];
     greeted = new int[slots];
+    guests = new int[slots];
+    guestNanos = new long[slots];
     bySlotAndSite = new StreamSender[slots][Topology.MAX_SITES];
     for (int slot = 0; slot < slots; slot++) {
       for (int site = 0; site < Topology.MAX_SITES; site++) {
@@ -63,6 +73,10 @@ final class StreamSenders {
 
   void onFetch(int slot, NodeId replica, Fetch fetch, long nowNanos) {
     bySlotAndSite[slot][replica.site()].onFetch(replica.number(), fetch, nowNanos);
+    if (!Bits.has(greeted[slot], replica.site())) {
+      guests[slot] |= 1 << replica.site();
+      guestNanos[slot] = nowNanos;
+    }
   }
 
   /**
@@ -78,6 +92,7 @@ final class StreamSenders {
         int readers = latest.readersOf(slot, self.site());
         greet(slot, readers, nowNanos);
         receivers[slot] = Bits.of(readers | startStandIns(latest, slot, readers, nowNanos));
+        guests[slot] &= latest.roster().members() & ~readers;
       }
     }
     for (int idleSlots = 0; idleSlots < receivers.length; idleSlots++) {
@@ -87,7 +102,23 @@ final class StreamSenders {
           idleSlots = -1;
         }
       }
+      if (guests[turn] != 0 && sendToGuests(turn, nowNanos)) {
+        idleSlots = -1;
+      }
     }
+  }
+
+  private boolean sendToGuests(int slot, long nowNanos) {
+    boolean sent = false;
+    for (int site : Bits.of(guests[slot])) {
+      if (nowNanos - guestNanos[slot] > GUEST_STAYS_NANOS) {
+        guests[slot] &= ~(1 << site);
+        bySlotAndSite[slot][site].forgetFeeds();
+      } else {
+        sent |= bySlotAndSite[slot][site].sendBatch(/* toSteward= */ false, nowNanos);
+      }
+    }
+    return sent;
   }
 
   /** Asks new readers for their cursors. Meanwhile they get the latest charges unasked. */

@@ -96,7 +96,11 @@ public final class Leader {
   /** See {@link Packet#departed}. It is read at each tick, since every packet needs it. */
   private long departed;
 
+  /** The orders to move that wait for the next steward's index. */
+  private final ArrayDeque<Attempt> moves = new ArrayDeque<>();
+
   private long holdUntilNanos;
+  private boolean hasTakenCalls;
   private long proposedNanos;
   private long ledgerClockNanos;
   private long appliedClockNanos;
@@ -268,6 +272,10 @@ public final class Leader {
     return Math.max(attempt.ageMillis(nowNanos), nowMillis - unseenMillis);
   }
 
+  public boolean hasTakenCalls() {
+    return hasTakenCalls;
+  }
+
   public EntryGap entryGap() {
     return entryGap;
   }
@@ -310,6 +318,7 @@ public final class Leader {
     // The other node may run another release, or its cluster file name more or fewer sites.
     if (handoverState.in().count() == HandoverState.FORMAT && handoverState.in().count() == sites) {
       links.takeBriefing(handoverState);
+      inTouch = true; // It may have to pass the briefing on before its first tick.
       LOG.info("Took over the last leader's links and open calls");
     }
   }
@@ -323,10 +332,33 @@ public final class Leader {
           sinceNanos - electedNanos > 0 ? Attempt.DATED_HERE : seen.before(sinceNanos);
     }
     int decider = attempt.request.decidedBy(ledger.topology(), self);
-    if (decider == self || mayBeRefusedHere(attempt, decider)) {
+    if (awaitsNextSteward(attempt)) {
+      moves.add(attempt);
+    } else if (decider == self || mayBeRefusedHere(attempt, decider)) {
       enqueue(attempt);
     } else {
       links.forward(decider, attempt);
+    }
+  }
+
+  private boolean awaitsNextSteward(Attempt attempt) {
+    return attempt.request instanceof Request.Move move && !router.prepareMoveTo(move.to());
+  }
+
+  /** An order that cannot be carried out soon is told why. */
+  private void reviewMoves(long nowNanos) {
+    for (int left = moves.size(); left > 0; left--) {
+      Attempt order = moves.remove();
+      if (order.done) {
+        continue;
+      }
+      if (!awaitsNextSteward(order)) {
+        enqueue(order);
+      } else if (order.deadlineNanos - nowNanos <= PendingReplies.LAST_WORD_NANOS) {
+        attempts.answer(order, Answer.No.UNSETTLED);
+      } else {
+        moves.add(order);
+      }
     }
   }
 
@@ -376,6 +408,7 @@ public final class Leader {
     departed = log.departed();
     inTouch = backed;
     router.tick(now);
+    reviewMoves(now);
     links.tick(now, backed && !ledger.stopped(), overdueNanos);
     trouble.tick(now);
     challenges.tick(now);
@@ -509,6 +542,7 @@ public final class Leader {
             acceptance.propose());
     proposedView = view();
     wasAway = false;
+    hasTakenCalls |= !batch.isEmpty();
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
     proposedNanos = now;
     inFlight.add(new Proposal(entry, ready, batch));

@@ -6,7 +6,9 @@ import dev.escrow.host.Loop;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Request;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
@@ -29,7 +31,7 @@ import java.util.function.ObjIntConsumer;
  */
 final class PendingReplies {
   /** A tick and the hops within sites. A far call's deadline allows for its way back already. */
-  private static final long LAST_WORD_NANOS = Millis.toNanos(80);
+  static final long LAST_WORD_NANOS = Millis.toNanos(80);
 
   private final Loop loop;
   private final int self;
@@ -65,6 +67,7 @@ final class PendingReplies {
 
   private long firstTicket;
   private boolean declaringCut;
+  private Topology topologyBefore;
 
   PendingReplies(
       Loop loop,
@@ -88,6 +91,7 @@ final class PendingReplies {
     this.self = self;
     this.delays = delays;
     firstOwnTicket = ledger.nextTicket();
+    topologyBefore = ledger.topology();
   }
 
   /** Applies an entry whose requests are those of the batch. */
@@ -96,6 +100,7 @@ final class PendingReplies {
     firstTicket = ledger.nextTicket();
     recent.applying(RecentCharges.Run.allOf(batch), firstTicket, nowNanos);
     declaringCut = (entry.view().cut() & ~ledger.view().cut()) != 0;
+    topologyBefore = ledger.topology();
     ledger.apply(entry);
     replays.forEach(this::deliver);
     replays.clear();
@@ -207,14 +212,18 @@ final class PendingReplies {
   }
 
   /**
-   * A redemption gives up on a steward that is cut off. Its retry would be decided without one, and
-   * there may be time to spare the caller that.
+   * A redemption gives up on a steward that is cut off or replaced. Its retry would be decided
+   * without that one, and there may be time to spare the caller that.
    */
   private boolean wasWithdrawn(Attempt attempt, Answer answer) {
-    return declaringCut
-        && !attempt.done
+    return !attempt.done
         && answer == Answer.No.UNDECIDED
-        && attempt.request instanceof Request.Redeem;
+        && attempt.request instanceof Request.Redeem redeem
+        && (declaringCut || hasNewSteward(redeem.account()));
+  }
+
+  private boolean hasNewSteward(Key account) {
+    return ledger.topology().stewardOf(account) != topologyBefore.stewardOf(account);
   }
 
   /** Takes over an attempt whose first copy an earlier leader parked. A second would replay it. */

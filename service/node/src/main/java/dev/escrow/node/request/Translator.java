@@ -373,7 +373,7 @@ public final class Translator {
       case UNSETTLED ->
           new Reply.Problem(
               Code.UNAVAILABLE,
-              "a site is out of reach, or the last fence, join or move is still being settled");
+              "a site is out of reach, the last fence, join or move is still being settled, or the next steward is still fetching request IDs");
       case CANNOT_STEWARD ->
           new Reply.Problem(
               Code.INVALID, "accounts can move only to another member that is not retiring");

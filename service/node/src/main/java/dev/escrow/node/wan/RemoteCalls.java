@@ -37,6 +37,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -321,7 +323,9 @@ final class RemoteCalls implements Attempt.Origin {
   }
 
   void brief(Encoder out, long nowNanos) {
-    out.all(List.copyOf(sent.keySet()), out::count);
+    Set<Long> awaited = new TreeSet<>(sent.keySet());
+    awaited.addAll(inherited.keySet());
+    out.all(List.copyOf(awaited), out::count);
     out.all(unwitnessed, held -> held.yes.encode(out.count(held.urgentEnd)));
     out.count(received.size());
     received.forEach(

@@ -57,6 +57,14 @@ public interface StateMachine {
     return true;
   }
 
+  /**
+   * Whether this leader has put a caller's request in its log. After an outage it first lets other
+   * sites object, which a successor would not.
+   */
+  default boolean hasTakenCalls() {
+    return true;
+  }
+
   /** Whether the machine is still loading what it needs to work at full speed. */
   default boolean isCold() {
     return false;

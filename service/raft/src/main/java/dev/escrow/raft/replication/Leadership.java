@@ -48,11 +48,11 @@ public final class Leadership {
   /** After an outage, the callers that were turned away come back within about this time. */
   private static final int RUSH_TICKS = 160;
 
-  /** A new leader keeps its place for 5 s, however slow its machine. */
+  /** A new leader keeps its place for 5 s, however slow its machine, except after an outage. */
   private static final int SETTLED_TICKS = 200;
 
   /** A change of leader delays some callers, which is allowed only in a fault's first second. */
-  private static final int SLOW_DISK_TICKS = 24;
+  private static final int PROMPT_TICKS = 24;
 
   /** A site that has made two mistakes sits out any shorter pause, so pauses cause no third. */
   private static final long ABSENT_NANOS = 750_000_000;
@@ -317,7 +317,7 @@ public final class Leadership {
         followers.get(successor).failedHandOvers++;
       }
       urgeSuccessor();
-    } else if (syncer.congested() || slowDiskTicks >= SLOW_DISK_TICKS) {
+    } else if (syncer.congested() || slowDiskTicks >= PROMPT_TICKS) {
       tryHandOver("this node's disk is slow or full");
     } else if (followers.now() >= nextHandOverTick && roles.isStarvedAlone()) {
       tryHandOver("this node is kept from its processor");
@@ -340,12 +340,26 @@ public final class Leadership {
 
   /** It waits until the site is at rest from its election, and from any change of members. */
   private void handOverToFasterMachine() {
-    if (followers.now() >= SETTLED_TICKS
+    boolean isCold = isAheadOfTheRush();
+    if ((followers.now() >= SETTLED_TICKS || isCold)
         && handOverTicksLeft == 0
         && replica.members().equals(replica.membership().goal())
-        && roles.hasFasterLeader(committedAMomentAgo())) {
+        && roles.hasFasterLeader(committedAMomentAgo(), isCold)) {
       tryHandOver("another machine is faster");
     }
+  }
+
+  /**
+   * After an outage the longest log wins, on any machine, just as callers' saved-up retries need
+   * the fastest. All nodes are equally cold then, so a hand-over costs least at once. A successor
+   * would not hold copies back, so no node may be in need of one.
+   */
+  private boolean isAheadOfTheRush() {
+    return afterOutage
+        && followers.now() < PROMPT_TICKS
+        && machine.hasTakenCalls()
+        && followersInTouch().stream()
+            .allMatch(node -> followers.healthy(node) && followers.get(node).machine.isMeasured());
   }
 
   /** Whatever the reason for a hand-over, the fastest machine spares the site a second one. */
@@ -482,7 +496,7 @@ public final class Leadership {
    */
   private void watchOwnDisk() {
     boolean lagging = replica.syncedIndex() < recentCommits[(int) (followers.now() % NEAR_TICKS)];
-    slowDiskTicks = Math.clamp(slowDiskTicks + (lagging ? 1L : -1L), 0, 2 * SLOW_DISK_TICKS);
+    slowDiskTicks = Math.clamp(slowDiskTicks + (lagging ? 1L : -1L), 0, 2 * PROMPT_TICKS);
   }
 
   private void tryHandOver(String why) {

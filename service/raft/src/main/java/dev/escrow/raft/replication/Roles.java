@@ -45,6 +45,9 @@ final class Roles {
   /** A new leader or front runs cold code for a while, so it must be faster by this factor. */
   private static final double LEAST_GAIN = 1.25;
 
+  /** A leader that is as cold as its successor yields to any difference that can be measured. */
+  private static final double LEAST_GAIN_WHILE_COLD = 1.1;
+
   /** Speeds drift, and the best of many machines often seems a quarter faster than the leader. */
   private static final double LEAST_GAIN_TO_MOVE_AGAIN = 1.6;
 
@@ -191,10 +194,15 @@ final class Roles {
     return relayByGroup.containsValue(node);
   }
 
-  /** Whether a follower is so much faster than this leader that it should take over. */
-  boolean hasFasterLeader(long staleIndex) {
+  /**
+   * Whether a follower is so much faster than this leader that it should take over.
+   *
+   * @param isCold whether this leader has yet to warm up itself
+   */
+  boolean hasFasterLeader(long staleIndex, boolean isCold) {
     int best = fastestSuccessor(staleIndex);
-    double leastGain = anotherLedLately() ? LEAST_GAIN_TO_MOVE_AGAIN : LEAST_GAIN;
+    double firstGain = isCold ? LEAST_GAIN_WHILE_COLD : LEAST_GAIN;
+    double leastGain = anotherLedLately() ? LEAST_GAIN_TO_MOVE_AGAIN : firstGain;
     return best != NOBODY && leastGain * nanos(best) <= own.report().referenceNanos();
   }
 

@@ -47,7 +47,7 @@ final class MachineSpeed {
     askedNanos = nowNanos - SAMPLE_EVERY_NANOS;
   }
 
-  /** Returns 0 until a whole window has been sampled. */
+  /** Returns 0 until the first samples have been taken, a moment after the first call. */
   int referenceNanos(long nowNanos) {
     if (nowNanos - askedNanos >= SAMPLE_EVERY_NANOS) {
       askedNanos = nowNanos;
@@ -57,15 +57,26 @@ final class MachineSpeed {
   }
 
   private synchronized void sample() {
+    if (taken == 0) {
+      // A site that comes back from an outage must choose its leader within a second.
+      Arrays.setAll(samples, _ -> timeWork.getAsLong());
+      hold(median());
+    }
     samples[(int) (taken++ % SAMPLES)] = timeWork.getAsLong();
     totals.add(stolenTime.get());
     if (taken >= SAMPLES) {
-      long median = Arrays.stream(samples).sorted().toArray()[SAMPLES / 2];
-      double nanos = median * totals.getLast().slowdownSince(totals.removeFirst());
-      int held = referenceNanos;
-      if (nanos > LEAST_CHANGE * held || nanos * LEAST_CHANGE < held) {
-        referenceNanos = Math.clamp(Math.round(nanos), 0, (int) SAMPLE_EVERY_NANOS);
-      }
+      hold(median() * totals.getLast().slowdownSince(totals.removeFirst()));
+    }
+  }
+
+  private double median() {
+    return (double) Arrays.stream(samples).sorted().toArray()[SAMPLES / 2];
+  }
+
+  private void hold(double nanos) {
+    int held = referenceNanos;
+    if (nanos > LEAST_CHANGE * held || nanos * LEAST_CHANGE < held) {
+      referenceNanos = Math.clamp(Math.round(nanos), 0, (int) SAMPLE_EVERY_NANOS);
     }
   }
 

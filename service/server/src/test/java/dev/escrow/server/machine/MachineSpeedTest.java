@@ -15,8 +15,8 @@ class MachineSpeedTest {
       new MachineSpeed(Runnable::run, () -> workNanos, () -> totals, nowNanos);
 
   @Test
-  void aMachineHasNoFigureUntilAWholeWindowHasBeenSampled() {
-    assertThat(sample(SAMPLES - 1, 1000)).isZero();
+  void aMachineHasAFigureAtOnceWhichLeavesOutStolenTime() {
+    perSample = new StolenTime(20, 0, 20);
     assertThat(sample(1, 1000)).isEqualTo(1000);
   }
 
@@ -71,7 +71,8 @@ class MachineSpeedTest {
   void askingOftenTakesNoMoreSamples() {
     workNanos = 1000;
     for (int i = 0; i < 10 * SAMPLES; i++) {
-      assertThat(speed.referenceNanos(i)).isZero();
+      assertThat(speed.referenceNanos(i)).isEqualTo(1000);
+      workNanos = 3000;
     }
   }
 
