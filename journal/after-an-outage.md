@@ -46,7 +46,7 @@ Making the wiped nodes wait has a price: they are ready about 4 s later, and unt
 - *A cold leader hands over at once.* A node whose log is the longest must lead, however slow: that was the one of 12. But its successor would not know that the site had been away,
   and would skip the wait in which other sites can say that it has gone back in time.
 
-**What is left.** `RecoveryTest.afterThatOutageNoRetryIsTurnedAway` shows the late retries of an outage of 8 s on simulated one-core machines, and is expected to fail.
+**What is left.** The late retries of `RecoveryTest`'s outage [were later cured](bug-slow-leader-after-an-outage.md).
 - **The slowest node sets the pace.** In the slow run that we traced, the site waited 7 s for it, and then needed it for every commit while it was still cold. Commits took 130 to 450 ms, while the leader spent
   a sixth of its time applying. The site served 70,000 a second of the 100,000 offered, for 3 s. We would next let wiped nodes copy during that wait, so that a majority need not include the slowest.
 - **A refusal may have to wait for all the IDs** that other sites saved up for their steward, since any could be a duplicate. About 450,000 take one core 2 to 5 s beside its callers.

@@ -49,5 +49,6 @@ Only the table of links and the leader are sized by the number of sites. The tab
 
 150 seeds of `escrow simulate --moves`, with up to eight moves each amid random faults, gave no wrong answer. But 48 had late answers with no fault near. A move ends the open asks as `unavailable`, and the new steward refuses nothing until every member has restated.
 At 2 million accounts a restatement takes 250 round trips or more, which was not measured. A barrier makes each member report the account that it names, so a steward could refuse without waiting for the other accounts if no site has been fenced. That would need its own proof in the model.
+The larger cause [turned out to be the index](bug-a-move-fetched-ids-too-late.md).
 
 Every fourth seed now has refunds and a fence, with moves among the survivors. 60 such seeds gave no wrong answer. Only the oracle loses a site that has given or got slots.

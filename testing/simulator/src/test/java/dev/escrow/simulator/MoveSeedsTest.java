@@ -11,7 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MoveSeedsTest {
   private final PlayedSeeds seeds =
-      PlayedSeeds.of(Seeds.Family.MOVES, 30, Map.of(1L, 6, 2L, 78, 19L, 3, 26L, 793, 30L, 14));
+      PlayedSeeds.of(Seeds.Family.MOVES, 30, Map.of(1L, 6, 26L, 175, 30L, 11));
 
   @Test
   void movesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
