@@ -451,7 +451,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The books do not settle within 10 s of a long cut](bug-settling-behind-a-backlog.md) | Open |
 | Bug: [Python failed every call if a name's first address was dead](bug-python-dead-first-address.md) | Fixed |
 | Bug: [A node that was away takes an old stamp for fresh](bug-returned-node-misdates-a-stamp.md) | Fixed |
-| Bug: [The known counts of late answers rose](bug-known-late-counts-rose.md) | Open |
+| Bug: [The known counts of late answers rose](bug-known-late-counts-rose.md) | Partly fixed |
 | Bug: [A lost site's fast clock hides its gap](bug-gap-of-a-fast-site.md) | Fixed |
 | Bug: [Freezes keep a drained site from leaving](bug-freezes-keep-a-drained-site.md) | Fixed |
 | Bug: [A fresh stamp seems stale at another node](bug-fresh-stamp-seems-stale.md) | Fixed |
@@ -473,3 +473,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A new steward fetched its request IDs only after the move](bug-a-move-fetched-ids-too-late.md) | Partly fixed |
 | Bug: [A leader that handed over at once did not brief its successor](bug-second-hand-over-lost-its-briefing.md) | Fixed |
 | Bug: [Any machine led a site through the retries after an outage](bug-slow-leader-after-an-outage.md) | Fixed |
+| Bug: [A pinned node went by the whole machine's load](bug-pinned-nodes-misjudge-their-load.md) | Fixed |

@@ -21,3 +21,19 @@ The outage [had passed only by timing](founding-version.md), and no fix had aime
 
 **What was done.** The fixes stay, since they end lost data and wrong answers. So three limits are looser than they were, and the outage's two tests are expected to fail again.
 **A second reader did not approve that,** since a failing test's limits are not to be raised. The column "Before" is what must be restored. `LateSeedsTest` keeps its earlier bound as a test that is expected to fail, and the outage's tail is capped at 2.3 times the usual.
+
+## The causes, traced
+
+No commit had broken anything. New timing had exposed three older bugs.
+
+| Test | To restore | Now | Cause |
+|---|--:|--:|---|
+| `MoveSeedsTest`, seed 26 | 772 | 175 | [A new steward fetched its IDs too late](bug-a-move-fetched-ids-too-late.md) |
+| `MoveSeedsTest`, seed 30 | 13 | 11 | The same entry. Seeds 2 and 19 no longer fail |
+| `RecoveryTest`, the outage | 0 | 0 | [Any machine led after an outage](bug-slow-leader-after-an-outage.md) |
+| `LateSeedsTest`, operations | 617 | **618** | [A second hand-over lost its briefing](bug-second-hand-over-lost-its-briefing.md), which cost 20 |
+
+**The last is still one over its earlier bound.** We had believed that a join makes hundreds of calls wait. It does not: 613 of the 618 are `invalid`, within a few milliseconds, for IDs that name a site which is not yet in the node's cluster file.
+The workload mints them from its start, and the site is added after five seconds. The check counts any answer but a yes or a refusal as late, and neither would be true here. So that part of the count only says how many such calls came before the nodes were restarted: in seed 7000001 it was 611, and is 612.
+
+We left the check as it is, so `operationsKeepTheirEarlierBound` is still expected to fail, by at most one. `noAnswerIsLateDuringOperations` now caps the other five by themselves. They are yeses for whole balances at a far site, up to 132 ms late.

@@ -28,6 +28,16 @@ Refusals still took over 10 s in the last two runs.
 - No pace ends the growth with the cut. For that, a steward must fetch the IDs of the accounts that are asked for first, and the busiest account would still have millions.
 - The simulator hides this. After a cut of 120 s in which a site was offered 34,000 own IDs a second, its balance was complete in 2 s. It charges nothing for encoding or decoding a stream.
 
+**By how much it grows.** We cut off one of three simulated sites, each a single one-core node, and charged 25,000 own IDs a second there. The table has the time from the heal to a complete balance.
+
+| IDs in the cut | On an unlimited link | On a link of 300 KB a second |
+|--:|--:|--:|
+| 75,000 | 0.6 s | 3.8 s |
+| 150,000 | 0.6 s | 7.3 s |
+| 300,000 | 0.6 s | 14.5 s |
+
+So wherever there is a bottleneck, settling grows in proportion to the cut, by about 14 bytes for each own ID. The flat column shows only how little the simulator charges.
+
 **Tests.** In `BalanceBehindABacklogTest`, `theSecondReadersCopyYieldsToTheBacklogThatCallersWaitFor` holds the fix, and `theBalanceIsCompleteTenSecondsAfterTheHealHoweverLongTheBacklog` is expected to fail.
 
 **An attempt that failed.** `Matcher` skipped dropping the last logged matches if they were the same as after the entry before. But an index can find a match after the log has it, and then reported it again.

@@ -3,6 +3,8 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.bugs.KnownBug;
+import dev.escrow.workload.check.Cause;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -29,10 +31,10 @@ class LateSeedsTest {
 
   @Test
   @ExpectedToFail(
-      value = "these late answers are not traced: see journal/bug-loosened-tests.md",
+      value = "a far site's request for a whole balance is late: see journal/bug-known-late-counts-rose.md",
       withExceptions = KnownBug.class)
   void noAnswerIsLateDuringOperations() {
-    KnownBug.showsUpTo(638, lateDuringOperations(), "late answers");
+    KnownBug.showsUpTo(5, lateDuringOperations(cause -> cause != Cause.ABSENT_DECIDER), "late answers");
   }
 
   @Test
@@ -59,7 +61,7 @@ class LateSeedsTest {
       withExceptions = KnownBug.class)
   void operationsKeepTheirEarlierBound() {
     KnownBug.showsUpTo(
-        638 - 617, Math.max(0, lateDuringOperations() - 617), "further late answers");
+        618 - 617, Math.max(0, lateDuringOperations(_ -> true) - 617), "further late answers");
   }
 
   @Test
@@ -84,23 +86,32 @@ class LateSeedsTest {
     assertThat(lateAnswers(new Seeds(Story.NETWORK, Policies.SHIPPED, false), 930_044)).isZero();
   }
 
-  private static long lateDuringOperations() {
+  private static long lateDuringOperations(Predicate<Cause> counted) {
     var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
-    return lateAnswers(operations, LongStream.of(7_000_001, 7_410_021, 8_840_169));
+    return LongStream.of(7_000_001, 7_410_021, 8_840_169).parallel()
+        .mapToObj(seed -> play(operations, seed).late())
+        .flatMap(late -> late.entrySet().stream())
+        .filter(late -> counted.test(late.getKey()))
+        .mapToLong(late -> late.getValue().count())
+        .sum();
   }
 
   private static long lateAnswers(Seeds seeds, LongStream tried) {
     return tried.parallel().map(seed -> lateAnswers(seeds, seed)).sum();
   }
 
-  /** Anything worse is no expected failure. */
   private static long lateAnswers(Seeds seeds, long seed) {
+    return play(seeds, seed) instanceof Outcome.Finished run
+        ? run.report().tree().at("/violations/late").asLong()
+        : 0;
+  }
+
+  /** Anything worse is no expected failure. */
+  private static Outcome play(Seeds seeds, long seed) {
     Outcome outcome = new Simulation(seeds.scenario(seed)).run();
     if (!outcome.passed() && !(outcome instanceof Outcome.Finished run && run.wasOnlyLate())) {
       throw new IllegalStateException("seed " + seed + ": " + outcome.reason());
     }
-    return outcome instanceof Outcome.Finished run
-        ? run.report().tree().at("/violations/late").asLong()
-        : 0;
+    return outcome;
   }
 }

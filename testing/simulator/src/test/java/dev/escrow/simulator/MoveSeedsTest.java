@@ -20,7 +20,7 @@ class MoveSeedsTest {
 
   @Test
   @ExpectedToFail(
-      value = "refusals wait until every member has restated: see journal/moving-and-retiring.md",
+      value = "calls that a move overtakes start again: see journal/bug-a-move-fetched-ids-too-late.md",
       withExceptions = KnownBug.class)
   void aMoveMakesNoAnswerLate() {
     seeds.showTheKnownOnes();
