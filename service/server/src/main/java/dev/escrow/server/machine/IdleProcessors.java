@@ -2,6 +2,7 @@ package dev.escrow.server.machine;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.concurrent.Executor;
 
 /**
@@ -14,10 +15,16 @@ final class IdleProcessors {
 
   private final int processors;
   private final Executor reader;
+  private final PinnedLoad pinned;
   private long askedNanos = System.nanoTime() - READ_EVERY_NANOS;
   private volatile double busyShare = 0.5;
 
   IdleProcessors(int processors, Executor reader) {
+    this(processors, reader, Path.of("/proc"));
+  }
+
+  IdleProcessors(int processors, Executor reader, Path proc) {
+    pinned = new PinnedLoad(proc, processors);
     this.processors = processors;
     this.reader = reader;
   }
@@ -31,7 +38,11 @@ final class IdleProcessors {
   }
 
   private synchronized void read() {
-    double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    double load =
+        pinned
+            .read()
+            .orElseGet(
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad);
     if (load >= 0) {
       busyShare = Math.min(1, Math.max(load, (busyShare + load) / 2)); // A burst counts at once.
     }
