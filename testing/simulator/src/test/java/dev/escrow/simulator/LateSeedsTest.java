@@ -31,10 +31,12 @@ class LateSeedsTest {
 
   @Test
   @ExpectedToFail(
-      value = "a far site's request for a whole balance is late: see journal/bug-known-late-counts-rose.md",
+      value =
+          "a far site's request for a whole balance is late: see journal/bug-known-late-counts-rose.md",
       withExceptions = KnownBug.class)
   void noAnswerIsLateDuringOperations() {
-    KnownBug.showsUpTo(5, lateDuringOperations(cause -> cause != Cause.ABSENT_DECIDER), "late answers");
+    KnownBug.showsUpTo(
+        5, lateDuringOperations(cause -> cause != Cause.ABSENT_DECIDER), "late answers");
   }
 
   @Test
@@ -88,7 +90,8 @@ class LateSeedsTest {
 
   private static long lateDuringOperations(Predicate<Cause> counted) {
     var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
-    return LongStream.of(7_000_001, 7_410_021, 8_840_169).parallel()
+    return LongStream.of(7_000_001, 7_410_021, 8_840_169)
+        .parallel()
         .mapToObj(seed -> play(operations, seed).late())
         .flatMap(late -> late.entrySet().stream())
         .filter(late -> counted.test(late.getKey()))

@@ -20,7 +20,8 @@ class MoveSeedsTest {
 
   @Test
   @ExpectedToFail(
-      value = "calls that a move overtakes start again: see journal/bug-a-move-fetched-ids-too-late.md",
+      value =
+          "calls that a move overtakes start again: see journal/bug-a-move-fetched-ids-too-late.md",
       withExceptions = KnownBug.class)
   void aMoveMakesNoAnswerLate() {
     seeds.showTheKnownOnes();

@@ -3,13 +3,16 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.store.Store;
+import dev.escrow.world.NodeFailedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Damage that only the scrubber has read is mended, but never at the price of a site's majority.
@@ -35,6 +38,25 @@ class UnreadDamageTest {
     assertThat(stopped).containsExactly(rotten);
     assertThat(site.members()).allMatch(site::serves);
     assertThat(site.redeem(1000)).allMatch(Reply.Yes.class::isInstance);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aNeededNodeServesOtherCallsThoughARetryHasReadTheDamage() {
+    LoneSite site = siteOf(3);
+    int rotten = site.leader();
+    site.losePower(List.of((rotten + 1) % 3));
+    damage(site, rotten);
+    try {
+      for (int job = 0; job < 3000; job++) {
+        var _ = site.ask(rotten, LoneSite.job(job));
+      }
+    } catch (NodeFailedException failure) {
+      site.supervisor.accept(failure);
+    }
+
+    KnownBug.showsIf(stopped.equals(List.of(rotten)), "the node stops, and its site with it");
+    assertThat(site.ask(site.leader(), LoneSite.job(-1))).isInstanceOf(Reply.Yes.class);
   }
 
   @Test
