@@ -3,7 +3,6 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.model.Workload;
 import dev.escrow.workload.model.WorkloadFile;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The waits of fresh calls in the third second after a busy site can commit again, on small
@@ -72,9 +70,7 @@ class RecoveryTest {
   }
 
   /**
-   * The nodes take a second to start and to elect a leader. The retries then keep its core busy for
-   * some seconds, so fresh calls wait about five times as long as usual, and thousands of attempts
-   * are late. Only the fresh calls' 200 ms is checked.
+   * The nodes take a second to start and to elect a leader. The retries then keep its core busy.
    */
   @Test
   void afterAnOutageWhoseCallersHaveSavedUpTheirRetries() {
@@ -82,23 +78,14 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The retries that an outage saves up come back faster than one core can serve them",
-      withExceptions = KnownBug.class)
   void afterThatOutageNoRetryIsTurnedAway() {
-    KnownBug.showsUpTo(21_877, afterAnOutage.at("/violations/late").asInt(-1), "late answers");
+    assertThat(afterAnOutage.at("/violations/late").asInt(-1)).isZero();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Fresh calls share the leader's one core with the retries that an outage saves up",
-      withExceptions = KnownBug.class)
   void afterThatOutageFreshCallsWaitAsUsual() {
-    JsonNode waits = localWaits(afterAnOutage);
-    assertThat(waits.get("max").asDouble()).isLessThan(200);
     assertUsualMedian(afterAnOutage);
-    assertThat(waits.get("p99").asDouble()).as("p99").isLessThan(2.3 * usualTailMillis);
-    KnownBug.showsIf(waits.get("p99").asDouble() >= 2 * usualTailMillis, "the tail has doubled");
+    assertUsualTail(afterAnOutage);
   }
 
   private static void assertUsualMedian(JsonNode report) {
