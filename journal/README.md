@@ -469,7 +469,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Many lookups after a fence stalled the duplicate index](bug-lookups-stall-the-index.md) | Fixed |
 | Bug: [Commands kept to a first site that had left](bug-commands-keep-to-a-site-that-left.md) | Fixed |
 | Bug: [Most commands sent their token to a dismissed machine](bug-commands-trust-a-dismissed-machine.md) | Fixed |
-| Bug: [Idle rights went back and forth after a drain](bug-rights-bounce-after-a-drain.md) | Fixed |
 | Bug: [A new steward fetched its request IDs only after the move](bug-a-move-fetched-ids-too-late.md) | Partly fixed |
 | Bug: [A leader that handed over at once did not brief its successor](bug-second-hand-over-lost-its-briefing.md) | Fixed |
 | Bug: [Any machine led a site through the retries after an outage](bug-slow-leader-after-an-outage.md) | Fixed |

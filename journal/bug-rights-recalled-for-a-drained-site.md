@@ -13,3 +13,5 @@
 **Test.** `IdleRightsAfterADrainTest`, which had been expected to fail.
 
 **A wrong guess.** The audit's wait for empty lanes never ended, and we first blamed the short generations of a short retention period. Those do keep the lanes busy, but the same seeds failed once the audit allowed for them.
+
+**The invariant.** Every audited run of the simulator now ends with `RightsAtRest`. No rights may move later than 10 s after the last call, and the run goes on until none have moved for 2 s. A cycle that is slower than that would escape it.
