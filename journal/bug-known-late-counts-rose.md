@@ -28,7 +28,7 @@ No commit had broken anything. New timing had exposed three older bugs.
 
 | Test | To restore | Now | Cause |
 |---|--:|--:|---|
-| `MoveSeedsTest`, seed 26 | 772 | 175 | [A new steward fetched its IDs too late](bug-a-move-fetched-ids-too-late.md) |
+| `MoveSeedsTest`, seed 26 | 772 | 177 | [A new steward fetched its IDs too late](bug-a-move-fetched-ids-too-late.md) |
 | `MoveSeedsTest`, seed 30 | 13 | 11 | The same entry. Seeds 2 and 19 no longer fail |
 | `RecoveryTest`, the outage | 0 | 0 | [Any machine led after an outage](bug-slow-leader-after-an-outage.md) |
 | `LateSeedsTest`, operations | 617 | **618** | [A second hand-over lost its briefing](bug-second-hand-over-lost-its-briefing.md), which cost 20 |
