@@ -6,10 +6,11 @@
 
 **Cause.** A node is known by its position, sets of nodes are 64-bit masks in packets, entries and checkpoints, and a retired node keeps its position so that its old images are recognized.
 
-**A wrong guess** kept it open: that wider sets were needed, or a new argument about old images. A position is an identity, but its name is not. Nodes already accepted a new name at a position, and a retired position could already be taken back, which `returned` tells from old images. The two together give a new node that position, and the old name's key leaves `nodes.pem`.
+**A cure that was taken back.** Nodes accept a new name at a position, and a retired position can be taken back through `returned`. The manual gained a step that did both, and five nodes were replaced through four positions on real processes. A tester then broke it twice.
 
-**Fix.** No rule changed. The manual has the step, and the refusal of a 65th position names it.
+- Images of the earlier machines, with their memory, served beside the new ones, and 1,346 of 900 units were acknowledged. The guard against such images compares counts of listed and joined positions (`SiteSizes`), which a reuse does not raise. It also hears no report from a new name at a known position.
+- A site that has more than doubled must keep one founder's position retired, since `Membership.isOutgrownBy` goes by positions.
 
-**Cost.** A site of 60 can have only four newcomers beside their predecessors at one time.
+**Status.** It is open. A cure must count the returns in those reports, from version 12, and hear them from a newer certificate under any of the site's names. Until then, replace a node under its own name, or take a retired one back.
 
-**Test.** `ReusedPositionIT` replaces five nodes under new names through four positions, on real processes. It replaces an expected failure that asked for a 65th position, and would have passed before. It does not start an old image of a reused position.
+**Test.** `ClusterFileTest.aSiteOfSixtyCanReplaceAFifthNode` is expected to fail.

@@ -37,9 +37,11 @@ public final class Shares {
     return own <= Math.max(MODEST_PLACES, taken.get() / MODEST_SHARES);
   }
 
-  /** Whether the token's next place is a reserved one, while few tokens have any. */
+  /** Whether the token's next place is a reserved one, while a few other tokens have more. */
   boolean hasReserveFor(String token, int coming) {
-    return takenByToken.getOrDefault(token, 0) + coming < RESERVED_PER_TOKEN
+    int own = takenByToken.getOrDefault(token, 0);
+    return own + coming < RESERVED_PER_TOKEN
+        && taken.get() > 2 * own
         && takenByToken.size() < MOST_RESERVES;
   }
 
