@@ -1443,7 +1443,7 @@ components:
               reported_until_ms:
                 type: object
                 additionalProperties: {type: integer}
-                description: By lost site, the time on its clock up to which this steward has had its reports of spending, or 0 if that is unknown.
+                description: By lost site, the time on its clock up to which this steward has had its reports of spending and stored its charges of own IDs, or 0 if that is unknown.
               next: {type: integer, description: Absent from the last page.}
               heir: {type: string, description: The site that would take over as steward.}
     Text:

@@ -40,7 +40,14 @@ That costs one more small message for each queued account of a steward's own tha
 
 **Another tester broke it with own IDs.** A steward spent 1.57 million units in a cut of a minute, and was lost 2 s after the heal. Its charge stream had not caught up, so the credit gave back 982,720 spent units, and the printed time vouched for them.
 **An attempt that failed:** we queued own IDs' accounts too in a cut. A test showed the totals arriving ahead of the marker, but the rerun on real processes still gave back 710,096 spent units.
-A fence rewinds a lost site's totals of own IDs to the charges that survive (`Recount`), so no report can help, and we took the change back. The marker must wait for the streams instead, which is not built.
-`ownIdsThatHaveYetToBeCopiedAreNotCalledReported` is expected to fail.
+A fence rewinds a lost site's totals of own IDs to the charges that survive (`Recount`), so no report can help, and we took the change back.
+
+**The fix.** The marker names the last charge of each of its sender's streams. It counts for a slot only once the receiver's log says that its index has that stream on disk so far, in every range (`ReportedTimes`).
+The index's watermarks would not do: an heir has none, and a steward's cover records that are still only in memory. Times are now kept by slot, because a steward of one slot used to vouch for another whose reports it had never been sent.
+It costs a few bytes in each marker, and the printed time can be two seconds older. A site that is given a slot after the loss calls the time unknown.
+`ownIdsThatHaveYetToBeCopiedAreNotCalledReported` fails without it, and `theyAreOnceTheirCopiesAreOnDisk` shows that the time still advances.
+
+**An option that lost** (argued): never to write off spending that has been reported. An ID that was not copied is charged again on its retry, and only the write-off makes that good.
+The survivors cannot tell such a retry from a new job, so one of the two errors must remain. An operator can credit less than a write-off, but not more.
 
 **A second reader** did not refute the argument about a site that was only cut off, given that a dead site's units must come back. A lease fails too, since what was spent before it lapsed stays unknown.

@@ -487,9 +487,9 @@ public final class Ledger {
     return parts.losses.writtenOff(from);
   }
 
-  /** See {@link dev.escrow.ledger.holder.SpendingReports#reportedMillis}. */
+  /** See {@link dev.escrow.ledger.holder.ReportedTimes#bySite}. */
   public Map<Integer, Long> reportedMillis() {
-    return parts.holdings.reports.reportedMillis();
+    return parts.holdings.reportedTimes.bySite();
   }
 
   /** The first stewards whose books were lost with their heirs, so that losses are unknown. */

@@ -81,7 +81,7 @@ record MessageRouter(
         reads.onVoided(from, m);
       }
       case Message.Report m -> steward.onReport(from, m);
-      case Message.Reported m -> holdings.reports.onReported(from, m);
+      case Message.Reported m -> holdings.reportedTimes.onReported(from, m);
       case Message.Ask m -> steward.onAsk(from, m);
       case Message.Confirm m -> steward.onConfirm(from, m);
       case Message.Bound m -> steward.onBound(from, m);

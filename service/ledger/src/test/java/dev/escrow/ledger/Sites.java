@@ -13,6 +13,7 @@ import dev.escrow.ledger.context.Objections;
 import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.dedup.ChargeSource;
 import dev.escrow.ledger.dedup.ChargeSource.Agreement;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.hold.HoldLimits;
 import dev.escrow.ledger.model.Answer;
@@ -447,6 +448,14 @@ public final class Sites {
       node.catchUp(ledger(site).indexInput());
     } while (node.recoverFrom(node, Integer.MAX_VALUE));
     return node.index.report();
+  }
+
+  /** Has the site's indexes save their records, and tells its log, as a node does each second. */
+  void logWhatIsStored(int site) {
+    for (int slot = 0; slot < topology.slots(); slot++) {
+      Coverage saved = index(site, slot).storage.savedCoverage();
+      log(site, List.of(IndexReport.ofStored(slot, saved)));
+    }
   }
 
   public void log(int site, List<IndexReport> reports) {

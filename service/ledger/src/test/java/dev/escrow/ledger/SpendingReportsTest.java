@@ -94,19 +94,47 @@ class SpendingReportsTest extends LossStories {
     assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void ownIdsThatHaveYetToBeCopiedAreNotCalledReported() {
-    sites.settle(EAST, mintedOrder(EAST, BOUGHT));
-    sites.isolate(EAST);
-    assertThat(sites.send(EAST, new Redeem(ACME, Sites.own("job"), 10)).isYes()).isTrue();
+  @ParameterizedTest
+  @ValueSource(ints = {EAST, STEWARD})
+  void ownIdsThatHaveYetToBeCopiedAreNotCalledReported(int payer) {
+    int receiver = payer == STEWARD ? HEIR : STEWARD;
+    long spent = spendUnderAnOwnIdThatIsNotCopied(payer);
+
+    assertThat(sites.ledger(receiver).reportedMillis().getOrDefault(payer, 0L))
+        .isLessThanOrEqualTo(spent);
+    beginToFence(payer);
+    sites.stoppedIndexes = 0;
+    pass(1_000);
+    sites.logWhatIsStored(receiver);
+    assertThat(writtenOff()).isEqualTo(BOUGHT);
+    assertThat(sites.ledger(receiver).reportedMillis().get(payer)).isLessThanOrEqualTo(spent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {EAST, STEWARD})
+  void theyAreOnceTheirCopiesAreOnDisk(int payer) {
+    int receiver = payer == STEWARD ? HEIR : STEWARD;
+    long spent = spendUnderAnOwnIdThatIsNotCopied(payer);
+    sites.reload(receiver);
+    sites.stoppedIndexes = 0;
+    sites.runUntilSettled();
+    sites.logWhatIsStored(receiver);
+    fence(payer);
+
+    assertThat(sites.ledger(receiver).reportedMillis().get(payer)).isGreaterThan(spent + HOUR / 2);
+    assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
+  }
+
+  private long spendUnderAnOwnIdThatIsNotCopied(int payer) {
+    sites.settle(payer, mintedOrder(payer, BOUGHT));
+    pass(61_000);
+    sites.isolate(payer);
+    assertThat(sites.send(payer, new Redeem(ACME, Sites.own("job"), 10)).isYes()).isTrue();
     long spent = sites.wallMillis;
     sites.stoppedIndexes = ~0;
     sites.heal();
-    pass(61_000);
-
-    KnownBug.showsIf(
-        sites.ledger(STEWARD).reportedMillis().getOrDefault(EAST, 0L) > spent, "they are");
+    pass(HOUR);
+    return spent;
   }
 
   @Test
@@ -142,9 +170,9 @@ class SpendingReportsTest extends LossStories {
     sites.settle(STEWARD, new Request.Move(WEST));
     buyAndSpendTenAt(EAST);
     pass(3_000);
+    assertThat(sites.ledger(WEST).reportedMillis()).containsKey(EAST);
     sites.settle(WEST, new Request.Move(STEWARD));
     pass(3_000);
-    assertThat(sites.ledger(WEST).reportedMillis()).containsKey(EAST);
 
     loseAndFence(STEWARD, HEIR, EAST);
 

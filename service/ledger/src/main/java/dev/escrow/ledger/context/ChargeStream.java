@@ -110,8 +110,11 @@ final class ChargeStream {
 
   /** The end of the stream while its site is in that generation. */
   long end(long generation) {
-    long last = segments.isEmpty() ? Position.START : segments.getLast().lastPosition;
-    return Math.max(last, Position.of(generation, 0));
+    return Math.max(lastCharge(), Position.of(generation, 0));
+  }
+
+  long lastCharge() {
+    return segments.isEmpty() ? Position.START : segments.getLast().lastPosition;
   }
 
   long awaited() {

@@ -13,6 +13,7 @@ import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 
@@ -52,6 +53,11 @@ public final class ChargeStreams implements ChargeSource, Component {
   /** Says that a caller's answer waits until the steward has compared that position. */
   public void markAwaited(int slot, long position) {
     bySlot[slot].markAwaited(position);
+  }
+
+  /** By slot, the position of the last charge that is kept. */
+  public List<Long> lastCharges() {
+    return Arrays.stream(bySlot).map(ChargeStream::lastCharge).toList();
   }
 
   public void dropForgotten() {

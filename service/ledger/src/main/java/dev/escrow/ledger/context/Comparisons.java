@@ -188,6 +188,11 @@ public final class Comparisons implements Component {
                     Position.generation(all.of(payer)) < oldest ? Position.START : all.of(payer)));
   }
 
+  /** Whether this site has had another's stream on its disks up to there, in every range. */
+  public boolean hasStored(int slot, int payer, long position) {
+    return stored[slot].byRange().stream().allMatch(each -> each.of(payer) >= position);
+  }
+
   public List<Match> lastLoggedMatches() {
     return lastLoggedMatches;
   }

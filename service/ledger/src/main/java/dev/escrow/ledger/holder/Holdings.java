@@ -126,7 +126,8 @@ public final class Holdings implements Component {
 
   public final Table table = new Table(WIDTHS);
   public final Gifts gifts = new Gifts();
-  public final SpendingReports reports;
+  public final ReportedTimes reportedTimes;
+  private final SpendingReports reports;
 
   private final StewardTransfers fromStewards = new StewardTransfers();
 
@@ -164,6 +165,7 @@ public final class Holdings implements Component {
     this.books = books;
     this.deferrals = deferrals;
     sweep = new Sweep(site, table);
+    reportedTimes = new ReportedTimes(site);
     reports = new SpendingReports(site, storage, table);
   }
 
@@ -819,7 +821,7 @@ public final class Holdings implements Component {
   @Override
   public void onReconfigured(Topology before) {
     pledges.dropThoseTo(site.topology.roster().fenced());
-    reports.onReconfigured(before);
+    reportedTimes.onReconfigured(before);
     formerSlots = (formerSlots | before.slotsOf(site.self)) & ~site.topology.slotsOf(site.self);
   }
 
@@ -968,6 +970,7 @@ public final class Holdings implements Component {
     var state = HoldingsState.newBuilder().setSweep(sweep.save()).setFormerSlots(formerSlots);
     pledges.save(state);
     reports.save(state);
+    reportedTimes.save(state);
     return state.build();
   }
 
@@ -977,6 +980,7 @@ public final class Holdings implements Component {
     sweep.load(state.getSweep());
     pledges.load(state);
     reports.load(state);
+    reportedTimes.load(state);
     formerSlots = state.getFormerSlots();
   }
 }

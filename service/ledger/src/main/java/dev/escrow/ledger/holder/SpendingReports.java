@@ -11,8 +11,6 @@ import dev.escrow.ledger.proto.HoldingsState;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -45,9 +43,6 @@ public final class SpendingReports {
   private final LedgerStorage storage;
   private final Table holdings;
   private final Encoder scratch = new Encoder();
-
-  /** By site, the time on its wall clock up to which it has reported. */
-  private final Map<Integer, Long> reportedMillis = new TreeMap<>();
 
   private boolean areInForce;
 
@@ -91,11 +86,14 @@ public final class SpendingReports {
     return queue.start() < queue.end() && canLeave(slot);
   }
 
-  /** Whether a report would reach another site: the slot's steward, or a steward's heir. */
+  /** The site that a sender's reports outlive it at, as a bit: the steward, or else its heir. */
+  static int receiverOf(Topology topology, int slot, int sender) {
+    int steward = topology.stewardOfSlot(slot);
+    return steward == sender ? topology.heirsOf(1 << slot) : 1 << steward;
+  }
+
   boolean canLeave(int slot) {
-    int steward = site.topology.stewardOfSlot(slot);
-    int receivers = steward == site.self ? site.topology.heirsOf(1 << slot) : 1 << steward;
-    return (receivers & site.view.notUp()) == 0;
+    return (receiverOf(site.topology, slot, site.self) & site.view.notUp()) == 0;
   }
 
   /**
@@ -160,32 +158,14 @@ public final class SpendingReports {
       receivers |= 1 << site.topology.stewardOfSlot(slot);
     }
     receivers &= site.others() & site.upSites();
-    var marker = new Reported(site.wallClock.millis() - (site.nowMillis - oldest));
+    var marker =
+        new Reported(
+            site.wallClock.millis() - (site.nowMillis - oldest), site.chargeStreams.lastCharges());
     if (site.topology.isSteward(site.self)) {
       site.sendInBulk(receivers, marker);
     } else {
       site.sendToAll(receivers, marker);
     }
-  }
-
-  public void onReported(int from, Reported marker) {
-    reportedMillis.put(from, marker.wallMillis());
-  }
-
-  /** The other sites' reports may have been lost with the steward that this site succeeds. */
-  void onReconfigured(Topology before) {
-    int inherited = site.topology.slotsOf(site.self) & ~before.slotsOf(site.self);
-    for (; inherited != 0; inherited &= inherited - 1) {
-      int last = before.stewardOfSlot(Integer.numberOfTrailingZeros(inherited));
-      if ((site.topology.configuration().lost() >> last & 1) != 0) {
-        reportedMillis.keySet().removeIf(other -> other != last);
-      }
-    }
-  }
-
-  /** By site, the time on its wall clock up to which its reports are known here to be complete. */
-  public Map<Integer, Long> reportedMillis() {
-    return Map.copyOf(reportedMillis);
   }
 
   /** How long the ledger may go without an entry, for all that the reports need. */
@@ -210,8 +190,6 @@ public final class SpendingReports {
         .setBatchDueMillis(batchDueMillis)
         .setMarkedMillis(markedMillis)
         .setOwesMarker(owesMarker);
-    reportedMillis.forEach(
-        (from, millis) -> state.addReportsBuilder().setSite(from).setWallMillis(millis));
   }
 
   void load(HoldingsState state) {
@@ -220,8 +198,5 @@ public final class SpendingReports {
     batchDueMillis = state.getBatchDueMillis();
     markedMillis = state.getMarkedMillis();
     owesMarker = state.getOwesMarker();
-    state
-        .getReportsList()
-        .forEach(each -> reportedMillis.put(each.getSite(), each.getWallMillis()));
   }
 }

@@ -767,15 +767,22 @@ public sealed interface Message {
     }
   }
 
-  /** The sender has reported all that it had spent under minted IDs by this time on its clock. */
-  record Reported(long wallMillis) implements Rare {
+  /**
+   * The sender has reported all that it had spent under minted IDs by this time on its clock.
+   *
+   * @param lastCharges by slot, a position that no own ID's charge from before that time exceeds
+   */
+  record Reported(long wallMillis, List<Long> lastCharges) implements Rare {
     @Override
     public ReportedProto toProto() {
-      return ReportedProto.newBuilder().setWallMillis(wallMillis).build();
+      return ReportedProto.newBuilder()
+          .setWallMillis(wallMillis)
+          .addAllLastCharges(lastCharges)
+          .build();
     }
 
     public static Reported of(ReportedProto proto) {
-      return new Reported(proto.getWallMillis());
+      return new Reported(proto.getWallMillis(), List.copyOf(proto.getLastChargesList()));
     }
   }
 
