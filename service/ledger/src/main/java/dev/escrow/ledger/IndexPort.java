@@ -24,6 +24,7 @@ import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.steward.Claims;
 import dev.escrow.ledger.steward.Steward;
 import dev.escrow.ledger.steward.Voids;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,19 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
     voids.onMatch(match);
     refundDebts.onMatch(match);
     reads.onMatch(match);
+    for (Match far : farMatches(match)) {
+      voids.onMatch(far);
+      refundDebts.onFarMatch(far);
+      reads.onMatch(far);
+    }
+  }
+
+  private List<Match> farMatches(Match match) {
+    if (!ids.chains.isUneven(match)) {
+      return List.of();
+    }
+    refundDebts.link(match);
+    return ids.chains.beyond(match);
   }
 
   @Override
@@ -78,7 +92,11 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
 
   @Override
   public void onRecount(int slot, RecountPage page) {
-    recount.onPage(slot, page);
+    List<Match> duplicates = new ArrayList<>(page.duplicates());
+    page.duplicates().forEach(match -> duplicates.addAll(farMatches(match)));
+    recount.onPage(
+        slot,
+        new RecountPage(page.configuration(), duplicates, page.sums(), page.finishedRanges()));
   }
 
   @Override

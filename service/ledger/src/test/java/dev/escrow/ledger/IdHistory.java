@@ -50,20 +50,18 @@ final class IdHistory {
     return expected;
   }
 
-  /** Each charge costs what it has beyond the largest in the window before it. */
+  /** Each charge costs what it has beyond the largest since the last gap of over a window. */
   long cost() {
     List<Charged> ordered =
         charges.stream().sorted(Comparator.comparingLong(Charged::generation)).toList();
     long cost = 0;
-    for (int i = 0; i < ordered.size(); i++) {
-      Charged charge = ordered.get(i);
-      long covered =
-          ordered.subList(0, i).stream()
-              .filter(earlier -> charge.generation - earlier.generation <= WINDOW)
-              .mapToLong(Charged::units)
-              .max()
-              .orElse(0);
+    long covered = 0;
+    long last = 0;
+    for (Charged charge : ordered) {
+      covered = charge.generation - last <= WINDOW ? covered : 0;
       cost += Math.max(0, charge.units - covered);
+      covered = Math.max(covered, charge.units);
+      last = charge.generation;
     }
     return cost;
   }

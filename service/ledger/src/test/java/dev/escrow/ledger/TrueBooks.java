@@ -125,12 +125,14 @@ final class TrueBooks {
     return unpaid;
   }
 
-  /** How much of the charge an earlier, known duplicate has paid. */
+  /** How much of the charge an earlier one has paid, in a run of known duplicates. */
   private long covered(Fact fact, int lost, Set<ChargeRecord> copies) {
     List<Fact> same = of(fact.charge.id());
     long most = 0;
-    for (Fact earlier : same.subList(0, same.indexOf(fact))) {
-      if (earlier.charge.duplicates(fact.charge) && earlier.isKnown(lost, copies)) {
+    Fact link = fact;
+    for (Fact earlier : same.subList(0, same.indexOf(fact)).reversed()) {
+      if (earlier.charge.duplicates(link.charge) && earlier.isKnown(lost, copies)) {
+        link = earlier;
         most = Math.max(most, earlier.charge.units());
       }
     }

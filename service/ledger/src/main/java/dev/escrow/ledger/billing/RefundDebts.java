@@ -121,14 +121,27 @@ public final class RefundDebts implements Component {
    * It precedes the {@link Message.Settled} by which the members would forget the earlier charge.
    */
   public void onMatch(Match match) {
-    ChargeRecord earlier = match.earlier();
-    ChargeRecord later = match.later();
-    if (earlier.generation() < later.generation()
-        && earlier.kind() != ChargeRecord.Kind.IMPORTED
-        && site.upgrade.active() >= ProtocolVersion.SECOND) {
-      var duplicate = new RefundPart(later.payer(), later.generation(), Voids.unitsOf(match), 0);
-      site.sendInBulk(site.topology.roster().members(), new Prolong(earlier, duplicate));
+    if (match.isLink() && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      site.sendInBulk(site.topology.roster().members(), prolongOf(match));
     }
+  }
+
+  /** Enters the link here, ahead of the message by which every member does. */
+  public void link(Match match) {
+    onProlong(prolongOf(match));
+  }
+
+  private static Prolong prolongOf(Match match) {
+    ChargeRecord later = match.later();
+    var duplicate = new RefundPart(later.payer(), later.generation(), Voids.unitsOf(match), 0);
+    return new Prolong(match.earlier(), duplicate);
+  }
+
+  /** States the void with the whole use, which a site that has joined meanwhile lacks. */
+  public void onFarMatch(Match match) {
+    ChargeRecord later = match.later();
+    RefundParts use = records.get(later.id()).ofUse(later.generation());
+    tellAll(later.account(), later.id(), use.with(prolongOf(match).later()));
   }
 
   /**
@@ -138,7 +151,10 @@ public final class RefundDebts implements Component {
   void onProlong(Prolong news) {
     ChargeRecord earlier = news.earlier();
     RefundPart later = news.later();
-    var link = RefundParts.NONE.with(new RefundPart(earlier.payer(), earlier.generation(), 0, 0));
+    // A smaller duplicate cannot void a third charge in full, so this one's units are remembered.
+    long covered = earlier.units() > later.voided() ? earlier.units() : 0;
+    var link =
+        RefundParts.NONE.with(new RefundPart(earlier.payer(), earlier.generation(), 0, 0, covered));
     long first = records.get(earlier.id()).with(link).reachBackFrom(earlier.generation());
     long voided = later.generation() - first > ChargeRecord.WINDOW ? later.voided() : 0;
     link = link.with(new RefundPart(later.payer(), later.generation(), voided, 0));

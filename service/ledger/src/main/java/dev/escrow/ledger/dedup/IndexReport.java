@@ -71,6 +71,12 @@ public record IndexReport(
       return ChargeRecord.rangeOf(later.id());
     }
 
+    /** Whether the later charge makes the earlier one last longer. */
+    public boolean isLink() {
+      return earlier.generation() < later.generation()
+          && earlier.kind() != ChargeRecord.Kind.IMPORTED;
+    }
+
     /** Whether the log may still lack it, given its range's watermarks and its slot's settling. */
     public boolean isNeeded(Watermarks logged, long settled) {
       return later.generation() > settled

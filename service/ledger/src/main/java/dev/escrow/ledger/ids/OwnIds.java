@@ -82,7 +82,7 @@ public final class OwnIds {
     return noteKey(id, charge.site(), charge.position());
   }
 
-  private static Key noteKey(Key id, int payer, long position) {
+  static Key noteKey(Key id, int payer, long position) {
     return new Key(derivedHigh(id, position), id.low() + (payer + 1) * KEY_STRIDE);
   }
 
@@ -326,6 +326,12 @@ public final class OwnIds {
   private RefundParts partsOf(
       Key account, Key id, ChargeNote note, long generation, long upTo, long foundGeneration) {
     var own = RefundParts.NONE.with(new RefundPart(site.self, generation, note.voided(), upTo));
+    if (note.earlierAge() == VoidCharge.FAR) {
+      return links(id)
+          .largestFarBefore(generation)
+          .map(far -> own.with(far.owing(upTo)))
+          .orElse(own);
+    }
     long earlier = generation - note.earlierAge();
     return note.voided() > 0 && isRefundable(account, id, earlier, foundGeneration)
         ? own.with(

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestIds implements Component {
   public final RefundRecords refundRecords;
+  public final Chains chains;
   public final HeldIds held;
 
   private final LedgerContext site;
@@ -47,6 +48,7 @@ public final class RequestIds implements Component {
     held = new HeldIds(site, minted, holds);
     own = new OwnIds(site, storage);
     refundRecords = own.refundRecords;
+    chains = new Chains(site, own);
     mintedRefunds = new MintedRefunds(site, storage);
     replayedBySlot =
         IntStream.range(0, site.topology.slots())

@@ -683,10 +683,13 @@ public sealed interface Message {
   /**
    * An earlier charge of the same ID has paid for so many of this charge's units.
    *
-   * @param earlierAge by how many generations it precedes this one
+   * @param earlierAge by how many generations it precedes this one, or {@link #FAR}
    */
   record VoidCharge(ChargeRecord charge, long upTo, int earlierPayer, int earlierAge)
       implements Message {
+    /** Stands for any age beyond the window. Only version 12 has those. */
+    public static final int FAR = ChargeRecord.WINDOW + 1;
+
     public void encode(Encoder out) {
       charge.encode(out);
       out.count(upTo).count(earlierPayer).count(earlierAge);
@@ -694,10 +697,7 @@ public sealed interface Message {
 
     public static VoidCharge decode(Decoder in) {
       return new VoidCharge(
-          ChargeRecord.decode(in),
-          in.count(),
-          in.below(Topology.MAX_SITES),
-          in.below(ChargeRecord.WINDOW + 1));
+          ChargeRecord.decode(in), in.count(), in.below(Topology.MAX_SITES), in.below(FAR + 1));
     }
   }
 

@@ -12,7 +12,7 @@ import dev.escrow.base.Encoder;
  * @param generation the charge's. A payer charges an ID at most once in a generation
  * @param voided the units up to this one are known to be an earlier payer's
  * @param upTo the refund's total, or the charge's units if those are fewer
- * @param covered how many of a later charge's units this one is known to have voided, or 0
+ * @param covered how many of a later charge's units this one is known to pay for, or 0
  */
 public record RefundPart(int payer, long generation, long voided, long upTo, long covered) {
   public RefundPart(int payer, long generation, long voided, long upTo) {
@@ -37,8 +37,13 @@ public record RefundPart(int payer, long generation, long voided, long upTo, lon
    */
   RefundPart following(RefundPart other) {
     return Math.abs(generation - other.generation) <= ChargeRecord.WINDOW
-        ? max(new RefundPart(payer, generation, 0, Math.min(covered, other.upTo)))
+        ? owing(other.upTo)
         : this;
+  }
+
+  /** This part, once a duplicate of its charge has been refunded so many units. */
+  public RefundPart owing(long total) {
+    return max(new RefundPart(payer, generation, 0, Math.min(covered, total)));
   }
 
   public boolean covers(long unit) {

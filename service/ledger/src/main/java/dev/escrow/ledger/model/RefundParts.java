@@ -6,6 +6,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /**
@@ -81,6 +82,13 @@ public record RefundParts(List<RefundPart> all) {
   public RefundParts ofUse(long generation) {
     return between(
         reachBackFrom(generation - ChargeRecord.WINDOW), generation + ChargeRecord.WINDOW);
+  }
+
+  /** That use's largest known charge, of those too early for an index to match with that one. */
+  public Optional<RefundPart> largestFarBefore(long generation) {
+    return ofUse(generation).all.stream()
+        .filter(part -> part.generation() < generation - ChargeRecord.WINDOW && part.covered() > 0)
+        .max(comparingLong(RefundPart::covered));
   }
 
   /** The highest total that any of these payers' parts shows. */

@@ -59,7 +59,8 @@ public final class Voids implements Component {
 
   public void onMatch(Match match) {
     if (dueOn(match.later()) < unitsOf(match)) {
-      int age = (int) (match.later().generation() - match.earlier().generation());
+      int age =
+          Math.clamp(match.later().generation() - match.earlier().generation(), 0, VoidCharge.FAR);
       var order = new VoidCharge(match.later(), unitsOf(match), match.earlier().payer(), age);
       add(order);
       site.send(match.later().payer(), order);

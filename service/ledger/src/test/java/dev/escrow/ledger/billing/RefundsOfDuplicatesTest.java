@@ -3,7 +3,6 @@ package dev.escrow.ledger.billing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.Sites.Pending;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Refunds at a site whose charge duplicates another's. A cut leaves three sites on each side, so no
@@ -220,16 +218,77 @@ class RefundsOfDuplicatesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void anIdCostsItsLargestChargeThoughASmallerOneHasKeptItRemembered() {
-    charge(EAST);
-    passHours(20);
-    assertThat(sites.settle(WEST, new Request.Redeem(ACME, JOB, 4))).isInstanceOf(Yes.class);
+    chargeTenAndThenFour();
     passHours(20);
     charge(FAR_WEST);
-    assertThat(balance().purchased()).isEqualTo(200);
 
-    assertThat(KnownBug.showsAs(184L, sites.heldEverywhere(ACME))).isEqualTo(190);
+    assertThat(balance().purchased()).isEqualTo(200);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(190);
+    assertThat(refund(FAR_WEST, 7)).isEqualTo(new Refunded(7, true, false));
+    assertPaidAfterAHeal(7);
+  }
+
+  @Test
+  void soItDoesAfterSeveralPeriodsAndARefund() {
+    chargeTenAndThenFour();
+    refund(EAST, 7);
+    for (int site : List.of(FAR_EAST, WEST, FAR_EAST, WEST)) {
+      passHours(20);
+      chargeFour(site);
+    }
+    passHours(20);
+    sites.reload(STEWARD);
+    charge(EAST);
+
+    assertPaidAfterAHeal(7);
+  }
+
+  @Test
+  void soItDoesIfTheFirstChargeIsComparedLast() {
+    sites.stoppedIndexes = ~0;
+    chargeTenAndThenFour();
+    passHours(20);
+    charge(FAR_WEST);
+    sites.stoppedIndexes = 0;
+    List.of(FAR_WEST, WEST, EAST).forEach(payer -> sites.deliverCharges(payer, STEWARD, 100));
+
+    assertPaidAfterAHeal(0);
+  }
+
+  @Test
+  void butItIsNewOnceTheSmallerChargeHasExpiredToo() {
+    chargeTenAndThenFour();
+    passHours(27);
+    charge(FAR_WEST);
+
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(180);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {EAST, WEST, FAR_WEST})
+  void suchAnIdAndItsRefundCountOnceWhicheverOfItsPayersIsLost(int lost) {
+    chargeTenAndThenFour();
+    passHours(20);
+    charge(FAR_WEST);
+    fence(lost);
+
+    assertThat(refund(STEWARD, 7)).isEqualTo(new Refunded(7, true, false));
+    assertThat(balance().refunded()).isEqualTo(7);
+    long atSurvivors = sites.heldEverywhere(ACME) - sites.ledger(lost).held(ACME);
+    assertThat(sites.ledger(STEWARD).writtenOff(0).losses().getFirst().units())
+        .isEqualTo(197 - atSurvivors);
+  }
+
+  private void chargeTenAndThenFour() {
+    charge(EAST);
+    passHours(20);
+    chargeFour(WEST);
+  }
+
+  private void chargeFour(int site) {
+    assertThat(sites.settle(site, new Request.Redeem(ACME, JOB, 4)))
+        .isEqualTo(new Yes(4, site, false));
   }
 
   @Test
