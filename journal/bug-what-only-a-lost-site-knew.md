@@ -31,17 +31,27 @@ An independent check also found a race that nobody won if the steward was then l
 
 ## What that argument does not cover
 
-These two are costs, and not impossible.
+These two are not impossible. The first is a cost, and the second is cured.
 
 **A payer and both of its readers are lost together.** A copy at every site [was built, and dropped](bug-ids-lost-with-two-sites.md#what-remains) for its memory, disk and traffic. Three losses at once are beyond the fault model.
 
-**A lookup calls an ID charged on its payer's word alone.** If the payer is lost before its stream is copied, the ID is new again, although a survivor has said that it was charged. A lookup needs every site anyway, so it could wait for the copy. These cures were worked through, and none is built.
+**A lookup called an ID charged on its payer's word alone.** If the payer is lost before its stream is copied, the ID is new again, although a survivor has said that it was charged. A lookup needs every site anyway, so it could wait for the copy. These cures were worked through.
 
 | Cure | Verdict |
 |---|---|
 | The steward lists the charge among its `ReplayedCharges` | A poll's reply lacks the charge's position and tick. With a made-up tick, two indexes could order two duplicates differently, and void both |
 | The payer sends the record from its stream | The ledger could then wait for the disk at any lookup |
-| The lookup waits, as a balance does, until the index has passed the payer's polled position | It is the one to try. Lookups of recent IDs would be slower, and `unavailable` behind a backlog. A steward's own charges would need its heir's word too |
+| The lookup waits, as a balance does, until the index has passed the payer's polled position | A watermark covers records that are still only in memory, and says nothing of a steward's own charges |
+| **The lookup takes the record from the index, and a second site's ledger lists it** | It is built. The record is the true one, no ledger waits for a disk, and recovery already reads those lists |
+
+The steward skips that if its log says that its index has the stream on disk so far, or if another site has replied with as large a charge. Its own charges go to its heir (`Keep`), which lists only what its index has not stored.
+An index repeats a match for as long as its ask is open, so the ask is closed at each match. If that was a smaller charge of the ID, the ask is opened again once the watermarks have passed the larger.
+
+**What it cost.** The lookup of a charge from the last two seconds waits for the index. That of a steward's own charge always does, and then for a round trip to the heir. Behind a backlog, or while the index is down, those lookups are `unavailable`.
+`ReadsTest` had demanded a yes for a charge in a backlog, which is this bug, and now demands that it follows the copy. Redemptions are not touched. It needs protocol version 12.
+The ID outlives the loss of its payer at once, and the loss of a second site only when both readers have it.
+
+**Tests.** Five cases of `ShownChargesTest` fail without the fix.
 
 ## A lost steward's accounts are suspended
 

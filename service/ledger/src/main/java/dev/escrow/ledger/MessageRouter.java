@@ -170,6 +170,8 @@ record MessageRouter(
         reads.onPoll(from, m, redemptions.onPoll(m, holds.mayCapture(m.id())));
       }
       case Message.Polled m -> reads.onPolled(from, m);
+      case Message.Keep m -> reads.onKeep(from, m);
+      case Message.Kept m -> reads.onKept(m);
       case Message.Ping _ -> deferrals.onPing(from);
       case Message.Trace _ -> {}
       case Message.Intent m -> headroom.onIntent(from, m);

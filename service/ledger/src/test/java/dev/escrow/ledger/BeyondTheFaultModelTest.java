@@ -9,7 +9,6 @@ import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
-import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,22 +71,6 @@ class BeyondTheFaultModelTest extends LossStories {
     var balance = (Answer.Balance) requireNonNull(sites.settle(EAST, new Request.Balance(ACME)));
     KnownBug.showsIf(acknowledged == 140 && balance.purchased() == 100, "the top-up is gone");
     assertPurchased(acknowledged);
-  }
-
-  @Test
-  @ExpectedToFail(value = "A lookup does not wait for the copy", withExceptions = KnownBug.class)
-  void anIdThatALookupCalledChargedOutlivesItsPayer() {
-    sites = new Sites(4, 50, new NoLoans());
-    sites.settle(EAST, mintedOrder(EAST, 10));
-    Invariants.check(sites.send(EAST, redeem("job", 10)).isYes(), "it has the rights");
-    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, Sites.own("job")));
-    sites.runUntilQuiet(List.of(Lane.URGENT));
-    boolean wasShown = lookup.isYes();
-    fence(EAST);
-
-    Answer retry = sites.settle(HEIR, redeem("job", 10));
-    KnownBug.showsIf(wasShown && retry == No.INSUFFICIENT, "the ID is new again");
-    assertThat(retry).isEqualTo(wasShown ? new Yes(10, EAST, true) : No.INSUFFICIENT);
   }
 
   @Test

@@ -51,6 +51,8 @@ class EncodingsTest {
           Request.Acknowledge.class,
           Request.ReleaseArchiver.class,
           Message.Prolong.class,
+          Message.Keep.class,
+          Message.Kept.class,
           Message.RefundedInAll.class,
           Message.BindingRefund.class,
           Message.WriteOffListed.class,

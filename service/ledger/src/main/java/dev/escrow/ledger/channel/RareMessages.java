@@ -19,6 +19,8 @@ import dev.escrow.ledger.proto.FreezeProto;
 import dev.escrow.ledger.proto.GrantCopyProto;
 import dev.escrow.ledger.proto.IntentProto;
 import dev.escrow.ledger.proto.IntentsProto;
+import dev.escrow.ledger.proto.KeepProto;
+import dev.escrow.ledger.proto.KeptProto;
 import dev.escrow.ledger.proto.LargeProto;
 import dev.escrow.ledger.proto.ListedProto;
 import dev.escrow.ledger.proto.PassedOnProto;
@@ -64,6 +66,9 @@ final class RareMessages {
           // Freezes.
           about(50, Message.SetFreeze.class, FreezeProto.parser(), Message.SetFreeze::of),
           kind(51, Message.FreezeState.class, FreezeProto.parser(), Message.FreezeState::of),
+          // Reads.
+          kind(36, Message.Keep.class, KeepProto.parser(), Message.Keep::of),
+          kind(37, Message.Kept.class, KeptProto.parser(), Message.Kept::of),
           // The feed.
           kind(60, Message.Archiving.class, ArchivingProto.parser(), Message.Archiving::of),
           // Fences and joins.

@@ -38,7 +38,7 @@ public final class ReportedTimes {
 
   public void onReported(int from, Reported news) {
     for (int slot = 0; slot < Math.min(site.topology.slots(), news.lastCharges().size()); slot++) {
-      if (SpendingReports.receiverOf(site.topology, slot, from) == 1 << site.self) {
+      if (site.topology.firstReaderOf(slot, from) == 1 << site.self) {
         var source = new Source(from, slot);
         List<Marker> known = markersOf(source);
         if (known.size() == MAX_MARKERS) {

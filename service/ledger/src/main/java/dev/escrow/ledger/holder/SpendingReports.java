@@ -6,7 +6,6 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Reported;
 import dev.escrow.ledger.model.ProtocolVersion;
-import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.HoldingsState;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
@@ -86,14 +85,9 @@ public final class SpendingReports {
     return queue.start() < queue.end() && canLeave(slot);
   }
 
-  /** The site that a sender's reports outlive it at, as a bit: the steward, or else its heir. */
-  static int receiverOf(Topology topology, int slot, int sender) {
-    int steward = topology.stewardOfSlot(slot);
-    return steward == sender ? topology.heirsOf(1 << slot) : 1 << steward;
-  }
-
+  /** Whether a report would reach another site: the slot's steward, or a steward's heir. */
   boolean canLeave(int slot) {
-    return (receiverOf(site.topology, slot, site.self) & site.view.notUp()) == 0;
+    return (site.topology.firstReaderOf(slot, site.self) & site.view.notUp()) == 0;
   }
 
   /**

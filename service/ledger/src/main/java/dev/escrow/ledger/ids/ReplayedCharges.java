@@ -12,7 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Other sites' charges to one slot's accounts that this site has replayed to its callers.
+ * Other sites' charges to one slot's accounts that this site has replayed to its callers, or keeps
+ * because a lookup has shown them.
  *
  * <p>A steward can replay a charge before any other reader has stored it. If the payer is then
  * lost, this list may have the only record of a yes that a surviving site has given. So the indexes

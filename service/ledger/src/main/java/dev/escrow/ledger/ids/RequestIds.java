@@ -157,6 +157,11 @@ public final class RequestIds implements Component {
   /** Keeps a charge with which a steward has answered an ask, so that retries replay it here. */
   public void noteReplay(ChargeRecord charge) {
     own.noteReplay(charge);
+    keep(charge);
+  }
+
+  /** Lists another site's charge, for the indexes to recover if that site is lost. */
+  public void keep(ChargeRecord charge) {
     replayedBySlot
         .get(site.topology.slotOf(charge.account()))
         .add(charge, site.generations.current());

@@ -22,6 +22,8 @@ import dev.escrow.ledger.proto.FreezeProto;
 import dev.escrow.ledger.proto.GrantCopyProto;
 import dev.escrow.ledger.proto.IntentProto;
 import dev.escrow.ledger.proto.IntentsProto;
+import dev.escrow.ledger.proto.KeepProto;
+import dev.escrow.ledger.proto.KeptProto;
 import dev.escrow.ledger.proto.LargeProto;
 import dev.escrow.ledger.proto.ListedProto;
 import dev.escrow.ledger.proto.PassedOnProto;
@@ -677,6 +679,34 @@ public sealed interface Message {
 
     public static Poll decode(Key account, Decoder in) {
       return new Poll(account, in.count(), in.flag() ? Key.decode(in) : null);
+    }
+  }
+
+  /** The lookup with that poll is about to show this charge, which must then outlive its payer. */
+  record Keep(long number, ChargeRecord charge) implements Rare {
+    @Override
+    public KeepProto toProto() {
+      return KeepProto.newBuilder()
+          .setNumber(number)
+          .setCharge(Encoder.pack(charge::encode))
+          .build();
+    }
+
+    public static Keep of(KeepProto proto) {
+      return new Keep(
+          proto.getNumber(), ChargeRecord.decode(new Decoder(proto.getCharge().toByteArray())));
+    }
+  }
+
+  /** The reply to a {@link Keep} of a charge of so many units. */
+  record Kept(long number, long units) implements Rare {
+    @Override
+    public KeptProto toProto() {
+      return KeptProto.newBuilder().setNumber(number).setUnits(units).build();
+    }
+
+    public static Kept of(KeptProto proto) {
+      return new Kept(proto.getNumber(), proto.getUnits());
     }
   }
 

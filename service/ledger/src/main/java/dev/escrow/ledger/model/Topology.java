@@ -222,6 +222,14 @@ public record Topology(
     return configuration.readersOf(slot, payer);
   }
 
+  /**
+   * The first other site to hear of a payer's spending, as a bit: the steward, or else its heir.
+   */
+  public int firstReaderOf(int slot, int payer) {
+    int steward = stewardOfSlot(slot);
+    return steward == payer ? heirsOf(1 << slot) : 1 << steward;
+  }
+
   /** The account's steward at the founding, by whose name operators know its slot. */
   public int firstStewardOf(Key account) {
     return stewards.get(slotOf(account));

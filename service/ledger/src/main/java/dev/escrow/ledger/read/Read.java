@@ -54,6 +54,12 @@ final class Read {
   /** The largest charge that this search has found. It never says whether that was voided. */
   private Cost indexed = Cost.NONE;
 
+  /** Whether the search for fenced sites' charges has ended. */
+  boolean hasSearched;
+
+  /** The units of the largest charge that a site other than its payer has kept for this lookup. */
+  long keptUnits;
+
   Read(long number, long ticket, Request request, int awaitedSites, boolean reachesAll) {
     this.number = number;
     this.ticket = ticket;
@@ -111,6 +117,29 @@ final class Read {
 
   Cost largestCharge(Roster roster) {
     return charges(roster).stream().reduce(Cost.NONE, Cost::orLarger);
+  }
+
+  long indexedUnits() {
+    return indexed.units();
+  }
+
+  /** Whether a log other than its payer's has this charge, or one as large. */
+  boolean isKeptElsewhere(Cost charge) {
+    return keptUnits >= charge.units()
+        || replies.entrySet().stream()
+            .filter(reply -> reply.getKey() != charge.site())
+            .anyMatch(reply -> reply.getValue().polled.charged().units() >= charge.units());
+  }
+
+  /**
+   * A position that the charge does not exceed. The index may have found one from after the poll.
+   */
+  long boundOf(Cost charge) {
+    Reply reply = replies.get(charge.site());
+    long endOfGeneration = Position.of(charge.generation() + 1, 0);
+    return reply == null || reply.polled.charged().units() < charge.units()
+        ? endOfGeneration
+        : Math.min(endOfGeneration, reply.polled.totals().position());
   }
 
   /** What was in holds as each site was polled. */
@@ -215,6 +244,8 @@ final class Read {
             .setLastReplyMillis(lastReplyMillis)
             .setAgedMillis(agedMillis)
             .setAsk(ask)
+            .setHasSearched(hasSearched)
+            .setKeptUnits(keptUnits)
             .setIndexedUnits(indexed.units())
             .setIndexedPayer(indexed.site())
             .setIndexedGeneration(indexed.generation());
@@ -242,6 +273,8 @@ final class Read {
     read.lastReplyMillis = state.getLastReplyMillis();
     read.agedMillis = state.getAgedMillis();
     read.ask = state.getAsk();
+    read.hasSearched = state.getHasSearched();
+    read.keptUnits = state.getKeptUnits();
     read.indexed =
         new Cost(
             state.getIndexedUnits(),

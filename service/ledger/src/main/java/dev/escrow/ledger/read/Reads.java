@@ -18,6 +18,8 @@ import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Charge;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Message.Keep;
+import dev.escrow.ledger.model.Message.Kept;
 import dev.escrow.ledger.model.Message.Poll;
 import dev.escrow.ledger.model.Message.Polled;
 import dev.escrow.ledger.model.Message.Polled.Cost;
@@ -53,7 +55,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A balance then waits until the duplicates among those yeses have been found and voided.
  *
  * <p>An own ID costs the largest amount that any site has charged it. So a lookup needs every
- * member's reply. It needs the duplicate index only for the charges of fenced sites.
+ * member's reply. It needs the duplicate index for the charges of fenced sites. And it shows a
+ * charge only once that would outlive its payer: if no copy is known, it takes the charge's record
+ * from the index, and has a second site keep it.
  */
 public final class Reads implements Component {
   private static final int MAX_OPEN = 100_000;
@@ -173,9 +177,22 @@ public final class Reads implements Component {
     if (read.request instanceof Request.Balance && recentVoidsOf(read).end(read)) {
       recentVoids.remove(read.request.account());
     }
+    closeAsk(read);
+  }
+
+  private void openAsk(Read read, Key id) {
+    if (read.ask == Position.START
+        && (byAsk.size() < MAX_ASKS || site.upgrade.active() < ProtocolVersion.SECOND)) {
+      read.ask = claims.openAsks.open(slotOf(read), id);
+      byAsk.put(new AskPlace(slotOf(read), read.ask), read);
+    }
+  }
+
+  private void closeAsk(Read read) {
     if (read.ask != Position.START) {
       byAsk.remove(new AskPlace(slotOf(read), read.ask));
       claims.openAsks.close(slotOf(read), read.ask);
+      read.ask = Position.START;
     }
   }
 
@@ -247,12 +264,15 @@ public final class Reads implements Component {
             holdings.held(account) + holdings.reserved(account),
             holdings.reserved(account),
             undecided,
-            poll.id() == null ? Cost.NONE : costHere(poll.id()),
+            poll.id() == null ? Cost.NONE : costHere(account, poll.id()),
             holdings.gifts.of(account, site.topology.size())));
   }
 
-  private Cost costHere(Key id) {
+  private Cost costHere(Key account, Key id) {
     Charge charge = ids.find(RequestId.own(id));
+    if (charge != null && charge.site() == site.self && site.requiresWitnesses()) {
+      site.chargeStreams.markAwaited(site.topology.slotOf(account), charge.position());
+    }
     return charge == null
         ? Cost.NONE
         : new Cost(charge.units(), charge.site(), charge.generation(), ids.isVoided(id, charge));
@@ -299,8 +319,30 @@ public final class Reads implements Component {
 
   public void onAskMatch(int slot, AskMatch match) {
     Read read = byAsk.get(new AskPlace(slot, match.ask()));
+    if (read == null) {
+      return;
+    }
+    ChargeRecord charge = match.charge();
+    if (charge.units() > read.indexedUnits() && guardsCharges(read, charge.payer())) {
+      int keeper = site.topology.firstReaderOf(slot, charge.payer());
+      site.sendToAll(keeper, new Keep(read.number, charge));
+    }
+    read.onIndexed(charge, site.topology.roster());
+  }
+
+  public void onKeep(int steward, Keep order) {
+    ChargeRecord charge = order.charge();
+    int slot = site.topology.slotOf(charge.account());
+    if (!site.comparisons.hasStored(slot, charge.payer(), charge.position())) {
+      ids.keep(charge);
+    }
+    site.send(steward, new Kept(order.number(), charge.units()));
+  }
+
+  public void onKept(Kept reply) {
+    Read read = open.get(reply.number());
     if (read != null) {
-      read.onIndexed(match.charge(), site.topology.roster());
+      read.keptUnits = Math.max(read.keptUnits, reply.units());
     }
   }
 
@@ -349,6 +391,10 @@ public final class Reads implements Component {
       searchEarlierRefunds(read, refund);
     }
     Cost largest = read.largestCharge(site.topology.roster());
+    if (largest.units() > 0 && needsACopy(read, largest)) {
+      seekRecord(read, id, largest);
+      return mayWait ? null : No.UNDECIDED;
+    }
     if (largest.units() > 0) {
       return new Answer.Yes(largest.units(), largest.site(), true);
     }
@@ -373,17 +419,45 @@ public final class Reads implements Component {
   /** Asks the index once it has every fenced site's charges, and tells whether it has answered. */
   private boolean searchIndex(Read read, Key id) {
     int slot = slotOf(read);
-    if (!site.comparisons.isRecovered(slot)) {
-      return false;
+    if (!read.hasSearched && site.comparisons.isRecovered(slot)) {
+      openAsk(read, id);
+      read.hasSearched =
+          read.ask != Position.START && site.comparisons.of(slot, id).asks() >= read.ask;
     }
-    if (read.ask == Position.START) {
-      if (byAsk.size() >= MAX_ASKS && site.upgrade.active() >= ProtocolVersion.SECOND) {
-        return false;
-      }
-      read.ask = claims.openAsks.open(slot, id);
-      byAsk.put(new AskPlace(slot, read.ask), read);
+    return read.hasSearched;
+  }
+
+  /**
+   * Whether the ID would be new again if the charge's payer were lost now, for all that is known.
+   */
+  private boolean needsACopy(Read read, Cost charge) {
+    return guardsCharges(read, charge.site())
+        && !site.generations.isImported(charge.generation())
+        && charge.generation() >= site.generations.current() - ChargeRecord.WINDOW
+        && !read.isKeptElsewhere(charge)
+        && (charge.site() == site.self
+            || !site.comparisons.hasStored(slotOf(read), charge.site(), read.boundOf(charge)));
+  }
+
+  /** A refund needs no copy, since its own record has witnesses. */
+  private boolean guardsCharges(Read read, int payer) {
+    return read.request instanceof Request.Lookup
+        && site.witnessesNeeded() > 0
+        && site.topology.roster().has(payer);
+  }
+
+  /**
+   * An index repeats its match for as long as the ask is open. So if it has found a smaller charge,
+   * it is asked again only once it has this one too.
+   */
+  private void seekRecord(Read read, Key id, Cost charge) {
+    boolean isIndexed =
+        site.comparisons.of(slotOf(read), id).of(charge.site()) >= read.boundOf(charge);
+    if (read.indexedUnits() == 0 || (read.indexedUnits() < charge.units() && isIndexed)) {
+      openAsk(read, id);
+    } else {
+      closeAsk(read);
     }
-    return site.comparisons.of(slot, id).asks() >= read.ask;
   }
 
   private @Nullable Answer balance(Read read, boolean mayWait) {

@@ -83,7 +83,9 @@ class ReadsTest {
     Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, own("job")));
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.elapse(1_000);
-    assertThat(lookup.answer).isEqualTo(new Answer.Yes(50, WEST, true));
+    assertThat(lookup.answer).isEqualTo(Answer.No.UNDECIDED);
+    assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, own("job"))))
+        .isEqualTo(new Answer.Yes(50, WEST, true));
   }
 
   @ParameterizedTest
