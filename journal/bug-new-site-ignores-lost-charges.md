@@ -11,6 +11,8 @@ No other part keeps the generation in which it heard of a fence.
 
 **Cost.** An added site that knows of a loss searches the index at lookups for one more retention period after the upgrade. Redemptions are not touched.
 
-**What is left.** A new site does not learn how old a fence is. So for a retention period after its join, it says 503 in place of 404 for the unknown own IDs of accounts that are moved to it.
+**A second bug,** found by reading. A new site did not learn how old a fence is. So for a retention period after its join, it said 503 in place of 404 for the unknown own IDs of accounts that were moved to it.
+Each member now tells it how much of that period is left (`LostIds`), which costs one small message at a join. The figure is a duration, so no two clocks are compared, and it is ignored if another site has been lost since.
+`aSiteThatJoinsCountsALostSitesRetentionPeriodFromItsFence` fails without that.
 
 **Test.** `ChangesInTurnTest.aSiteThatJoinsAnOldClusterFindsTheChargesOfOneThatWasLostBefore` fails without the fix, with the join under either version.

@@ -172,6 +172,7 @@ record MessageRouter(
       case Message.Polled m -> reads.onPolled(from, m);
       case Message.Keep m -> reads.onKeep(from, m);
       case Message.Kept m -> reads.onKept(m);
+      case Message.LostIds m -> reads.onLostIds(m);
       case Message.Ping _ -> deferrals.onPing(from);
       case Message.Trace _ -> {}
       case Message.Intent m -> headroom.onIntent(from, m);

@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
@@ -128,6 +129,22 @@ class ChangesInTurnTest {
         .isEqualTo(new Yes(100, 2, true));
     assertThat(sites.settle(added, new Request.Lookup(ACME, own("once"))))
         .isEqualTo(new Yes(100, 2, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteThatJoinsCountsALostSitesRetentionPeriodFromItsFence(boolean wasAFounder) {
+    sites = new Sites(3, 50, new EvenSplit());
+    buy();
+    lose(0, wasAFounder ? 2 : join());
+    sites.elapse(Duration.ofHours(23).toMillis());
+    int added = join();
+    move(0, added);
+    var lookup = new Request.Lookup(ACME, own("never sent"));
+
+    assertThat(sites.settle(added, lookup)).isEqualTo(No.UNDECIDED);
+    sites.elapse(Duration.ofMinutes(61).toMillis());
+    assertThat(sites.settle(added, lookup)).isEqualTo(No.NOT_CHARGED);
   }
 
   @ParameterizedTest

@@ -53,6 +53,7 @@ class EncodingsTest {
           Message.Prolong.class,
           Message.Keep.class,
           Message.Kept.class,
+          Message.LostIds.class,
           Message.RefundedInAll.class,
           Message.BindingRefund.class,
           Message.WriteOffListed.class,

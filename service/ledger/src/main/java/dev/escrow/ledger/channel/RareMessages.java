@@ -23,6 +23,7 @@ import dev.escrow.ledger.proto.KeepProto;
 import dev.escrow.ledger.proto.KeptProto;
 import dev.escrow.ledger.proto.LargeProto;
 import dev.escrow.ledger.proto.ListedProto;
+import dev.escrow.ledger.proto.LostIdsProto;
 import dev.escrow.ledger.proto.PassedOnProto;
 import dev.escrow.ledger.proto.ReadyProto;
 import dev.escrow.ledger.proto.RemainderProto;
@@ -69,6 +70,7 @@ final class RareMessages {
           // Reads.
           kind(36, Message.Keep.class, KeepProto.parser(), Message.Keep::of),
           kind(37, Message.Kept.class, KeptProto.parser(), Message.Kept::of),
+          kind(38, Message.LostIds.class, LostIdsProto.parser(), Message.LostIds::of),
           // The feed.
           kind(60, Message.Archiving.class, ArchivingProto.parser(), Message.Archiving::of),
           // Fences and joins.

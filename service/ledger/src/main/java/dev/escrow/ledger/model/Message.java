@@ -26,6 +26,7 @@ import dev.escrow.ledger.proto.KeepProto;
 import dev.escrow.ledger.proto.KeptProto;
 import dev.escrow.ledger.proto.LargeProto;
 import dev.escrow.ledger.proto.ListedProto;
+import dev.escrow.ledger.proto.LostIdsProto;
 import dev.escrow.ledger.proto.PassedOnProto;
 import dev.escrow.ledger.proto.ReadyProto;
 import dev.escrow.ledger.proto.RemainderProto;
@@ -695,6 +696,18 @@ public sealed interface Message {
     public static Keep of(KeepProto proto) {
       return new Keep(
           proto.getNumber(), ChargeRecord.decode(new Decoder(proto.getCharge().toByteArray())));
+    }
+  }
+
+  /** To a new member: callers may count on the IDs of these lost sites for this much longer. */
+  record LostIds(int lost, long leftMillis) implements Rare {
+    @Override
+    public LostIdsProto toProto() {
+      return LostIdsProto.newBuilder().setLost(lost).setLeftMillis(leftMillis).build();
+    }
+
+    public static LostIds of(LostIdsProto proto) {
+      return new LostIds(proto.getLost(), proto.getLeftMillis());
     }
   }
 

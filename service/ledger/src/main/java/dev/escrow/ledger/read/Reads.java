@@ -20,6 +20,7 @@ import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Keep;
 import dev.escrow.ledger.model.Message.Kept;
+import dev.escrow.ledger.model.Message.LostIds;
 import dev.escrow.ledger.model.Message.Poll;
 import dev.escrow.ledger.model.Message.Polled;
 import dev.escrow.ledger.model.Message.Polled.Cost;
@@ -211,6 +212,11 @@ public final class Reads implements Component {
     if ((before.roster().members() & site.topology.configuration().lost()) != 0) {
       dateLostIds();
       lostIdsEndMillis = site.nowMillis + 1000 * (site.wallClock.retentionSeconds() + 1);
+    } else if (lostIdsEndMillis != 0 && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      var news =
+          new LostIds(
+              site.topology.configuration().lost(), Math.max(0, lostIdsEndMillis - site.nowMillis));
+      site.sendToAll(site.others() & ~before.roster().members(), news);
     }
     for (Read read : List.copyOf(open.values())) {
       remove(read);
@@ -219,6 +225,13 @@ public final class Reads implements Component {
       } else {
         site.answer(read.ticket, No.UNDECIDED);
       }
+    }
+  }
+
+  /** A new site takes each fence for a fresh one, until a member tells it otherwise. */
+  public void onLostIds(LostIds news) {
+    if (news.lost() == site.topology.configuration().lost()) {
+      lostIdsEndMillis = Math.min(lostIdsEndMillis, site.nowMillis + news.leftMillis());
     }
   }
 
