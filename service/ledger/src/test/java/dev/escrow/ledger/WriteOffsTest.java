@@ -283,8 +283,8 @@ class WriteOffsTest extends LossStories {
   }
 
   @Test
-  void spendingThatHasStayedUnsettledForLongerThanTotalsCanTellIsWrittenOff() {
-    assertThat(writtenOffAfterAStallOf(40)).isEqualTo(20);
+  void soItIsAfterMoreGenerationsThanTotalsCanTellApart() {
+    assertThat(writtenOffAfterAStallOf(40)).isEqualTo(18);
   }
 
   @Test

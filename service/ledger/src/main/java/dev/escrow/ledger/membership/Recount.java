@@ -12,6 +12,7 @@ import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.BookCopy;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.proto.RecountState;
@@ -120,10 +121,17 @@ public final class Recount implements Component, RecountInput {
       if (!site.topology.roster().isFenced(payer)) {
         leastCursors[slot] = leastCursors[slot].raised(payer, book.position(payer));
       } else if (!book.totals(payer).unsettled().isEmpty()) {
-        replace(book, payer, book.totals(payer).rewound());
+        replace(book, payer, book.totals(payer).rewound(oldestRecounted(slot)));
       }
     }
     enterForgottenSales(book);
+  }
+
+  /** Version 11 recounts only the generations that totals tell apart. */
+  private long oldestRecounted(int slot) {
+    return site.upgrade.active() >= ProtocolVersion.SECOND
+        ? site.generations.settled(slot) + 1
+        : Long.MAX_VALUE;
   }
 
   /** Follows the last {@link #rewind}. */

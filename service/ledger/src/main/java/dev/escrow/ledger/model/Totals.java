@@ -129,12 +129,17 @@ public record Totals(
     return Math.min(ageOf(generation), MAX_UNSETTLED - 1) < unsettled.size();
   }
 
-  /** Takes back all of the unsettled spending, and moves the position to before it. */
-  public Totals rewound() {
+  /**
+   * Takes back all of the unsettled spending, and moves the position to before it.
+   *
+   * @param oldest the first generation that the last figure of a full list may include
+   */
+  public Totals rewound(long oldest) {
     if (unsettled.isEmpty()) {
       return this;
     }
-    long start = Position.of(Position.generation(position) - unsettled.size() + 1, 0);
+    long first = Position.generation(position) - unsettled.size() + 1;
+    long start = Position.of(unsettled.size() < MAX_UNSETTLED ? first : Math.min(first, oldest), 0);
     return new Totals(
         sold,
         spent,

@@ -27,7 +27,7 @@ class TotalsTest {
 
   @Test
   void rewindingLeavesTheSpendingOfSettledGenerations() {
-    Totals rewound = REPORTED.settledThrough(3).rewound();
+    Totals rewound = REPORTED.settledThrough(3).rewound(4);
 
     assertThat(rewound.unspent()).isEqualTo(94);
     assertThat(rewound.position()).isEqualTo(Position.of(4, 0));
@@ -35,7 +35,7 @@ class TotalsTest {
 
   @Test
   void anOlderCopyBringsItsSalesButDoesNotUndoARewind() {
-    Totals merged = REPORTED.rewound().max(REPORTED.max(Totals.ofSold(101)));
+    Totals merged = REPORTED.rewound(0).max(REPORTED.max(Totals.ofSold(101)));
 
     assertThat(merged).isEqualTo(new Totals(101, 30, 30, Position.of(3, 0), List.of()));
   }
