@@ -138,6 +138,17 @@ class SpendingReportsTest extends LossStories {
   }
 
   @Test
+  void norIsAnOwnIdThatIsSettledBeforeAnySweep() {
+    IntStream.range(0, sites.count()).forEach(site -> sites.setRetention(site, 160));
+    sites.settle(EAST, mintedOrder(EAST, BOUGHT));
+    assertThat(sites.send(EAST, redeem("job", 10)).isYes()).isTrue();
+    pass(100_000);
+    fence(EAST);
+
+    assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
+  }
+
+  @Test
   void norIsSpendingFromBeforeAnUpgrade() {
     sites.version = ProtocolVersion.FIRST;
     buyAndSpendTenAt(EAST);

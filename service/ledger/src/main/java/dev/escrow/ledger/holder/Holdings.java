@@ -285,7 +285,7 @@ public final class Holdings implements Component {
   }
 
   private void reportSoon(Request.Redeem charge, Row row) {
-    if (charge.id().minted() && reports.areInForce()) {
+    if (reports.areNeededFor(charge.id())) {
       queue(charge.account(), row);
     }
   }

@@ -6,6 +6,7 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Reported;
 import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.proto.HoldingsState;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
@@ -14,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * Has spending under minted IDs reported within a second, since a fence writes off as unspent what
- * only the lost site knew of. Own IDs need none of this, because their charge streams show them.
+ * only the lost site knew of. Own IDs need this only under a short retention period, because their
+ * charge streams show them.
  *
  * <p>Each slot has a queue of accounts, which stands still while its reports cannot leave. An
  * account is queued at most once, and the queues move at a bounded rate, so a site that spends from
@@ -38,6 +40,12 @@ public final class SpendingReports {
   /** A site with nothing to report says so this often, if it has entries anyway. */
   private static final long QUIET_MARKER_MILLIS = 60_000;
 
+  /**
+   * A recount finds no unreported charge once the generation after its own is settled. From this
+   * period on, a generation is long enough for a sweep to come first.
+   */
+  private static final long SWEPT_RETENTION_SECONDS = 6 * 3600;
+
   private final LedgerContext site;
   private final LedgerStorage storage;
   private final Table holdings;
@@ -58,8 +66,9 @@ public final class SpendingReports {
     this.holdings = holdings;
   }
 
-  boolean areInForce() {
-    return areInForce;
+  boolean areNeededFor(RequestId id) {
+    return areInForce
+        && (id.minted() || site.topology.retentionSeconds() < SWEPT_RETENTION_SECONDS);
   }
 
   private LedgerStorage.Spool queueOf(int slot) {
