@@ -190,6 +190,7 @@ final class LedgerParts {
                 names,
                 List.of(saleBroadcast, refundBroadcast),
                 purchaseList,
+                redemptionIds.refundList,
                 suspensions,
                 deferrals,
                 recount));
@@ -269,8 +270,7 @@ final class LedgerParts {
             holdLimits);
     RefundDebts refundDebts =
         components.add(
-            "refund debts",
-            new RefundDebts(site, books, redemptionIds.refundRecords, refundBroadcast));
+            "refund debts", new RefundDebts(site, books, redemptionIds, refundBroadcast));
     var refundPromises =
         components.add(
             "refund promises",

@@ -6,7 +6,9 @@ import dev.escrow.ledger.context.LazyBroadcast;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.dedup.IndexReport.Match;
 import dev.escrow.ledger.feed.EventType;
+import dev.escrow.ledger.ids.RefundList;
 import dev.escrow.ledger.ids.RefundRecords;
+import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message;
@@ -48,17 +50,18 @@ public final class RefundDebts implements Component {
   private final LedgerContext site;
   private final Books books;
   private final RefundRecords records;
+  private final RefundList list;
   private final LazyBroadcast broadcast;
   private final Table sums = new Table();
 
   /** By ID, the units of fenced sites' debt that a member's duplicate has taken over for now. */
   private final Table takenOver = new Table();
 
-  public RefundDebts(
-      LedgerContext site, Books books, RefundRecords records, LazyBroadcast broadcast) {
+  public RefundDebts(LedgerContext site, Books books, RequestIds ids, LazyBroadcast broadcast) {
     this.site = site;
     this.books = books;
-    this.records = records;
+    records = ids.refundRecords;
+    list = ids.refundList;
     this.broadcast = broadcast;
   }
 
@@ -186,6 +189,7 @@ public final class RefundDebts implements Component {
       return before;
     }
     records.put(id, after);
+    list.add(account, id, after);
     before.debts().forEach(debt -> add(account, debt.payers(), -debt.units()));
     after.debts().forEach(debt -> add(account, debt.payers(), debt.units()));
     if (speaksForFenced(account)) {
@@ -229,8 +233,9 @@ public final class RefundDebts implements Component {
   }
 
   /**
-   * A new site has missed the earlier orders, so it starts from the older sites' totals. Those come
-   * with the accounts' names. They matter only once no older site is left to speak for the fenced.
+   * A new site is sent the records that are still kept, and takes older refunds from the older
+   * sites' totals. Those come with the accounts' names. They matter only once no older site is left
+   * to speak for the fenced.
    */
   public void onBookCopy(BookCopy copy) {
     if (site.self < site.topology.founders() || copy.name().isEmpty()) {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestIds implements Component {
   public final RefundRecords refundRecords;
+  public final RefundList refundList;
   public final Chains chains;
   public final HeldIds held;
 
@@ -48,6 +49,7 @@ public final class RequestIds implements Component {
     held = new HeldIds(site, minted, holds);
     own = new OwnIds(site, storage);
     refundRecords = own.refundRecords;
+    refundList = new RefundList(site, Spools.REFUND_LIST.on(storage));
     chains = new Chains(site, own);
     mintedRefunds = new MintedRefunds(site, storage);
     replayedBySlot =
@@ -65,6 +67,7 @@ public final class RequestIds implements Component {
   /** Ends an entry, which may have settled a generation. */
   public void dropForgotten() {
     own.dropForgotten();
+    refundList.forgetThrough(site.generations.forgottenInEverySlot());
     site.chargeStreams.dropForgotten();
     for (int slot = 0; slot < replayedBySlot.size(); slot++) {
       replayedBySlot.get(slot).forgetThrough(site.generations.forgotten(slot));
@@ -214,6 +217,7 @@ public final class RequestIds implements Component {
   public RequestIdsState save() {
     var state = RequestIdsState.newBuilder();
     held.save(state);
+    refundList.save(state);
     return state
         .setMinted(minted.save())
         .setOwn(own.save())
@@ -226,6 +230,7 @@ public final class RequestIds implements Component {
     RequestIdsState state = RequestIdsState.parseFrom(saved);
     minted.load(state.getMinted());
     held.load(state);
+    refundList.load(state);
     own.load(state.getOwn());
     for (int slot = 0; slot < state.getReplayedCount(); slot++) {
       replayedBySlot.get(slot).load(state.getReplayed(slot));

@@ -7,11 +7,13 @@ import dev.escrow.ledger.context.Deferrals;
 import dev.escrow.ledger.context.LazyBroadcast;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.feed.AccountNames;
+import dev.escrow.ledger.ids.RefundList;
 import dev.escrow.ledger.model.Configuration;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message.BookCopy;
 import dev.escrow.ledger.model.Message.PassedOn;
+import dev.escrow.ledger.model.Message.RefundOwed;
 import dev.escrow.ledger.model.Message.Restated;
 import dev.escrow.ledger.model.Message.Sale;
 import dev.escrow.ledger.model.Message.Settled;
@@ -40,7 +42,7 @@ import java.util.function.LongConsumer;
  *       knows to be settled, and then {@link PassedOn}.
  *   <li>A steward that has had all that, and every restatement, starts a {@link Recount}.
  *   <li>It copies its books to the sites that may lack them: new members, its heir, and all members
- *       if it has inherited a slot.
+ *       if it has inherited a slot. Those that are not founders first get its records of refunds.
  *   <li>It sends the members that are not founders the IDs of its accounts' purchases.
  * </ol>
  *
@@ -66,6 +68,7 @@ public final class Handover implements Component {
   private final AccountNames names;
   private final List<LazyBroadcast> broadcasts;
   private final PurchaseList purchases;
+  private final RefundList refunds;
   private final Suspensions suspensions;
   private final Deferrals deferrals;
   private final Recount recount;
@@ -107,6 +110,7 @@ public final class Handover implements Component {
       AccountNames names,
       List<LazyBroadcast> broadcasts,
       PurchaseList purchases,
+      RefundList refunds,
       Suspensions suspensions,
       Deferrals deferrals,
       Recount recount) {
@@ -115,6 +119,7 @@ public final class Handover implements Component {
     this.names = names;
     this.broadcasts = broadcasts;
     this.purchases = purchases;
+    this.refunds = refunds;
     this.suspensions = suspensions;
     this.deferrals = deferrals;
     this.recount = recount;
@@ -290,6 +295,9 @@ public final class Handover implements Component {
     }
     if (stage == Stage.REWIND && rewindBooks()) {
       recount.askIndexes();
+      enter(Stage.REFUNDS);
+    }
+    if (stage == Stage.REFUNDS && (owedRefunds() == 0 || copyRefunds())) {
       enter(Stage.BOOKS);
     }
     if (stage == Stage.BOOKS && (owedBooks == 0 || copyBooks())) {
@@ -378,6 +386,21 @@ public final class Handover implements Component {
             && visit(
                 fenced() == 0 ? 0 : books.table.size(),
                 row -> recount.rewind(books.table.key((int) row))));
+  }
+
+  private int owedRefunds() {
+    return owedBooks & -(1 << site.topology.founders());
+  }
+
+  private boolean copyRefunds() {
+    position = Math.max(position, refunds.start());
+    return visit(refunds.end(), listed -> refunds.read(listed, this::copyRefund));
+  }
+
+  private void copyRefund(RefundOwed record) {
+    if (site.topology.stewardOf(record.account()) == site.self) {
+      site.sendInBulk(owedRefunds(), record);
+    }
   }
 
   private boolean copyBooks() {

@@ -26,7 +26,8 @@ public enum Spools {
   UNREPORTED_SPENDING(15),
 
   /** One for each site that takes refunds. */
-  REFUND_COPIES(11);
+  REFUND_COPIES(11),
+  REFUND_LIST(16);
 
   private static final int PER_NAME = 1000;
 

@@ -3,7 +3,6 @@ package dev.escrow.ledger.billing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.model.Answer;
@@ -16,7 +15,6 @@ import dev.escrow.ledger.model.RequestId;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the books count a refund once every site that had recorded them is lost. */
 class InexactWriteOffsTest {
@@ -66,17 +64,35 @@ class InexactWriteOffsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRefundThatIsRepeatedAfterAJoinCountsOnceWhenOnlyTheNewSiteIsLeft() {
     sites.settle(EAST, REFUND);
+    sites.reload(STEWARD);
     int newcomer = sites.join();
     sites.runUntilSettled();
     assertThat(sites.settle(EAST, REFUND)).isEqualTo(new Refunded(4, true, true));
 
     List.of(WEST, STEWARD, EAST).forEach(founder -> fence(founder, newcomer));
 
-    long refunded = balanceAt(newcomer).refunded();
-    KnownBug.showsIf(refunded == 8, "the refund counts twice");
-    assertThat(refunded).isEqualTo(4);
+    assertThat(balanceAt(newcomer).refunded()).isEqualTo(4);
+  }
+
+  @Test
+  void soDoesOneThatIsRaisedBesideAForgottenOneAndANewOne() {
+    sites.settle(EAST, REFUND);
+    for (int hour = 0; hour < 60; hour++) {
+      sites.elapse(3_600_000);
+      sites.runUntilSettled();
+    }
+    RequestId raised = Sites.own("raised");
+    sites.settle(EAST, new Request.Redeem(ACME, raised, 3));
+    sites.settle(EAST, new Request.Refund(ACME, raised, 2));
+    int newcomer = sites.join();
+    sites.runUntilSettled();
+    sites.settle(EAST, new Request.Refund(ACME, raised, 3));
+    sites.settle(EAST, new Request.Redeem(ACME, JOB, 1));
+    sites.settle(EAST, new Request.Refund(ACME, JOB, 1));
+
+    List.of(WEST, STEWARD, EAST).forEach(founder -> fence(founder, newcomer));
+    assertThat(balanceAt(newcomer).refunded()).isEqualTo(4 + 3 + 1);
   }
 }
