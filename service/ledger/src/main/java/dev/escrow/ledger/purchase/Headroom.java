@@ -115,7 +115,8 @@ public final class Headroom implements Component {
     long units = unitsOf(request);
     boolean minted = request instanceof Purchase purchase && purchase.id().minted();
     long soFar = minted ? holdings.mintedTotal(account) : books.read(account).purchased();
-    boolean mustAsk = large.find(account) != null || soFar + units > Units.FREE_SHARE;
+    boolean mustAsk =
+        large.find(account) != null || soFar + units > Units.FREE_SHARE || mayLackAShare(account);
     if ((!mustAsk && !awaitsStewardsWord(account))
         || soFar + units > Units.MAX
         || site.lacksWitnesses()
@@ -131,6 +132,13 @@ public final class Headroom implements Component {
       hold(ticket, new Waiting(request, disksFull, asked));
       site.sendToAll(asked, new Intent(account, ticket, /* insists= */ false));
     }
+  }
+
+  /** Refunds from before this site joined have left no room for its sales. */
+  private boolean mayLackAShare(Key account) {
+    return site.self >= site.topology.founders()
+        && site.upgrade.active() >= ProtocolVersion.SECOND
+        && books.read(account).refunded() > Units.FREE_SHARE;
   }
 
   private long unitsOf(Request request) {

@@ -461,13 +461,19 @@ public final class Book {
     return sales() + refunded();
   }
 
-  /** The most that one site may refund. It leaves room for all that sites can add unasked. */
+  /**
+   * The most that this site may refund. It leaves room for all that sites can add unasked. Older
+   * sites may have used the larger shares of a smaller cluster.
+   */
   public long shareForRefunds() {
+    if (site.upgrade.active() < ProtocolVersion.SECOND) {
+      return (Units.MAX - sales()) / sites();
+    }
     // Each site sells a share under minted IDs, and the steward one more under own IDs.
-    long unasked =
-        site.upgrade.active() >= ProtocolVersion.SECOND ? (sites() + 1) * Units.FREE_SHARE : 0;
-    long bound = unasked == 0 ? 0 : sites() * Units.BINDING_SHARE;
-    return (Units.MAX - Math.max(sales(), unasked + bound)) / sites();
+    long unasked = (sites() + 1) * Units.FREE_SHARE + sites() * Units.BINDING_SHARE;
+    long share = (Units.MAX - Math.max(sales(), unasked)) / sites();
+    int older = site.self < site.topology.founders() ? 0 : (1 << site.self) - 1;
+    return share - sum(older, at -> Math.max(0, mintedRefunds(at) + mostOwnIdRefunds(at) - share));
   }
 
   /** What a further sale must leave of the limit, so that no site's refunds exceed its share. */

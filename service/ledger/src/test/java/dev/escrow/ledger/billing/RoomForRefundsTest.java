@@ -11,6 +11,7 @@ import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Refunded;
 import dev.escrow.ledger.model.Answer.Yes;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Units;
@@ -77,7 +78,6 @@ class RoomForRefundsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aSiteThatJoinsRefundsOnlyWhatTheOthersHaveLeft() {
     buy(EAST, LOT);
     FOUNDERS.forEach(site -> refundUntilFull(site, LOT / 4));
@@ -85,6 +85,38 @@ class RoomForRefundsTest {
     sites.runUntilSettled();
 
     refundUntilFull(newcomer, LOT / 4);
+
+    assertThat(purchased()).isLessThanOrEqualTo(Units.MAX);
+  }
+
+  @Test
+  void sitesThatJoinSellOnlyWhatTheOthersRefundsHaveLeft() {
+    buy(EAST, LOT);
+    FOUNDERS.forEach(site -> refundUntilFull(site, LOT / 4));
+    for (int joins = 0; joins < 5; joins++) {
+      int newcomer = sites.join();
+      sites.runUntilSettled();
+      buy(newcomer, Units.FREE_SHARE);
+    }
+
+    assertThat(purchased()).isLessThanOrEqualTo(Units.MAX);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRefundDoesNotRaceAPurchaseThatFillsTheAccount() {
+    buy(EAST, 10);
+    RequestId job = newId(EAST);
+    sites.settle(EAST, new Request.Redeem(ACME, job, 10));
+    sites.send(WEST, new Request.Purchase(ACME, "acme", newId(WEST), Units.MAX - 10, WEST));
+    for (int trip = 0; trip < 10 && sites.ledger(WEST).held(ACME) == 0; trip++) {
+      sites.deliver(WEST, STEWARD, Lane.URGENT);
+      sites.deliver(WEST, EAST, Lane.URGENT);
+      sites.deliver(EAST, STEWARD, Lane.URGENT);
+      sites.deliver(STEWARD, WEST, Lane.URGENT);
+    }
+    assertThat(sites.ledger(WEST).held(ACME)).isPositive();
+    sites.settle(EAST, new Request.Refund(ACME, job, 10));
 
     KnownBug.showsIf(purchased() > Units.MAX, "the purchases have passed their limit");
   }
