@@ -191,8 +191,11 @@ class SpendingReportsTest extends LossStories {
   }
 
   @Test
-  void aBurstOverManyAccountsIsReportedAtABoundedRateAndNotCalledReportedEarly() {
-    List<Key> accounts = spendFromEightThousandAccounts();
+  void aCutsBacklogIsReportedAtABoundedRateAndNotCalledReportedEarly() {
+    List<Key> accounts = openAccounts(8_000);
+    sites.isolate(EAST);
+    spendFrom(accounts);
+    sites.heal();
     long spent = sites.wallMillis;
 
     pass(1_000);
@@ -207,15 +210,36 @@ class SpendingReportsTest extends LossStories {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rate is bounded: see journal/bug-a-credit-paid-for-spent-units.md",
-      withExceptions = KnownBug.class)
   void aBurstOverManyAccountsIsReportedWithinASecond() {
-    List<Key> accounts = spendFromEightThousandAccounts();
+    List<Key> accounts = openAccounts(8_000);
+    spendFrom(accounts);
+    sites.reload(EAST);
     pass(1_000);
 
-    assertThat(reportedAccounts(accounts)).isPositive();
-    KnownBug.showsIf(reportedAccounts(accounts) < accounts.size(), "some spending is unreported");
+    assertThat(reportedAccounts(accounts)).isEqualTo(accounts.size());
+  }
+
+  @Test
+  void soIsASteadyLoadOnFortyThousandAccountsASecond() {
+    List<Key> accounts = openAccounts(80_000);
+    for (int tenth = 0; tenth < 20; tenth++) {
+      spendFrom(accounts.subList(4_000 * tenth, 4_000 * (tenth + 1)));
+      pass(100);
+    }
+
+    assertThat(reportedAccounts(accounts.subList(0, 44_000))).isEqualTo(44_000);
+  }
+
+  @Test
+  void butReportsGiveWayWhileTheStewardIsBehind() {
+    List<Key> accounts = openAccounts(8_000);
+    spendFrom(accounts.subList(0, 1));
+    IntStream.range(0, 20).forEach(_ -> sites.elapse(100));
+    spendFrom(accounts);
+    IntStream.range(0, 10).forEach(_ -> sites.elapse(100));
+    sites.runUntilQuiet();
+
+    assertThat(reportedAccounts(accounts)).isBetween(400L, 1_600L);
   }
 
   @Test
@@ -232,23 +256,28 @@ class SpendingReportsTest extends LossStories {
     KnownBug.showsIf(sites.send(EAST, job).isYes(), "it has spent credited units");
   }
 
-  private List<Key> spendFromEightThousandAccounts() {
-    List<Key> accounts = IntStream.range(0, 8_000).mapToObj(n -> Sites.key("a" + n)).toList();
-    sites.sendAll(
-        EAST,
-        accounts.stream()
-            .<Request>map(
-                each ->
-                    new Request.Purchase(
-                        each, "name", sites.minted("order" + each, EAST), 100, EAST))
-            .toList());
-    pass(3_000);
+  private List<Key> openAccounts(int count) {
+    List<Key> accounts = IntStream.range(0, count).mapToObj(n -> Sites.key("a" + n)).toList();
+    for (int first = 0; first < count; first += 8_000) {
+      sites.sendAll(
+          EAST,
+          accounts.subList(first, first + 8_000).stream()
+              .<Request>map(
+                  each ->
+                      new Request.Purchase(
+                          each, "name", sites.minted("order" + each, EAST), 100, EAST))
+              .toList());
+      pass(3_000);
+    }
+    return accounts;
+  }
+
+  private void spendFrom(List<Key> accounts) {
     sites.sendAll(
         EAST,
         accounts.stream()
             .<Request>map(each -> new Redeem(each, sites.minted("job" + each, EAST), 1))
             .toList());
-    return accounts;
   }
 
   private long reportedAccounts(List<Key> accounts) {

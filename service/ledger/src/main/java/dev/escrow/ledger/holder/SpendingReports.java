@@ -11,6 +11,7 @@ import dev.escrow.ledger.proto.HoldingsState;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -19,17 +20,20 @@ import java.util.function.Consumer;
  * charge streams show them.
  *
  * <p>Each slot has a queue of accounts, which stands still while its reports cannot leave. An
- * account is queued at most once, and the queues move at a bounded rate, so a site that spends from
- * very many accounts falls behind. {@link Reported} tells the other sites how far the reports have
- * come, so that an operator can see what a write-off may have missed.
+ * account is queued at most once. A queue moves as fast as it grows, unless the links have a queue
+ * of their own, and works off any backlog slowly. {@link Reported} tells the other sites how far
+ * the reports have come, so that an operator can see what a write-off may have missed.
  */
 public final class SpendingReports {
   /** An account's later redemptions in this time share its report. */
   private static final long DELAY_MILLIS = 750;
 
-  // At most so many accounts are reported this often, since each report takes a steward's time.
+  // So many of a backlog are reported this often, since each report takes a steward's time.
   private static final int BATCH = 400;
   private static final long BATCH_MILLIS = 100;
+
+  /** Every request in an entry waits for its batch. This is 120,000 a second for one slot. */
+  private static final int MAX_BATCH = 12_000;
 
   /** So many of the accounts from version 11 are checked with each batch. */
   private static final int EARLIER_ROWS = 1_000;
@@ -51,6 +55,9 @@ public final class SpendingReports {
   private final Table holdings;
   private final Encoder scratch = new Encoder();
 
+  /** By slot, how many of the queued accounts do not count as a backlog. */
+  private final long[] fresh;
+
   private boolean areInForce;
 
   /** How many accounts may have spending from version 11, which queued nothing. */
@@ -64,6 +71,7 @@ public final class SpendingReports {
     this.site = site;
     this.storage = storage;
     this.holdings = holdings;
+    fresh = new long[site.topology.slots()];
   }
 
   boolean areNeededFor(RequestId id) {
@@ -78,7 +86,11 @@ public final class SpendingReports {
   /** Spending from version 11 may be as old as the site. */
   void add(Key account) {
     account.encode(scratch.count(earlierRows > 0 ? 0 : site.nowMillis));
-    queueOf(site.topology.slotOf(account)).append(scratch.take());
+    int slot = site.topology.slotOf(account);
+    queueOf(slot).append(scratch.take());
+    if (earlierRows == 0 && canLeave(slot)) {
+      fresh[slot]++;
+    }
   }
 
   /** When the slot's first account was queued, or now if there is none. */
@@ -125,14 +137,22 @@ public final class SpendingReports {
     }
     for (int slot = 0; slot < site.topology.slots(); slot++) {
       if (isMoving(slot)) {
-        reportDue(queueOf(slot), reporter);
+        reportDue(slot, reporter);
       }
     }
   }
 
-  private void reportDue(LedgerStorage.Spool queue, Consumer<Key> reporter) {
+  private void reportDue(int slot, Consumer<Key> reporter) {
+    long ofBacklog = Math.ceilDiv(BATCH, site.topology.slots());
+    long batch = ofBacklog;
+    if (site.congestion.queued()) {
+      fresh[slot] /= 2;
+    } else {
+      batch = Math.min(MAX_BATCH, batch + fresh[slot]);
+    }
+    LedgerStorage.Spool queue = queueOf(slot);
     long next = queue.start();
-    long end = Math.min(queue.end(), next + Math.ceilDiv(BATCH, site.topology.slots()));
+    long end = Math.min(queue.end(), next + batch);
     for (; next < end; next++) {
       var in = new Decoder(queue.read(next));
       if (site.nowMillis - in.count() < DELAY_MILLIS) {
@@ -141,6 +161,8 @@ public final class SpendingReports {
       reporter.accept(Key.decode(in));
     }
     if (next > queue.start()) {
+      long beyondBacklog = Math.max(0, next - queue.start() - ofBacklog);
+      fresh[slot] = Math.min(fresh[slot] - beyondBacklog, queue.end() - next);
       queue.trim(next);
       owesMarker = true;
     }
@@ -193,6 +215,9 @@ public final class SpendingReports {
         .setBatchDueMillis(batchDueMillis)
         .setMarkedMillis(markedMillis)
         .setOwesMarker(owesMarker);
+    if (areInForce) {
+      Arrays.stream(fresh).forEach(state::addFreshBySlot);
+    }
   }
 
   void load(HoldingsState state) {
@@ -201,5 +226,8 @@ public final class SpendingReports {
     batchDueMillis = state.getBatchDueMillis();
     markedMillis = state.getMarkedMillis();
     owesMarker = state.getOwesMarker();
+    for (int slot = 0; slot < state.getFreshBySlotCount(); slot++) {
+      fresh[slot] = state.getFreshBySlot(slot);
+    }
   }
 }
