@@ -13,6 +13,7 @@ Every lookup says 200, yet the ID costs 35, and a refund with the total 15 gives
 - From that record the steward derives the matches that no index can see (`Chains`), in the entry that logs the index's own match. They take the usual paths: the void, open balances, and a lost site's recount.
 - The steward also keeps each charge that follows a smaller one. An index may report the second and third charges' match before that of the first two, and the third must then be voided afterwards.
 - Such a void cannot state its earlier charge's age in five bits. It says `FAR`, and its payer finds in the record who owes the refund.
+- Once only the 5 replayed, a lookup said 5 and a refund of 15 was refused. Both now read the record too, which adds one key to each lookup of an own ID.
 
 **Options that lost** (argued).
 

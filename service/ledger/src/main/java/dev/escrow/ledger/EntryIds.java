@@ -67,7 +67,7 @@ public final class EntryIds {
       }
       if (id.minted() && request instanceof Request.Refund) {
         minted.add(MintedRefunds.totalKey(id.key()));
-      } else if (request instanceof Request.Refund) {
+      } else if (request instanceof Request.Refund || readsLinks(request, id)) {
         own.add(RefundRecords.firstKey(id.key()));
       }
       if (request instanceof Request.Redeem redeem && redeem.isHold()) {
@@ -76,6 +76,10 @@ public final class EntryIds {
     } else if (request instanceof Request.HoldCall call) {
       add(call);
     }
+  }
+
+  private boolean readsLinks(Request request, RequestId id) {
+    return request instanceof Request.Lookup && !id.minted() && version >= ProtocolVersion.SECOND;
   }
 
   public static EntryIds of(Entry entry) {

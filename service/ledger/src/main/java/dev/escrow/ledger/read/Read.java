@@ -54,6 +54,9 @@ final class Read {
   /** The largest charge that this search has found. It never says whether that was voided. */
   private Cost indexed = Cost.NONE;
 
+  /** The largest charge that no longer replays, but that smaller ones have kept remembered. */
+  private Cost linked = Cost.NONE;
+
   /** Whether the search for fenced sites' charges has ended. */
   boolean hasSearched;
 
@@ -92,6 +95,10 @@ final class Read {
     onFound(new Cost(part.upTo(), part.payer(), part.generation(), /* voided= */ false), roster);
   }
 
+  void onLinked(RefundPart part) {
+    linked = new Cost(part.covered(), part.payer(), part.generation(), /* voided= */ false);
+  }
+
   private void onFound(Cost found, Roster roster) {
     if (indexed(roster).orLarger(found).equals(found)) {
       indexed = found;
@@ -108,11 +115,15 @@ final class Read {
   }
 
   List<Cost> charges(Roster roster) {
-    return Stream.concat(
-            Stream.of(indexed(roster)),
-            replies.values().stream().map(each -> each.polled.charged()))
-        .filter(charge -> charge.units() > 0)
-        .toList();
+    List<Cost> found =
+        Stream.concat(
+                Stream.of(indexed(roster)),
+                replies.values().stream().map(each -> each.polled.charged()))
+            .filter(charge -> charge.units() > 0)
+            .toList();
+    return linked.units() > found.stream().mapToLong(Cost::units).max().orElse(0)
+        ? Stream.concat(found.stream(), Stream.of(linked)).toList()
+        : found;
   }
 
   Cost largestCharge(Roster roster) {
@@ -244,6 +255,9 @@ final class Read {
             .setLastReplyMillis(lastReplyMillis)
             .setAgedMillis(agedMillis)
             .setAsk(ask)
+            .setLinkedUnits(linked.units())
+            .setLinkedPayer(linked.site())
+            .setLinkedGeneration(linked.generation())
             .setHasSearched(hasSearched)
             .setKeptUnits(keptUnits)
             .setIndexedUnits(indexed.units())
@@ -273,6 +287,12 @@ final class Read {
     read.lastReplyMillis = state.getLastReplyMillis();
     read.agedMillis = state.getAgedMillis();
     read.ask = state.getAsk();
+    read.linked =
+        new Cost(
+            state.getLinkedUnits(),
+            state.getLinkedPayer(),
+            state.getLinkedGeneration(),
+            /* voided= */ false);
     read.hasSearched = state.getHasSearched();
     read.keptUnits = state.getKeptUnits();
     read.indexed =

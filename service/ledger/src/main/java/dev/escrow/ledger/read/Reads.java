@@ -156,6 +156,12 @@ public final class Reads implements Component {
     var read = new Read(++lastNumber, ticket, request, site.uncutSites(), !site.partitioned());
     read.agedMillis = request.ageMillis() > 0 ? site.nowMillis : 0;
     Key id = request.id() == null ? null : request.id().key();
+    if (id != null && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      ids.refundRecords
+          .get(id)
+          .largestFarBefore(site.generations.current())
+          .ifPresent(read::onLinked);
+    }
     add(read);
     site.sendToAll(read.awaitedSites, new Poll(request.account(), read.number, id));
   }

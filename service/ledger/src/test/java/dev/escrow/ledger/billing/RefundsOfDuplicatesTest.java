@@ -256,10 +256,31 @@ class RefundsOfDuplicatesTest {
     assertPaidAfterAHeal(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatCostIsLookedUpAndRefundedWhileOnlyTheSmallerChargeReplays(boolean itsPayerIsLost) {
+    chargeTenAndThenFour();
+    passHours(20);
+    if (itsPayerIsLost) {
+      fence(EAST);
+    }
+    Pending lookup = sites.send(STEWARD, new Request.Lookup(ACME, JOB));
+    sites.reload(STEWARD);
+    sites.runUntilQuiet();
+
+    assertThat(lookup.answer).isEqualTo(new Yes(10, EAST, true));
+    assertThat(refund(STEWARD, 7)).isEqualTo(new Refunded(7, true, false));
+    assertThat(refund(STEWARD, 7)).isEqualTo(new Refunded(7, true, true));
+    charge(FAR_WEST);
+    assertThat(balance().refunded()).isEqualTo(7);
+    assertThat(sites.heldEverywhere(ACME)).isEqualTo(itsPayerIsLost ? 190 : 197);
+  }
+
   @Test
   void butItIsNewOnceTheSmallerChargeHasExpiredToo() {
     chargeTenAndThenFour();
     passHours(27);
+    assertThat(sites.settle(STEWARD, new Request.Lookup(ACME, JOB))).isEqualTo(No.NOT_CHARGED);
     charge(FAR_WEST);
 
     assertThat(sites.heldEverywhere(ACME)).isEqualTo(180);
