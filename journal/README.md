@@ -42,7 +42,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A fresh yes could not be refunded](bug-refund-of-a-late-retry.md) | Fixed |
 | Bug: [As a cut began, a repeated refund had too low a total](bug-refund-total-falls.md) | Fixed |
 | Bug: [Refunds and purchases together passed the most that an account may buy](bug-refunds-pass-the-most-units.md) | Fixed in part |
-| Bug: [A refund that only a lost site knew of counts as a sale](bug-lost-refund-counts-as-a-sale.md) | Fixed in part |
+| Bug: [A refund that only a lost site knew of counts as a sale](bug-lost-refund-counts-as-a-sale.md) | Fixed |
 | [A cancel is a tombstone under the ID, and waits for parked attempts](cancel.md) | Stands |
 | [A withdrawal is a redemption, and a freeze takes two rounds](withdrawals-and-freezes.md) | Stands |
 | [Gathering rights within 500 ms](gathering-rights.md) | Stands |
@@ -145,6 +145,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [An acknowledged purchase or refund was lost with its site](bug-a-yes-without-witnesses.md) | Fixed |
 | Bug: [What only a lost site knew](bug-what-only-a-lost-site-knew.md) | Fixed in part |
 | Bug: [A credit paid for spent units, and took silence for death](bug-a-credit-paid-for-spent-units.md) | Fixed in part |
+| Bug: [A write-off included charges that had been copied](bug-write-offs-of-copied-charges.md) | Fixed in part |
 | Bug: [A fence made a 404 or a refusal untrue](bug-answers-after-a-fence.md) | Fixed |
 | Bug: [A fence stalled the surviving sites, and could fill their disks for good](bug-census-stall.md) | Superseded by [reconfiguration](reconfiguration.md) |
 | Bug: [An operator's credit did not outlive its steward](bug-credits-of-a-lost-steward.md) | Partly superseded by [write-offs-from-totals](write-offs-from-totals.md) |
@@ -444,10 +445,10 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The console misled in eleven small ways](bug-console-misled.md) | Fixed |
 | Bug: [A capture during an expiry cost units that never expire](bug-capture-during-an-expiry.md) | Fixed |
 | Bug: [After an upgrade, a moment of a fast clock expired fresh holds](bug-fresh-holds-expired-after-an-upgrade.md) | Fixed |
-| Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Open |
 | Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Fixed |
 | Bug: [Archivers on clones of one disk shared a name](bug-cloned-archivers.md) | Fixed |
 | Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Fixed |
+| Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Fixed |
 | Bug: [The books do not settle within 10 s of a long cut](bug-settling-behind-a-backlog.md) | Open |
 | Bug: [Python failed every call if a name's first address was dead](bug-python-dead-first-address.md) | Fixed |
 | Bug: [A node that was away takes an old stamp for fresh](bug-returned-node-misdates-a-stamp.md) | Fixed |

@@ -23,12 +23,12 @@ The same holds for what a site spends in its last moment or in a cut. A fence al
 
 | The first draft | What was wrong | Now |
 |---|---|---|
-| Reported 2,000 accounts in each entry | Entries come every few milliseconds, so that bounded nothing. The peak spreads 400,000 redemptions a second over 2 million accounts, and most would have sent a report to one of three stewards | A site sends at most 4,000 a second. Beyond that its reports fall behind, and the marker says by how much |
+| Reported 2,000 accounts in each entry | Entries come every few milliseconds, so that bounded nothing. The peak spreads 400,000 redemptions a second over 2 million accounts, and most would have sent a report to one of three stewards | A site sent at most 4,000 a second, and the marker said how far behind it was. That bound [now holds only for backlogs](#the-bound-on-the-rate) |
 | Queued only new spending | Just after an upgrade, the marker vouched for spending that version 11 had left to the sweep | Every earlier holding is checked first, and its news counts as old as the site |
 | Sent every heir the marker | An heir would have vouched for reports that were lost with their steward | It forgets the other sites' markers when it succeeds a lost steward, and the time is then called unknown |
 
 **What it cost.** A minted redemption tests one flag, and the account's first in a while appends about 20 bytes to a queue. Twelve sites can send three stewards 16,000 more reports a second each. That was computed, and not measured at the peak.
-At the peak the promise of a second does not hold: a site that spends from a million accounts needs about four minutes to report them all. A script that runs `escrow credit` must add the new option.
+A script that runs `escrow credit` must add the new option.
 
 **Tests.** `SpendingReportsTest` has eight cases that fail without the fix, and two that are expected to fail, for the lag and for the site that wakes. See also `CreditCommandTest.nothingIsCreditedWithoutTheOperatorsWordThatTheMachinesAreStopped` and `LostSiteIT`.
 
@@ -51,3 +51,20 @@ It costs a few bytes in each marker, and the printed time can be two seconds old
 The survivors cannot tell such a retry from a new job, so one of the two errors must remain. An operator can credit less than a write-off, but not more.
 
 **A second reader** did not refute the argument about a site that was only cut off, given that a dead site's units must come back. A lease fails too, since what was spent before it lapsed stays unknown.
+
+## The bound on the rate
+
+A site that spent from a million accounts needed four minutes to report them, however idle its steward was. The bound had been chosen for the peak's 2 million accounts, but `workloads/peak.json` mints IDs for only 12,000 of them.
+
+Now each account that is queued while its report could leave adds one to the next batches. So a queue moves as fast as it grows, up to 120,000 accounts a second for each slot, and only the backlog of a cut or an upgrade goes at 4,000.
+While `Congestion` sees a queue on any link, batches fall back to that rate and the allowance halves each time, since reports share the urgent lane with callers' asks.
+
+| An option that lost (argued) | Why |
+|---|---|
+| A higher fixed rate | A cut's backlog would take the stewards' time just as the heal's retries come |
+| The bulk lane, which gives way by itself | A steward must have a member's spending only from its urgent lane, or a grant could count twice |
+
+**What it cost.** With minted IDs on very many accounts, stewards can get nearly one report for each redemption. That was not measured on real processes.
+
+**Tests.** `aBurstOverManyAccountsIsReportedWithinASecond` and `soIsASteadyLoadOnFortyThousandAccountsASecond` fail without it. The test of the bound now spends in a cut.
+Reports still lag behind a queue, which the printed time shows: `spendingIsReportedWithinASecondBehindAQueue` is expected to fail.

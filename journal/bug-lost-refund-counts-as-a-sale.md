@@ -21,14 +21,17 @@ The sum cannot simply be added, as a minted ID's is, since a void may have taken
 
 ## A repeat after a join
 
-This is open. A new site starts from the older sites' sums, and has no record of their IDs. So it adds a repeated refund a second time, which shows once every older site has been lost.
-`InexactWriteOffsTest.aRefundThatIsRepeatedAfterAJoinCountsOnceWhenOnlyTheNewSiteIsLeft` is expected to fail.
+A new site started from the older sites' sums, and had no record of their IDs. So it added a repeated refund a second time, which showed once every older site had been lost. That was found by reading.
 
-Two cures were worked through, and not built, since each can lose an acknowledged refund where today one counts twice.
+Two cures were worked through, and not built, since each can lose an acknowledged refund instead.
 
 | Cure | Why it fails |
 |---|---|
 | Take the larger of the starting sum and the records, instead of adding them | An old refund of 4 and a new one of 3 then count as 4 |
 | Let the order say what its site had recorded before, and count only the rise | That record may be of a refund since the join, whose own order is still on its way to the new site |
 
-An exact cure must copy the records to the new site, and stored IDs cannot be listed.
+**The fix** copies the records. Stored IDs cannot be listed, so every site also appends each change of a record to a spool (`RefundList`). A steward sends those to a new site ahead of its books, whose totals then add only what no record explains.
+Records merge in any order, so it does not matter which orders overtake them. A new steward thereby also learns of [chains with uneven amounts](bug-remembered-id-pays-again.md).
+
+It costs about 50 bytes of disk at every site for each refund of an own ID, for as long as the ID is kept. Refunds from before version 12 are not listed.
+`InexactWriteOffsTest.aRefundThatIsRepeatedAfterAJoinCountsOnceWhenOnlyTheNewSiteIsLeft` and the story after it fail without the fix.

@@ -15,5 +15,8 @@ The same mistake had a second form. A large purchase took the room that other si
 
 **Tests.** The first two stories of `RoomForRefundsTest` fail under version 11.
 
-**What is left.** A site that joins gets a share although the others may have used theirs up, which the third story shows. By reading, a refund can also race a purchase that fills the account.
+**A site that joined** got a share although the others had used theirs up. Its share is now less by all that older sites have refunded beyond it. It also asks before it sells to an account with such refunds, since those left no room for its sales.
+We first left room for the sales of every site that could ever join. That halved the shares, and `RefundsTest` rightly objected. The third and fourth stories fail without the fix, which costs nothing below 150 trillion units.
+
+**What is left.** A refund can race a purchase that fills the account, as `aRefundDoesNotRaceAPurchaseThatFillsTheAccount` shows. A new site likewise acts on what it knows before the account's book has reached it.
 An exact limit needs room to be moved between sites as rights are, and that is not built.

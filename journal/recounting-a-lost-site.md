@@ -62,8 +62,7 @@ A later game with moves had a void for a lost site's charge that no index still 
 A write-off is still too large in these cases:
 
 - Minted spending that was not reported is written off, as it always was.
-- Totals tell at most 18 generations apart. If nothing is settled for longer than that, a lost site's older unsettled spending is written off (`WriteOffsTest`).
-- A copied charge is written off if it was still unreported when the generation after its own was settled. Reports wait about ten minutes, so that needs a retention period of under three hours (argued).
+- Some charges that were once copied are written off, after a very long stall of the index or with full disks. [Two such cases are cured, and two are left](bug-write-offs-of-copied-charges.md).
 
 It is too small only if every copy of a settled charge is lost, which is beyond the fault model. That charge counts as spent, and its ID can be paid for again.
 

@@ -232,14 +232,25 @@ class SpendingReportsTest extends LossStories {
 
   @Test
   void butReportsGiveWayWhileTheStewardIsBehind() {
+    assertThat(reportedInASecondBehindAQueue()).isBetween(400L, 1_600L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "callers go first: see journal/bug-a-credit-paid-for-spent-units.md",
+      withExceptions = KnownBug.class)
+  void spendingIsReportedWithinASecondBehindAQueue() {
+    KnownBug.showsIf(reportedInASecondBehindAQueue() < 8_000, "some spending is unreported");
+  }
+
+  private long reportedInASecondBehindAQueue() {
     List<Key> accounts = openAccounts(8_000);
     spendFrom(accounts.subList(0, 1));
     IntStream.range(0, 20).forEach(_ -> sites.elapse(100));
     spendFrom(accounts);
     IntStream.range(0, 10).forEach(_ -> sites.elapse(100));
     sites.runUntilQuiet();
-
-    assertThat(reportedAccounts(accounts)).isBetween(400L, 1_600L);
+    return reportedAccounts(accounts);
   }
 
   @Test

@@ -1,0 +1,23 @@
+# A write-off included charges that had been copied
+
+**Who found it.** The authors of [the recount](recounting-a-lost-site.md) admitted both cases. Neither was seen on real processes.
+
+**How it showed.** A lost site's write-off included units that it had spent under own IDs, although survivors had those charges. A full credit paid for them.
+
+| When | Cause | Fix |
+|---|---|---|
+| The steward's index had stood still for over 18 generations | Totals add older generations to their last figure. The rewind took all of that back, but moved the position back by only 18 generations, so the older charges seemed to be counted | A full list is rewound to the first unsettled generation |
+| The retention period was short | A recount begins at the last settled generation, and takes earlier charges to be in the totals. But a small charge waited ten minutes for a sweep, and generations passed faster | Under a period of less than six hours, own IDs are [reported as minted ones are](bug-a-credit-paid-for-spent-units.md) |
+
+Recounting every generation that is still kept lost (argued). It would make the scan about ten times as long, and under a period of minutes the charges are gone before the sweep.
+
+**What it cost.** Under a short period there are more reports. The default period costs nothing more. Both fixes need protocol version 12.
+
+**Tests.** `WriteOffsTest.soItIsAfterMoreGenerationsThanTotalsCanTellApart`, which used to assert the wrong figure, and `SpendingReportsTest.norIsAnOwnIdThatIsSettledBeforeAnySweep` fail without the fixes.
+
+## What is left
+
+Each of these has a test in `WriteOffsTest` that is expected to fail. The time that `escrow credit` prints does not show them, and no cure has been built.
+
+- **The site is lost while the index catches up after such a stall.** The last figure then spans settled and unsettled generations, and only the latter are counted again. A cure needs totals without a bound on their list, which is a new format.
+- **A full steward has evicted charges of a generation that it could not settle,** and their payer and second reader are both lost. No copy is left to count. A cure needs a third site to stand in for a full reader, as one does for a reader that is cut off.
