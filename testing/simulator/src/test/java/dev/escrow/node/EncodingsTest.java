@@ -154,6 +154,9 @@ class EncodingsTest {
   }
 
   private static boolean hasANewKind(@Nullable Object value) throws ReflectiveOperationException {
+    if (value instanceof Message.VoidCharge order && order.earlierAge() == Message.VoidCharge.FAR) {
+      return true;
+    }
     List<@Nullable Object> parts =
         new ArrayList<>(value instanceof List<?> items ? items : List.of());
     if (value instanceof Record record) {
