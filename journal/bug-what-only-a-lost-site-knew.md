@@ -47,7 +47,10 @@ These two are not impossible. The first is a cost, and the second is cured.
 The steward skips that if its log says that its index has the stream on disk so far, or if another site has replied with as large a charge. Its own charges go to its heir (`Keep`), which lists only what its index has not stored.
 An index repeats a match for as long as its ask is open, so the ask is closed at each match. If that was a smaller charge of the ID, the ask is opened again once the watermarks have passed the larger.
 
-**What it cost.** The lookup of a charge from the last two seconds waits for the index. That of a steward's own charge always does, and then for a round trip to the heir. Behind a backlog, or while the index is down, those lookups are `unavailable`.
+**A mistake in the first version.** It asked the index only after the poll, so a steward's own charge took one more round trip. In billing seed 11, with two far sites, every such lookup then outlasted its caller, and the account never settled.
+The steward now asks as soon as it has its own reply.
+
+**What it cost.** The lookup of a charge from the last two seconds waits for the index. That of a steward's own charge always does, and then for its heir. Behind a backlog, or while the index is down, those lookups are `unavailable`.
 `ReadsTest` had demanded a yes for a charge in a backlog, which is this bug, and now demands that it follows the copy. Redemptions are not touched. It needs protocol version 12.
 The ID outlives the loss of its payer at once, and the loss of a second site only when both readers have it.
 

@@ -48,7 +48,9 @@ class ShownChargesTest extends LossStories {
   @Test
   void soDoesAStewardsOwnThoughItsStreamHasNotLeft() {
     charge(STEWARD, 10);
-    assertThat(lookUpAheadOfTheStreams().answer).isEqualTo(new Yes(10, STEWARD, true));
+    Pending lookup = sites.send(STEWARD, LOOKUP);
+    reach(STEWARD, HEIR, WEST, EAST); // One round trip is enough.
+    assertThat(lookup.answer).isEqualTo(new Yes(10, STEWARD, true));
     fence(STEWARD);
 
     assertThat(sites.settle(HEIR, redeem("job", 10))).isEqualTo(new Yes(10, STEWARD, true));

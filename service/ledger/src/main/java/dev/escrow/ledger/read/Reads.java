@@ -303,6 +303,10 @@ public final class Reads implements Component {
       read.replies.put(from, new Read.Reply(++lastNumber, polled));
       read.lastReplyMillis = site.nowMillis;
       stopAwaiting(read, 1 << from);
+      if (from == site.self && polled.charged().units() > 0 && needsACopy(read, polled.charged())) {
+        // The trip to the heir must overlap the poll, or a far caller's time would run out.
+        openAsk(read, requireNonNull(read.request.id()).key());
+      }
     }
   }
 
@@ -347,6 +351,9 @@ public final class Reads implements Component {
       site.sendToAll(keeper, new Keep(read.number, charge));
     }
     read.onIndexed(charge, site.topology.roster());
+    if (read.awaitedSites != 0) {
+      closeAsk(read);
+    }
   }
 
   public void onKeep(int steward, Keep order) {
