@@ -6,8 +6,10 @@
 
 | When | Cause | Fix |
 |---|---|---|
-| The steward's index had stood still for over 18 generations | Totals add older generations to their last figure. The rewind took all of that back, but moved the position back by only 18 generations, so the older charges seemed to be counted | A full list is rewound to the first unsettled generation |
+| The steward's index had stood still for over 18 generations | Totals add older generations to their last figure. The rewind took all of that back, but moved the position back by only 18 generations, so the older charges seemed to be counted | A slot's first steward rewinds a full list to the first unsettled generation |
 | The retention period was short | A recount begins at the last settled generation, and takes earlier charges to be in the totals. But a small charge waited ten minutes for a sweep, and generations passed faster | Under a period of less than six hours, own IDs are [reported as minted ones are](bug-a-credit-paid-for-spent-units.md) |
+
+**A mistake in the first version.** Every steward rewound that far. But an heir may not have heard of all that its predecessor had settled, and then counted those charges twice. Games 52 and 1345 of `BillingOracleTest` showed a write-off that was too small.
 
 Recounting every generation that is still kept lost (argued). It would make the scan about ten times as long, and under a period of minutes the charges are gone before the sweep.
 
@@ -19,5 +21,5 @@ Recounting every generation that is still kept lost (argued). It would make the 
 
 Each of these has a test in `WriteOffsTest` that is expected to fail. The time that `escrow credit` prints does not show them, and no cure has been built.
 
-- **The site is lost while the index catches up after such a stall.** The last figure then spans settled and unsettled generations, and only the latter are counted again. A cure needs totals without a bound on their list, which is a new format.
+- **The site is lost while the index catches up after such a stall,** or the slot has had another steward. The last figure may then span settled and unsettled generations, and not all of them are counted again. A cure needs totals without a bound on their list, which is a new format.
 - **A full steward has evicted charges of a generation that it could not settle,** and their payer and second reader are both lost. No copy is left to count. A cure needs a third site to stand in for a full reader, as one does for a reader that is cut off.

@@ -127,9 +127,15 @@ public final class Recount implements Component, RecountInput {
     enterForgottenSales(book);
   }
 
-  /** Version 11 recounts only the generations that totals tell apart. */
+  /**
+   * An earlier steward may have settled generations that this one has not heard of. A payer's
+   * totals leave those out, so their charges would be counted twice.
+   */
   private long oldestRecounted(int slot) {
-    return site.upgrade.active() >= ProtocolVersion.SECOND
+    boolean isFirstSteward =
+        site.topology.stewards().get(slot) == site.self
+            && (site.topology.movedSlots() >> slot & 1) == 0;
+    return isFirstSteward && site.upgrade.active() >= ProtocolVersion.SECOND
         ? site.generations.settled(slot) + 1
         : Long.MAX_VALUE;
   }
