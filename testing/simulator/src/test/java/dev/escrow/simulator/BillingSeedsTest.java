@@ -10,8 +10,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Tag("long")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class BillingSeedsTest {
-  private final PlayedSeeds seeds =
-      PlayedSeeds.of(Seeds.Family.BILLING, 100, Map.of(7L, 11, 9L, 37));
+  private final PlayedSeeds seeds = PlayedSeeds.of(Seeds.Family.BILLING, 100, Map.of(7L, 11));
 
   @Test
   void refundsWithdrawalsAndFreezesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
