@@ -145,8 +145,10 @@ final class Operator {
         () -> isGone(site) || isPutOff.getAsBoolean() || hasMembers(site, members));
     steps.then(
         () -> {
-          if (isPutOff.getAsBoolean()) return;
-          if (!isGone(site)) retired.forEach(node -> switchOff(nodes.get(node), false));
+          Set<Integer> needed = isPutOff.getAsBoolean() ? cluster.committedMembers(site) : Set.of();
+          for (int node : retired) {
+            if (!isGone(site) && !needed.contains(node)) switchOff(nodes.get(node), false);
+          }
           // The audit needs every request decided, and a late retry here would only time out.
           world.schedule(
               Math.max(0, loadEndNanos - world.nanos()),
