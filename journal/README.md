@@ -474,3 +474,5 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A leader that handed over at once did not brief its successor](bug-second-hand-over-lost-its-briefing.md) | Fixed |
 | Bug: [Any machine led a site through the retries after an outage](bug-slow-leader-after-an-outage.md) | Fixed |
 | Bug: [A pinned node went by the whole machine's load](bug-pinned-nodes-misjudge-their-load.md) | Fixed |
+| Bug: [The checkers excused more than the contract does](bug-checks-excused-too-much.md) | Fixed |
+| Bug: [A write-off can fall, and no event tells of that](bug-write-off-falls-unlisted.md) | Open |
