@@ -34,3 +34,5 @@ Two bugs of the service: [rights that never rested after a drain](bug-rights-rec
 - A capture's answer can wait for the steward, so it counts only at its yes. One that a lost site never answered may be in the books, and is in no feed.
 - A hold that was still waiting as the load ended was never released, so the audit could not drain its account.
 - The operator waited for two things that rightly take longer than a run. After a fence by a minority, a large change of members waits for an hour. And a drained site that inherits a lost steward's accounts cannot leave for the 30 days in which it blocks a payment. We first blamed the guard on the last copies of IDs for the former.
+
+Later seeds found [a write-off that falls](bug-write-off-falls-unlisted.md), and one more mistake of the checks. They held a site that had joined since a freeze to that freeze, though the contract binds only the sites that its answer lists.

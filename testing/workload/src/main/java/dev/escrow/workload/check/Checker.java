@@ -48,7 +48,9 @@ public final class Checker {
     enoughRights = new EnoughRights(workload, past, verdicts);
     wrongRefusal = new WrongRefusal(past, verdicts, enoughBalance, enoughRights);
     holdAnswers = new HoldAnswers(books, verdicts, overspent, enoughBalance, wrongRefusal);
-    corrections = new Corrections(books, verdicts, timeline, enoughBalance, enoughRights);
+    corrections =
+        new Corrections(
+            workload.wan().sites(), books, verdicts, timeline, enoughBalance, enoughRights);
     late = new Late(past, verdicts);
     unsettled = new Unsettled(verdicts);
   }

@@ -7,6 +7,7 @@ import dev.escrow.workload.faults.Era;
 import dev.escrow.workload.faults.Timeline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 
 /** Judges refunds and freezes, and what a balance says of refunds and withdrawals. */
 final class Corrections {
@@ -14,11 +15,15 @@ final class Corrections {
 
   /** An account's latest freeze. It has only one at a time. */
   private static final class Freeze {
+    /** Those that its answer lists. A site that joins later needs the freeze repeated. */
+    List<String> sites = List.of();
+
     long completeNanos = Attempt.PENDING;
     long endSentNanos = Attempt.PENDING;
     long endedNanos = Attempt.PENDING;
   }
 
+  private final List<String> siteNames;
   private final Books books;
   private final Verdicts verdicts;
   private final Timeline timeline;
@@ -27,11 +32,13 @@ final class Corrections {
   private final Int2ObjectMap<Freeze> freezes = new Int2ObjectOpenHashMap<>();
 
   Corrections(
+      List<String> siteNames,
       Books books,
       Verdicts verdicts,
       Timeline timeline,
       EnoughBalance enoughBalance,
       EnoughRights enoughRights) {
+    this.siteNames = siteNames;
     this.books = books;
     this.verdicts = verdicts;
     this.timeline = timeline;
@@ -56,7 +63,10 @@ final class Corrections {
   void ended(Attempt attempt) {
     if (attempt.call().kind() == Call.Kind.REFUND) {
       refundEnded(attempt);
-    } else if (attempt.isYes() && attempt.call().kind() == Call.Kind.FREEZE) {
+    } else if (attempt.isYes()
+        && attempt.call().kind() == Call.Kind.FREEZE
+        && attempt.reply instanceof Reply.Freeze applied) {
+      freezes.get(attempt.request.account).sites = applied.sites();
       freezes.get(attempt.request.account).completeNanos = attempt.endedNanos;
     } else if (attempt.isYes()) {
       freezes.get(attempt.request.account).endedNanos = attempt.endedNanos;
@@ -104,6 +114,7 @@ final class Corrections {
       verdicts.violation(Check.WRONG_REFUSAL, attempt, "frozen, though no freeze applies");
     } else if (freeze != null
         && (attempt.isFreshYes() || (attempt.reply instanceof Reply.Hold hold && !hold.replayed()))
+        && freeze.sites.contains(siteNames.get(attempt.decidingSite()))
         && freeze.completeNanos < attempt.request.chargeableSinceNanos()
         && attempt.endedNanos < freeze.endSentNanos) {
       verdicts.violation(Check.OVERSPENT, attempt, "a frozen account has spent");
