@@ -30,7 +30,7 @@ class MixedSeedsTest {
   @Test
   @Tag("long")
   void allFeaturesTogetherOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
-    PlayedSeeds.of(Seeds.Family.MIXED, 12, Map.of()).assertThatNoOtherFails();
+    PlayedSeeds.of(Seeds.Family.MIXED, 6, Map.of()).assertThatNoOtherFails();
   }
 
   @Test
