@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is withdrawn of 100 units that have expired, while their account is in use. */
 class ExpiryTest {
@@ -180,6 +182,19 @@ class ExpiryTest {
     expire();
 
     assertThat(acme.remaining()).isEqualTo(70);
+  }
+
+  /** See journal/bug-held-units-never-expired.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void anOpenHoldFromAfterTheExpiryDelaysNothing() {
+    acme.add(PURCHASE, "lasting", 100);
+    catchUp();
+    acme.reserved = 30;
+
+    expire();
+
+    assertThat(KnownBug.showsAs(130L, acme.remaining())).isEqualTo(100);
   }
 
   @ParameterizedTest
