@@ -446,6 +446,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A capture during an expiry cost units that never expire](bug-capture-during-an-expiry.md) | Fixed |
 | Bug: [After an upgrade, a moment of a fast clock expired fresh holds](bug-fresh-holds-expired-after-an-upgrade.md) | Fixed |
 | Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Fixed |
+| Bug: [The archive after losses, upgrades and wrong clocks](bug-archive-after-losses.md) | Fixed in part |
 | Bug: [Archivers on clones of one disk shared a name](bug-cloned-archivers.md) | Fixed |
 | Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Fixed |
 | Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Fixed |

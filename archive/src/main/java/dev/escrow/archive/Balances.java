@@ -30,7 +30,10 @@ public final class Balances {
     }
   }
 
-  /** The archive has a site's events up to that number, which are all from before that time. */
+  /**
+   * The archive has a site's events up to that number, which are all from before that time. Once
+   * adjustments stand for a fenced site's later events, its time is that of the other sites.
+   */
   public record Progress(String site, long seq, Instant through, boolean isFenced) {}
 
   /**
@@ -66,6 +69,8 @@ public final class Balances {
               whole -> split(whole, tables.lots().leftAt(whole.account, Long.MAX_VALUE), out));
       tables.freezes().accounts().stream().map(Line::freezing).forEach(out);
       List<Progress> sites = new ArrayList<>();
+      boolean addsUp = tables.coverage().addsUp();
+      long adjustedMillis = addsUp ? tables.coverage().throughMillis() : 0;
       tables
           .coverage()
           .cursors()
@@ -75,9 +80,10 @@ public final class Balances {
                       new Progress(
                           site,
                           at.seq(),
-                          Instant.ofEpochMilli(at.throughMillis()),
+                          Instant.ofEpochMilli(
+                              Math.max(at.throughMillis(), at.isFenced() ? adjustedMillis : 0)),
                           at.isFenced())));
-      return new Basis(tables.coverage().addsUp(), sites);
+      return new Basis(addsUp, sites);
     }
   }
 

@@ -176,6 +176,14 @@ record Coverage(Database database) {
     return gaps() > database.number("SELECT listed_gaps FROM progress");
   }
 
+  /** No site lists an account that only a lost one knew, so the archive's own are marked too. */
+  void markArchivedAccounts() {
+    long sinceMillis = unlistedSinceMillis();
+    database
+        .list("SELECT account FROM balances WHERE account != ''", row -> row.getString(1))
+        .forEach(account -> markUnreconciled(account, sinceMillis));
+  }
+
   void noteListed(long gaps) {
     database.update("UPDATE progress SET listed_gaps = ?", gaps);
   }

@@ -38,10 +38,11 @@ final class LotReplay {
   private final Set<String> backdated = new HashSet<>();
 
   private final Inflows inflows;
+
   private long openUnits;
   private long balance;
 
-  /** Starts at that time, at which the account had that balance. */
+  /** Starts at that time, at which the account had that balance less all later {@link #lostBy}. */
   LotReplay(List<Lot> lots, long sinceMillis, long balance, Inflows inflows) {
     this.inflows = inflows;
     this.balance = balance;
@@ -55,9 +56,14 @@ final class LotReplay {
     }
   }
 
+  /** The lost debits that the event stands for. */
+  static long lostBy(Event event) {
+    return event.type() == Event.Type.ADJUSTMENT ? Math.max(0, -event.units()) : 0;
+  }
+
   void apply(Event event) {
     openBackdatedBefore(event.time().toEpochMilli());
-    balance += backdated.remove(event.ref()) ? 0 : event.change();
+    balance += backdated.remove(event.ref()) ? 0 : event.change() + lostBy(event);
     Lot bought = event.type() == Event.Type.PURCHASE ? unbought.remove(event.ref()) : null;
     if (bought != null) {
       keep(bought);

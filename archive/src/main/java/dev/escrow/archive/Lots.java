@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.api.ClockError;
 import dev.escrow.api.Event;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * An archive's {@link Lot}s. Debits are taken off only when a lot is due, by a {@link LotReplay}.
@@ -69,10 +70,19 @@ record Lots(Database database) {
     }
     var history = new History(database, account, Long.MAX_VALUE);
     long sinceMillis = lots.getFirst().asOfMillis();
+    long lostUnits = new Coverage(database).gaps() == 0 ? 0 : lostSince(history, sinceMillis);
     var replay =
-        new LotReplay(lots, sinceMillis, history.balanceAt(sinceMillis), new Inflows(history));
+        new LotReplay(
+            lots, sinceMillis, history.balanceAt(sinceMillis) - lostUnits, new Inflows(history));
     history.forEach(sinceMillis, untilMillis, replay::apply);
     return replay.leftAt(untilMillis);
+  }
+
+  /** Lost debits came before their adjustments, so a replay takes them off from its start. */
+  private static long lostSince(History history, long sinceMillis) {
+    var lost = new LongSummaryStatistics();
+    history.forEach(sinceMillis, Long.MAX_VALUE, event -> lost.accept(LotReplay.lostBy(event)));
+    return lost.getSum();
   }
 
   /** Keeps a result of {@link #leftAt}, so that those events need not be replayed again. */

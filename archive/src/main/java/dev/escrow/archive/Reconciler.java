@@ -41,6 +41,7 @@ final class Reconciler implements Task {
       if (!members.stream().map(Source::client).allMatch(this::markAccountsOf)) {
         return PAUSE;
       }
+      archive.change(tables -> tables.coverage().markArchivedAccounts());
       archive.change(tables -> tables.coverage().noteListed(gaps));
     }
     List<String> accounts =

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.ClockError;
 import dev.escrow.api.FeedSums;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -168,6 +170,71 @@ class ExpiryAndAlertsTest {
 
     assertThat(archive.<Long>call(tables -> tables.historyOf(ACME).balanceAt(300))).isEqualTo(10);
     assertThat(dueAt(200)).containsExactly(10L);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aCaptureUnderVersion11UsesTheExpiredUnits() {
+    east.stamp = 300;
+    buy(1, "lot", 100, 100);
+    east.add(150, PURCHASE, ACME, "top-up", 500);
+    east.add(160, REDEMPTION, ACME, "held-job", 100);
+
+    List<Long> due = dueAt(400);
+
+    KnownBug.showsIf(due.equals(List.of(100L)), "the captured units are due");
+    assertThat(due).isEmpty();
+  }
+
+  @Test
+  void aLostDebitDoesNotHideThatTheAccountWasLaterEmpty() {
+    east.add(1, PURCHASE, ACME, "order", 1_000);
+    west.add(2, REDEMPTION, ACME, "lost-job", 1_000);
+    west.trimmed = 1;
+    copyThrough(3);
+    buy(10, "lot", 100, 100);
+    west.add(150, REDEMPTION, ACME, "job", 99);
+    east.add(160, PURCHASE, ACME, "top-up", 500);
+    copyThrough(200);
+
+    archive.change(
+        tables -> {
+          tables.coverage().markArchivedAccounts();
+          assertThat(tables.coverage().unreconciledAfter("", 9)).containsExactly(ACME);
+          tables.coverage().noteListed(1);
+          tables.events().addToTotals();
+          Reconciler.adjust(tables, ACME, new Events.Sum(1_600, 501));
+        });
+
+    assertThat(dueAt(300)).containsExactly(1L);
+  }
+
+  /** See journal/bug-archive-after-losses.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aTopUpThatASlowClockDatesBeforeALateJobIsNotTaken() {
+    buy(1, "lot", 100, 100);
+    east.add(9_000, REDEMPTION, ACME, "job", 100);
+    west.add(7_100, PURCHASE, ACME, "top-up", 500);
+    west.clockErrors.add(
+        new ClockError(
+            Instant.ofEpochMilli(4_000), Instant.ofEpochMilli(12_000), Duration.ofMillis(2_500)));
+
+    List<Long> due = dueAt(20_000);
+
+    KnownBug.showsIf(due.equals(List.of(100L)), "the top-up's units are due");
+    assertThat(due).isEmpty();
+  }
+
+  @Test
+  void aRestoreRepeatsNoPurchaseOfAFencedSiteThatAdjustmentsStandFor() {
+    copyThrough(100);
+    archive.change(tables -> tables.coverage().noteFence("west", 200));
+    archive.change(tables -> tables.coverage().noteListed(1));
+    copyThrough(300);
+
+    assertThat(Balances.export(folder, _ -> {}).sites())
+        .contains(new Balances.Progress("west", 0, Instant.ofEpochMilli(300), true));
   }
 
   @Test
