@@ -26,7 +26,7 @@ class AuthoritiesFileTest {
   void itFollowsItsFileUnlessThatIsDamaged(@TempDir Path old, @TempDir Path next) throws Exception {
     X509Certificate[] oldNode = certifyANodeIn(old);
     X509Certificate[] newNode = certifyANodeIn(next);
-    Path file = old.resolve("tls/ca.pem");
+    Path file = Files.copy(old.resolve("tls/ca.pem"), old.resolve("ca.pem"));
     var trust = new AuthoritiesFile(file);
     trust.checkServerTrusted(oldNode, "UNKNOWN");
 
