@@ -477,3 +477,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A pinned node went by the whole machine's load](bug-pinned-nodes-misjudge-their-load.md) | Fixed |
 | Bug: [The checkers excused more than the contract does](bug-checks-excused-too-much.md) | Fixed |
 | Bug: [A write-off can fall, and no event tells of that](bug-write-off-falls-unlisted.md) | Open |
+| [Sightings of late answers on full cores](late-on-full-cores.md) | Open |
