@@ -9,3 +9,7 @@
 **What was considered.** A stock TLS client refuses a certificate only once its own files change, or the certificate ends. Having callers trust `nodes.pem` would break them at each renewal. Having `init --revoke` make a new authority would break the documented revocation, since the old one may not sign another. Certificates that last hours need an authority that runs all the time, in every cut-off site.
 
 **Tests.** `ReplacedAuthorityIT` takes the steps on a real node. Its case for a revocation alone is expected to fail.
+
+## What a tester found in those steps
+
+On real processes, a fenced site that came back after the authority had been replaced was not told of its fence, since the handshake failed first. It still said yes 25 s after the heal. That is open: a notice that is signed with a node's listed key, and needs no handshake, would cure it. An archiver also kept an open connection to a revoked node. The manual's steps now allow for both.

@@ -17,6 +17,8 @@
 
 **Tests.** `FloodOfWritesTest` fails in two of its three cases without the mark. `GreedyCallersTest.aStrangersForgedTokensAreCheckedOnlySoFast` fails without the pause.
 
+**A tester** ran 300,000 calls a second on real processes, and another token's 100 a second got only yeses, of which about 3% were late. The pause also delayed a caller by up to 3.2 s as it changed from a revoked token to a good one. A connection that has ever shown a good token is therefore no longer paused; it is closed within seconds if it shows no other.
+
 ## What is left
 
 Two large tenants still share their fate. The ledger's room for waiting calls is shared by account, not by token. Handshakes, gRPC's health checks and a new connection's first read are not paced, and neither are forgeries on a connection that has shown a good token.

@@ -163,7 +163,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
     /** A request has come without a good token. In a flood of those, strangers are read slowly. */
     public void noteTokenless() {
-      if (token == null) {
+      if (tokenIsGood == null) {
         synchronized (ConnectionLimit.this) {
           owedPauseNanos += pace.pauseNanos(strangers.size(), System.nanoTime());
         }
