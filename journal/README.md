@@ -478,3 +478,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The checkers excused more than the contract does](bug-checks-excused-too-much.md) | Fixed |
 | Bug: [A write-off can fall, and no event tells of that](bug-write-off-falls-unlisted.md) | Open |
 | [Sightings of late answers on full cores](late-on-full-cores.md) | Open |
+| Bug: [In a cut, TypeScript kept sending local calls to a paused node](bug-libraries-return-to-a-paused-node.md) | Fixed |
+| Bug: [Python and TypeScript failed every call if a name's first address was paused](bug-name-with-a-paused-address.md) | Fixed |
+| Bug: [In a cut, TypeScript's cancels and withdrawals queued behind far calls](bug-typescript-cancels-queue.md) | Fixed |
+| Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
+| Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |

@@ -10,4 +10,4 @@
 
 **Cost.** A node that is slow at every step can hold an attempt for up to three times as long.
 
-**Test.** `test_a_far_nodes_handshake_and_stamp_leave_a_write_its_time`.
+**Test.** `test_a_far_nodes_handshake_and_stamp_leave_a_write_its_time`. Against the library from before the fix it fails, since the write is left 894 ms of its 1,500. It delays only the stamp, over plain HTTP, so it does not cover a slow TLS handshake.

@@ -10,4 +10,4 @@
 
 **Cost.** The example starts no job while its own site is down.
 
-**Test.** `test_the_scheduler_starts_no_job_at_a_site_that_a_later_delivery_would_not_ask`.
+**Test.** `test_the_scheduler_starts_no_job_at_a_site_that_a_later_delivery_would_not_ask`. Against the scheduler from before the fix it fails, since the job runs and is charged at another site. The tester's script can no longer set its scene: the first delivery waited for the paused site until the script gave up after 60 s.

@@ -48,16 +48,22 @@ class Request:
 
 
 class Node:
-    def __init__(self, url: str, tls: ssl.SSLContext) -> None:
+    def __init__(self, url: str, tls: ssl.SSLContext | None, address: str | None = None) -> None:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
             raise ValueError(f"a node's address is like https://10.0.0.1:8100, not {url!r}")
         self._url = url
         self._tls = tls if parts.scheme == "https" else None
-        self._address = (parts.hostname, parts.port or (443 if self._tls else 80))
+        self.host = parts.hostname
+        self._dialled = address or self.host
+        self._port = parts.port or (443 if self._tls else 80)
         self._idle: list[http.client.HTTPConnection] = []
         self._pid = os.getpid()
         self._stamp: tuple[str | None, float] | None = None  # With the time when it came. Release 1.0 gives none.
+
+    def at(self, address: str) -> "Node":
+        """The node at one of the addresses of this one's name. Its certificate must still have the name."""
+        return Node(self._url, self._tls, address)
 
     def send(self, request: Request, token: str, deadline: float) -> Members | Problem | OSError:
         """Returns an error if the node gave no answer of its own. The attempt may then have counted."""
@@ -67,14 +73,14 @@ class Node:
         if request.id is not None:
             headers["Idempotency-Key"] = json.dumps(request.id)  # Quoted, so that an ID may have quotes itself.
         body = None if request.body is None else json.dumps(request.body).encode()
-        timeout_s = max(0.001, min(request.wait_s + request.slack_s, deadline - time.monotonic()))
+        timeout_s = _left_s(request.wait_s + request.slack_s, deadline)
         connection = self._connection()
         try:
-            if _open(connection, timeout_s, deadline) < timeout_s / 10:  # As when a name's first address is dead.
+            if self._open(connection, timeout_s, deadline) < timeout_s / 10:  # As when a name's first address is dead.
                 self._idle.append(connection)
                 return OSError(f"{self._url}: connecting took the whole attempt")
             stamp = None if request.method == "GET" else self._fresh_stamp(connection, timeout_s)
-            left_s = _open(connection, timeout_s, deadline)
+            left_s = self._open(connection, timeout_s, deadline)
             if stamp:
                 headers["Escrow-Stamp"] = f"{stamp}; within={int(1000 * left_s)}"
             connection.request(request.method, request.path, body, headers)
@@ -126,19 +132,24 @@ class Node:
                 return connection
             connection.close()
         if self._tls:
-            return http.client.HTTPSConnection(*self._address, context=self._tls)
-        return http.client.HTTPConnection(*self._address)
+            return http.client.HTTPSConnection(self.host, self._port, context=self._tls)
+        return http.client.HTTPConnection(self.host, self._port)
+
+    def _open(self, connection: http.client.HTTPConnection, timeout_s: float, deadline: float) -> float:
+        """Makes it ready for a request, and returns the time for that. Connecting uses up only the call's time."""
+        if not connection.sock:
+            connection.sock = socket.create_connection((self._dialled, self._port), _left_s(timeout_s, deadline), None)
+            connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            if self._tls:
+                connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=self.host)
+        left_s = _left_s(timeout_s, deadline)
+        connection.sock.settimeout(left_s)
+        return left_s
 
 
-def _open(connection: http.client.HTTPConnection, timeout_s: float, deadline: float) -> float:
-    """Makes it ready for a request, and returns the time for that. Connecting uses up only the call's time."""
-    if not connection.sock:
-        connection.timeout = max(0.001, min(timeout_s, deadline - time.monotonic()))
-        connection.connect()
-        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-    left_s = max(0.001, min(timeout_s, deadline - time.monotonic()))
-    connection.sock.settimeout(left_s)
-    return left_s
+def _left_s(most_s: float, deadline: float) -> float:
+    return max(0.001, min(most_s, deadline - time.monotonic()))
 
 
 def _is_open(idle: socket.socket) -> bool:

@@ -6,11 +6,12 @@ import time
 from collections import Counter
 
 from ._node import Members, Node, Request
+from ._nodes import Nodes
+from ._standings import Standings
 from ._tokens import Tokens
 from .results import Problem
 
 _TOKEN_REFUSALS = ("unauthenticated", "forbidden")
-_AVOID_S = 10.0
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
 """It is also what an overloaded node asks for in Retry-After."""
@@ -43,9 +44,9 @@ class RetryBudget:
 
 
 class Site:
-    def __init__(self, nodes: list[Node], tokens: Tokens) -> None:
-        self._avoided_until = dict.fromkeys(nodes, 0.0)
-        self._silent_until = dict.fromkeys(nodes, 0.0)
+    def __init__(self, nodes: Nodes, tokens: Tokens) -> None:
+        self._nodes = nodes
+        self._standings = Standings()
         self._tokens = tokens
         self._budget = RetryBudget(time.monotonic())
 
@@ -54,16 +55,18 @@ class Site:
         last: Problem | None = None
         in_doubt: Problem | None = None  # The answer to an attempt that may have counted.
         tried: Counter[Node] = Counter()
-        may_seek_second_opinion = len(self._avoided_until) > 1
+        may_seek_second_opinion = True
         pause_s = _FIRST_PAUSE_S
         while (now := time.monotonic()) < deadline:
             if last is None or self._budget.take(now):
-                node = self._pick(tried)
+                self._nodes.refresh(deadline)
+                nodes = self._nodes.all()
+                node = self._standings.pick(nodes, tried)
                 tried[node] += 1
                 answer = self._attempt(node, request, deadline)
                 if not isinstance(answer, Problem):
                     return answer
-                if answer.code == "unauthenticated" and may_seek_second_opinion:
+                if answer.code == "unauthenticated" and may_seek_second_opinion and len(nodes) > 1:
                     may_seek_second_opinion = False  # That node's clock may be wrong, or its keys old.
                     continue
                 if answer.code in _TOKEN_REFUSALS and in_doubt is not None:
@@ -82,30 +85,19 @@ class Site:
         return Problem("unavailable", "the call's time was up") if last is None else last
 
     def close(self) -> None:
-        for node in self._avoided_until:
+        for node in self._nodes.all():
             node.close()
 
     def _attempt(self, node: Node, request: Request, deadline: float, may_renew: bool = True) -> Members | Problem:
         token = self._tokens.current
         answer = node.send(request, token, deadline)
+        self._standings.note(node, answer)
         if isinstance(answer, OSError):
-            self._silent_until[node] = time.monotonic() + _AVOID_S
             answer = Problem("unavailable", str(answer))
         if isinstance(answer, Problem) or request.method in ("PUT", "DELETE"):
-            for other in self._avoided_until.keys() - {node}:
+            for other in set(self._nodes.all()) - {node}:
                 other.forget_stamp()  # By it, the next call would seem to have been overtaken by this one.
-        if isinstance(answer, Problem):
-            if answer.undecided or answer.code == "unauthenticated":
-                self._avoided_until[node] = time.monotonic() + _AVOID_S
-            if answer.code in _TOKEN_REFUSALS and may_renew and self._tokens.renew(token):
-                return self._attempt(node, request, deadline, may_renew=False)
+        is_refused = isinstance(answer, Problem) and answer.code in _TOKEN_REFUSALS
+        if is_refused and may_renew and self._tokens.renew(token, deadline):
+            return self._attempt(node, request, deadline, may_renew=False)
         return answer
-
-    def _pick(self, tried: Counter[Node]) -> Node:
-        """Of the nodes that this call has tried least, any that has not failed lately, or else the one that
-        failed longest ago. Silent ones come last, since a healthy node too says `unavailable` to some calls.
-        """
-        now = time.monotonic()
-        return min(self._avoided_until, key=lambda node: (
-            tried[node], self._silent_until[node] > now, max(self._avoided_until[node], now), random.random()
-        ))

@@ -1,9 +1,12 @@
 """Bearer tokens, and their renewal."""
 
+import contextvars
 import os
 import re
 import threading
+import time
 from collections.abc import Callable
+from concurrent.futures import Future, wait
 from pathlib import Path
 
 
@@ -15,15 +18,45 @@ def token_file(path: str | os.PathLike[str]) -> Callable[[], str]:
 class Tokens:
     def __init__(self, source: str | Callable[[], str]) -> None:
         self._source = source
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._renewal: Future[None] | None = None
         self.current = self._fetch()
 
-    def renew(self, refused: str) -> bool:
+    def renew(self, refused: str, deadline: float) -> bool:
         """Whether there is now another token. Threads that were refused together fetch only one."""
         with self._lock:
-            if self.current == refused:
-                self.current = self._fetch() or refused  # A file is empty while it is being rewritten.
-            return self.current != refused
+            if self.current != refused or isinstance(self._source, str):
+                return self.current != refused
+            renewal = self._renewal = self._renewal or self._start_renewal(refused)
+        try:
+            if wait([renewal], deadline - time.monotonic()).done:
+                renewal.result()
+        finally:
+            with self._lock:
+                if self._renewal is renewal:
+                    self._renewal = None  # So that the next call asks again.
+        return self.current != refused
+
+    def _start_renewal(self, refused: str) -> Future[None]:
+        """The caller's function runs on a thread of its own, since it may hang."""
+        renewal: Future[None] = Future()
+
+        def replace() -> None:
+            try:
+                token = self._fetch()
+                with self._lock:
+                    if token and self.current == refused:  # A file is empty while it is being rewritten.
+                        self.current = token
+                renewal.set_result(None)
+            except BaseException as error:
+                renewal.set_exception(error)
+
+        context = contextvars.copy_context()
+        try:
+            threading.Thread(target=context.run, args=[replace], name="escrow-token", daemon=True).start()
+        except RuntimeError:  # As in an exit handler.
+            replace()
+        return renewal
 
     def _fetch(self) -> str:
         token = (self._source if isinstance(self._source, str) else self._source()).strip()

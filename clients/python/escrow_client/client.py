@@ -8,6 +8,7 @@ from urllib.parse import quote, urlencode
 
 from . import _ids
 from ._node import Members, Node, Request, T, build
+from ._nodes import Nodes
 from ._router import Router
 from ._site import Site
 from ._tokens import Tokens
@@ -57,7 +58,7 @@ class Client:
         tls = ssl.create_default_context(cafile=ca_file)
         tokens = Tokens(token)
         self._home = next(iter(sites))
-        by_name = {name: Site([Node(url, tls) for url in urls], tokens) for name, urls in sites.items()}
+        by_name = {name: Site(Nodes([Node(url, tls) for url in urls]), tokens) for name, urls in sites.items()}
         self._router = Router(by_name, timeout_s, failover_after_s)
 
     def new_id(self) -> str:

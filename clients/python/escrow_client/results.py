@@ -133,6 +133,9 @@ class Event:
     ref: str | None = None
     refunded: int = 0
     expires_at: str | None = None
+    capture: bool = False
+    """Whether a redemption is the capture of a hold."""
+    held_at: str | None = None
 
 
 @dataclass(frozen=True)

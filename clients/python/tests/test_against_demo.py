@@ -84,6 +84,14 @@ class AgainstDemo(unittest.TestCase):
         self.assertIn(self.account, listed.accounts)
         self.check(self.escrow.events("iad"), Problem, code="invalid")
 
+    def test_an_event_tells_a_capture_from_a_plain_redemption(self) -> None:
+        self.assertTrue(self.escrow.redeem(self.account, "plain", 3) and self.escrow.hold(self.account, "held", 9))
+        self.assertTrue(self.escrow.capture(self.account, "fra", "held", 3))
+        page = self.escrow.events("fra", account=self.account)
+        assert isinstance(page, EventPage), page
+        captures = {event.id: event.capture for event in page.events if event.type == "redemption"}
+        self.assertEqual(captures, {"plain": False, "held": True})
+
     def test_bad_input_is_invalid(self) -> None:
         for account, job, units in [("a/b", "j", 1), ("", "j", 1), ("a", "j\r\nX: y", 1), ("a", "é", 1), ("a", "j", 0)]:
             self.check(self.escrow.redeem(account, job, units), Problem, code="invalid")

@@ -1,11 +1,14 @@
 """Retries and failover, against stand-ins for nodes that answer from a script."""
 
 import json
+import socket
 import threading
 import unittest
 import uuid
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 from escrow_client import Client, Problem
 from escrow_client._site import RetryBudget
@@ -111,6 +114,63 @@ class Retries(unittest.TestCase):
         escrow.redeem("acme", "undecided", 1)  # The healthy node is the last to fail it.
         self.assertEqual(outcome(escrow.redeem("acme", "fresh", 1)), "yes")
         self.assertNotIn("fresh", dead.ids)
+
+    def test_a_node_that_missed_one_attempt_goes_before_one_that_answers_none(self) -> None:
+        healthy, dead = self.node("yes"), self.node("lost")
+        escrow = Client({"iad": healthy.urls + dead.urls})
+        while not dead.ids:
+            escrow.redeem("acme", "first", 1)
+        healthy.answers, healthy.ids = ["lost", "unavailable", "yes"], []
+        escrow.redeem("acme", "undecided", 1)
+        healthy.answers, healthy.ids = ["unauthenticated"], []
+        escrow.redeem("acme", "refused", 1)  # The healthy node is the last to fail it.
+        healthy.answers = ["yes"]
+        self.assertEqual(outcome(escrow.redeem("acme", "fresh", 1)), "yes")
+        self.assertNotIn("fresh", dead.ids)
+
+    def name(self, addresses: list[str], port: int) -> list[str]:
+        look_up = socket.getaddrinfo
+
+        def find(host: str, *rest: Any, **options: Any) -> list[Any]:
+            hosts = addresses if host == "iad.test" else [host]
+            return [found for each in hosts for found in look_up(each, *rest, **options)]
+
+        patch = mock.patch("socket.getaddrinfo", find)
+        patch.start()
+        self.addCleanup(patch.stop)
+        return [f"http://iad.test:{port}"]
+
+    def test_a_name_is_served_though_its_first_address_is_paused(self) -> None:
+        port = self.node("yes").server_port
+        with socket.create_server(("127.0.0.2", port)):
+            escrow = Client({"iad": self.name(["127.0.0.2", "127.0.0.1"], port)})
+            self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "yes")
+
+    def test_a_name_is_followed_to_its_new_addresses(self) -> None:
+        addresses = ["127.0.0.2", "127.0.0.3"]
+        escrow = Client({"iad": self.name(addresses, self.node("yes").server_port)}, timeout_s=1)
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "unavailable")
+        addresses[1] = "127.0.0.1"
+        self.assertTrue(any(escrow.redeem("acme", "job", 1) for _ in range(30)))
+
+    def test_a_tokens_source_that_hangs_holds_no_call_past_its_time(self) -> None:
+        tokens, woken = ["good"], threading.Event()
+        self.addCleanup(woken.set)
+
+        def source() -> str:
+            if tokens:
+                return tokens.pop()
+            woken.wait(20)
+            return "late"
+
+        escrow = Client({"iad": self.node("forbidden", "yes").urls}, token=source, timeout_s=2)
+        self.assertEqual(outcome(escrow.redeem("other", "job", 1)), "forbidden")
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "yes")
+
+    def test_a_good_token_stays_in_use_while_its_source_fails(self) -> None:
+        escrow = Client({"iad": self.node("forbidden", "yes").urls}, token=["good"].pop)
+        self.assertRaises(IndexError, escrow.redeem, "other", "job", 1)
+        self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "yes")
 
     def test_another_sites_refusal_leaves_the_call_undecided(self) -> None:
         home, other = self.node("unavailable"), self.node("cut_off")

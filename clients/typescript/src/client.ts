@@ -1,5 +1,6 @@
 import { mint, siteOf } from "./ids.js";
 import { Node, type Request } from "./node.js";
+import { Nodes } from "./nodes.js";
 import type { AccountPage, Balance, Cancellation, EventPage, Freeze, Hold, LocalBalance, PartialBalance, Refund, Result, Yes } from "./results.js";
 import { problem } from "./results.js";
 import { Router } from "./router.js";
@@ -32,7 +33,8 @@ export class Client {
 
   constructor({ sites, token = "", ca, timeoutMs = 10_000, failoverAfterMs = 4_000 }: Settings) {
     const tokens = new Tokens(token);
-    const byName = new Map(Object.entries(sites).map(([name, urls]) => [name, new Site(urls.map((url) => new Node(name, url, ca)), tokens)]));
+    const nodesAt = (site: string, urls: readonly string[]) => new Nodes(urls.map((url) => new Node(site, url, ca)));
+    const byName = new Map(Object.entries(sites).map(([name, urls]) => [name, new Site(nodesAt(name, urls), tokens)]));
     const [home] = byName;
     if (!home || Object.values(sites).some((urls) => urls.length === 0)) {
       throw new TypeError("give at least one site, and at least one node's URL for each");
@@ -64,7 +66,7 @@ export class Client {
 
   /** Finds a redemption's charge, or says `not_found`. */
   lookup(account: string, id: string): Promise<Result<Yes>> {
-    return this.#call(keyed("GET", path(account, "redemptions"), id));
+    return this.#call(lookupOf(account, "redemptions", id));
   }
 
   /** Reserves units for a job whose cost is not yet known. Start the job only if the state is `open`. */
@@ -88,7 +90,7 @@ export class Client {
   }
 
   getHold(account: string, site: string, id: string): Promise<Result<Hold>> {
-    return this.#call({ method: "GET", path: path(account, "holds", site, id), site });
+    return this.#call({ method: "GET", path: path(account, "holds", site, id), site, lane: "local" });
   }
 
   /** Ends an undecided redemption, unless it has had a yes. An own ID is cancelled at all of this client's sites. */
@@ -103,11 +105,11 @@ export class Client {
 
   /** Takes all of the units or none out of an account, even a frozen one. */
   withdraw(account: string, id: string, units: number): Promise<Result<Yes>> {
-    return this.#call(keyed("POST", path(account, "withdrawals"), id, { units }));
+    return this.#call({ ...keyed("POST", path(account, "withdrawals"), id, { units }), lane: "local" });
   }
 
   lookupWithdrawal(account: string, id: string): Promise<Result<Yes>> {
-    return this.#call(keyed("GET", path(account, "withdrawals"), id));
+    return this.#call(lookupOf(account, "withdrawals", id));
   }
 
   lookupPurchase(account: string, id: string): Promise<Result<Yes>> {
@@ -130,7 +132,7 @@ export class Client {
 
   /** The home site's share of the account. */
   localBalance(account: string): Promise<Result<LocalBalance>> {
-    return this.#call({ method: "GET", path: `${path(account)}?view=local`, site: this.#home, isLocal: true });
+    return this.#call({ method: "GET", path: `${path(account)}?view=local`, site: this.#home, lane: "local" });
   }
 
   /** Reads one site's feed, from its oldest event by default. It waits up to a second for an event. */
@@ -152,11 +154,11 @@ export class Client {
     if (!this.#router.sites.has(site)) return problem("invalid", `this client was given no nodes of '${site}'`);
     const query = Object.entries(parameters).flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`));
     // A node whose site has no leader waits two seconds for one, and then answers by itself.
-    return this.#call<T>({ method: "GET", path: query.length > 0 ? `${path}?${query.join("&")}` : path, site, slackMs: 2_500 });
+    return this.#call<T>({ method: "GET", path: query.length > 0 ? `${path}?${query.join("&")}` : path, site, lane: "pages", slackMs: 2_500 });
   }
 
   #changeHold(account: string, site: string, id: string, action: string, body?: object): Promise<Result<Hold>> {
-    return this.#call({ method: "POST", path: path(account, "holds", site, id, action), body, site, isLocal: true });
+    return this.#call({ method: "POST", path: path(account, "holds", site, id, action), body, site, lane: "local" });
   }
 
   async #call<T extends object>(request: Request): Promise<Result<T>> {
@@ -172,12 +174,18 @@ function keyed(method: Request["method"], path: string, id: string, body?: objec
   return { method, path, id, body, site: siteOf(id) };
 }
 
+/** Only a minted ID's own site knows all about it. */
+function lookupOf(account: string, kind: string, id: string): Request {
+  const request = keyed("GET", path(account, kind), id);
+  return request.site === undefined ? request : { ...request, lane: "local" };
+}
+
 function cancellable(account: string, kind: string, id: string, body: object): Request {
-  return { ...keyed("POST", path(account, kind), id, body), isLocal: true, cancel: () => cancelOf(account, id) };
+  return { ...keyed("POST", path(account, kind), id, body), lane: "local", cancel: () => cancelOf(account, id) };
 }
 
 function cancelOf(account: string, id: string): Request {
-  return { ...keyed("POST", path(account, "redemptions", id, "cancel"), id), isCancel: true };
+  return { ...keyed("POST", path(account, "redemptions", id, "cancel"), id), lane: "local", isCancel: true };
 }
 
 function path(account: string, ...rest: string[]): string {

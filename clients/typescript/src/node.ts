@@ -21,8 +21,8 @@ export interface Request {
   waitS?: number;
   /** For how much longer the node may be silent; 500 ms by default. */
   slackMs?: number;
-  /** Whether its site answers at once, though others are cut off. */
-  isLocal?: boolean;
+  /** Set if its site answers though others are cut off: a `local` call at once, and one for `pages` within a second. */
+  lane?: "local" | "pages";
   isCancel?: boolean;
   /** Makes the request that cancels this one's ID. */
   cancel?: () => Request;
@@ -46,16 +46,29 @@ export class Node {
   readonly #url: URL;
   readonly #agent: http.Agent;
   /** Calls that wait for a site that is cut off must not take the connections of those that need not. */
-  readonly #local = new Lane();
-  readonly #far = new Lane();
+  readonly #lanes = { local: new Lane(), pages: new Lane(), far: new Lane() };
   #stamp: string | undefined;
   #stampedAt = -Infinity;
   #asking: Promise<Answer> | undefined;
 
-  constructor(private readonly site: string, url: string, ca: string | Buffer | undefined) {
+  constructor(
+    private readonly site: string,
+    private readonly url: string,
+    private readonly ca: string | Buffer | undefined,
+    private readonly address?: string,
+  ) {
     if (!/^https?:\/\/[^/]+\/?$/.test(url)) throw new TypeError(`a node's address is like https://10.0.0.1:8100, not '${url}'`);
     this.#url = new URL(url);
     this.#agent = agentFor(this.#url, ca);
+  }
+
+  get host(): string {
+    return this.#url.hostname.replace(/^\[|\]$/g, "");
+  }
+
+  /** The node at one of the addresses of this one's name. Its certificate must still have the name. */
+  at(address: string): Node {
+    return new Node(this.site, this.url, this.ca, address);
   }
 
   /** Resolves to an error if the node gave no answer of its own. The attempt may then have counted. */
@@ -78,23 +91,24 @@ export class Node {
   async #freshenStamp(deadline: number): Promise<void> {
     const now = performance.now();
     if (now - this.#stampedAt < Math.min(FRESH_MS, (deadline - now) / 4)) return;
-    this.#asking ??= this.#exchange({ method: "GET", path: "/livez", isLocal: true }, "", Infinity).finally(() => (this.#asking = undefined));
+    this.#asking ??= this.#exchange({ method: "GET", path: "/livez", lane: "local" }, "", Infinity).finally(() => (this.#asking = undefined));
     const { status } = await until(deadline, this.#asking);
     if (status >= 500) throw new Error(`status ${status}, when asked for a stamp`);
   }
 
   #exchange(request: Request, token: string, deadline: number): Promise<Answer> {
-    const lane = request.isLocal && (request.site ?? this.site) === this.site ? this.#local : this.#far;
-    return lane.use(deadline, () => this.#exchangeNow(request, token, deadline));
+    const lane = request.lane && (request.site ?? this.site) === this.site ? request.lane : "far";
+    return this.#lanes[lane].use(deadline, () => this.#exchangeNow(request, token, deadline));
   }
 
   async #exchangeNow({ method, path, id, body, waitS = 1, slackMs = 500 }: Request, token: string, deadline: number): Promise<Answer> {
     const headers: http.OutgoingHttpHeaders = { Prefer: `wait=${waitS}`, "Content-Type": "application/json", "Escrow-Stamp": "none" };
+    headers.Host = this.#url.host; // TLS takes the name from it too.
     if (token) headers.Authorization = `Bearer ${token}`;
     if (id !== undefined) headers["Idempotency-Key"] = JSON.stringify(id); // Quoted, so that an ID may have quotes itself.
     // The timeout counts only a connection's silence: neither the wait for one, nor a long download.
     const timeout = 1000 * waitS + slackMs;
-    const request = http.request(this.#url, { agent: this.#agent, method, path, headers, timeout });
+    const request = http.request(this.#url, { agent: this.#agent, hostname: this.address ?? this.host, method, path, headers, timeout });
     // It is dated only once it has its connection, since a stamp would grow old in the wait for one.
     const dateAndSend = () => {
       const withinMs = Math.floor(Math.max(0, Math.min(timeout, deadline - performance.now())));
@@ -121,6 +135,12 @@ export class Node {
     // Release 1.0 gives no stamps. Nor does a proxy with its error, which says nothing about the node.
     if (stamp !== undefined || status === 200) [this.#stamp, this.#stampedAt] = [stamp, performance.now()];
     return { status, body: await text(response) };
+  }
+
+  /** Keeps no more connections, but lets the attempts under way finish. */
+  retire(): void {
+    this.#agent.maxFreeSockets = 0;
+    for (const idle of Object.values(this.#agent.freeSockets).flat()) idle?.destroy();
   }
 
   close(): void {

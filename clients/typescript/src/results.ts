@@ -108,6 +108,9 @@ export interface Event {
   ref?: string;
   expires_at?: string;
   refunded?: number;
+  /** Whether a redemption is the capture of a hold. */
+  capture?: boolean;
+  held_at?: string;
 }
 
 /** Pass `next` as the next call's `after`. A page can be empty and yet say `more`. */

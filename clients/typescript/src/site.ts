@@ -2,10 +2,11 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Node, Request } from "./node.js";
+import type { Nodes } from "./nodes.js";
 import { type Problem, type Result, problem } from "./results.js";
+import { Standings } from "./standings.js";
 import type { Tokens } from "./tokens.js";
 
-const AVOID_MS = 10_000;
 const FIRST_PAUSE_MS = 20;
 
 /** It is also what an overloaded node asks for in Retry-After. */
@@ -34,35 +35,29 @@ class RetryBudget {
   }
 }
 
-interface Entry {
-  node: Node;
-  avoidedUntil: number;
-  silentUntil: number;
-}
-
 function refusesToken({ code }: Problem): boolean {
   return code === "unauthenticated" || code === "forbidden";
 }
 
 export class Site {
-  readonly #nodes: Entry[];
+  readonly #standings = new Standings();
   readonly #budget = new RetryBudget();
 
-  constructor(nodes: Node[], private readonly tokens: Tokens) {
-    this.#nodes = nodes.map((node) => ({ node, avoidedUntil: 0, silentUntil: 0 }));
-  }
+  constructor(private readonly nodes: Nodes, private readonly tokens: Tokens) {}
 
   async call(request: Request, deadline: number): Promise<Result<object>> {
     this.#budget.noteCall();
     let last: Problem | undefined;
     let inDoubt: Problem | undefined; // The answer to an attempt that may have counted.
-    let maySeekSecondOpinion = this.#nodes.length > 1;
-    const tried = new Set<Entry>();
+    let maySeekSecondOpinion = true;
+    const tried = new Set<Node>();
     for (let pauseMs = FIRST_PAUSE_MS; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       if (!last || this.#budget.take()) {
-        const answer = await this.#attempt(this.#pick(tried), request, deadline);
+        await this.nodes.refresh(deadline);
+        const nodes = this.nodes.all;
+        const answer = await this.#attempt(this.#standings.pick(nodes, tried), request, deadline);
         if (answer.ok) return answer;
-        if (answer.code === "unauthenticated" && maySeekSecondOpinion && performance.now() < deadline) {
+        if (answer.code === "unauthenticated" && maySeekSecondOpinion && nodes.length > 1 && performance.now() < deadline) {
           maySeekSecondOpinion = false; // That node's clock may be wrong, or its keys old.
           continue;
         }
@@ -80,37 +75,21 @@ export class Site {
   }
 
   close(): void {
-    this.#nodes.forEach(({ node }) => node.close());
+    this.nodes.all.forEach((node) => node.close());
   }
 
-  async #attempt(picked: Entry, request: Request, deadline: number, mayRenew = true): Promise<Result<object>> {
+  async #attempt(picked: Node, request: Request, deadline: number, mayRenew = true): Promise<Result<object>> {
     const token = await this.tokens.current(deadline);
     if (token === undefined) return problem("unavailable", "the function for the token gave none in time");
-    const sent = await picked.node.send(request, token, deadline - performance.now());
-    if (sent instanceof Error) picked.silentUntil = performance.now() + AVOID_MS;
+    const sent = await picked.send(request, token, deadline - performance.now());
+    this.#standings.note(picked, sent);
     const answer = sent instanceof Error ? problem("unavailable", sent.message) : sent;
     if (!answer.ok || request.method === "PUT" || request.method === "DELETE") {
       // By their stamps, the next call would seem to have been overtaken by this one.
-      for (const other of this.#nodes) if (other !== picked) other.node.forgetStamp();
+      for (const other of this.nodes.all) if (other !== picked) other.forgetStamp();
     }
     if (answer.ok) return answer;
-    if (answer.undecided || answer.code === "unauthenticated") picked.avoidedUntil = performance.now() + AVOID_MS;
     const renewed = refusesToken(answer) && mayRenew && (await this.tokens.renew(token, deadline));
     return renewed ? this.#attempt(picked, request, deadline, false) : answer;
-  }
-
-  /**
-   * Of the nodes that this call has yet to try, any that has not failed lately, or else the one that failed
-   * longest ago. Silent ones come last, since a healthy node too says `unavailable` to some calls.
-   */
-  #pick(tried: Set<Entry>): Entry {
-    if (tried.size === this.#nodes.length) tried.clear();
-    const now = performance.now();
-    const { entry } = this.#nodes
-      .filter((entry) => !tried.has(entry))
-      .map((entry) => ({ entry, rank: Math.max(entry.avoidedUntil, now) + (entry.silentUntil > now ? AVOID_MS : 0) + Math.random() }))
-      .reduce((best, next) => (next.rank < best.rank ? next : best));
-    tried.add(entry);
-    return entry;
   }
 }

@@ -7,7 +7,7 @@ import { once } from "node:events";
 import http from "node:http";
 import https from "node:https";
 import net from "node:net";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import tls from "node:tls";
 import { Client } from "escrow-client";
@@ -18,10 +18,23 @@ async function sitesAt(server: net.Server, scheme = "http"): Promise<Record<stri
   return { iad: [`${scheme}://127.0.0.1:${(server.address() as net.AddressInfo).port}`] };
 }
 
+function named(context: TestContext, addresses: string[], { iad = [] }: Record<string, string[]>): Record<string, string[]> {
+  context.mock.method(dns, "lookup", (_name: string, _options: object, found: (error: null, all: dns.LookupAddress[]) => void) => {
+    setImmediate(found, null, addresses.map((address) => ({ address, family: net.isIP(address) })));
+  });
+  return { iad: iad.map((url) => url.replace("127.0.0.1", "iad.test")) };
+}
+
+function certificateFor(name: string): Buffer {
+  const words = `req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=node -addext subjectAltName=${name}`;
+  return execFileSync("openssl", words.split(" "), { stdio: "pipe" });
+}
+
+const agree: http.RequestListener = (_, response) => response.end("{}");
+
 for (const scheme of ["http", "https"]) {
   test(`an attempt over ${scheme} that is given up is reset, so that it is not resent`, async () => {
-    const words = "req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=node -addext subjectAltName=IP:127.0.0.1";
-    const pem = execFileSync("openssl", words.split(" "), { stdio: "pipe" });
+    const pem = certificateFor("IP:127.0.0.1");
     const server = scheme === "https" ? tls.createServer({ key: pem, cert: pem }) : net.createServer();
     const end = new Promise((resolve) => {
       server.on(scheme === "https" ? "secureConnection" : "connection", (socket: net.Socket) => {
@@ -46,19 +59,46 @@ test("a write carries a stamp of its node and its own time limit", async () => {
   assert.match(stamps[0] ?? "", /^issued; within=\d{1,4}$/);
 });
 
-test("TLS reaches a name whose first address does not answer", async (context) => {
-  const words = "req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=node -addext subjectAltName=DNS:iad.test";
-  const pem = execFileSync("openssl", words.split(" "), { stdio: "pipe" });
-  const { iad = [] } = await sitesAt(https.createServer({ key: pem, cert: pem }, (_, response) => response.end("{}")), "https");
-  context.mock.method(dns, "lookup", (_name: string, _options: object, found: (error: null, all: dns.LookupAddress[]) => void) => {
-    setImmediate(found, null, ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 })));
+// With one address in each family, it is Node.js that moves on to the second.
+for (const first of ["127.0.0.2", "::1"]) {
+  test(`TLS reaches a name whose first address, ${first}, does not answer`, async (context) => {
+    const pem = certificateFor("DNS:iad.test");
+    const sites = named(context, [first, "127.0.0.1"], await sitesAt(https.createServer({ key: pem, cert: pem }, agree), "https"));
+    const escrow = new Client({ sites, ca: pem });
+    assert.ok((await escrow.redeem("acme", "job", 1)).ok);
+    escrow.close();
   });
-  const escrow = new Client({ sites: { iad: iad.map((url) => url.replace("127.0.0.1", "iad.test")) }, ca: pem });
-  assert.ok((await escrow.redeem("acme", "job", 1)).ok);
+}
+
+for (const scheme of ["http", "https"]) {
+  test(`a name is served over ${scheme} though its first address is paused`, async (context) => {
+    const pem = certificateFor("DNS:iad.test");
+    const server = scheme === "https" ? https.createServer({ key: pem, cert: pem }, agree) : http.createServer(agree);
+    const sites = await sitesAt(server, scheme);
+    const paused = net.createServer((socket) => socket.unref().on("error", () => undefined));
+    await once(paused.listen((server.address() as net.AddressInfo).port, "127.0.0.2").unref(), "listening");
+    const escrow = new Client({ sites: named(context, ["127.0.0.2", "127.0.0.1"], sites), ca: pem });
+    assert.ok((await escrow.redeem("acme", "job", 1)).ok);
+    escrow.close();
+  });
+}
+
+test("each of a name's addresses needs a certificate for the name", async (context) => {
+  const pem = certificateFor("IP:127.0.0.1");
+  const sites = named(context, ["127.0.0.1", "127.0.0.2"], await sitesAt(https.createServer({ key: pem, cert: pem }, agree), "https"));
+  assert.ok(!(await new Client({ sites, ca: pem, timeoutMs: 1_000 }).redeem("acme", "job", 1)).ok);
+});
+
+test("a name is followed to its new addresses", async (context) => {
+  const addresses = ["127.0.0.2", "127.0.0.3"];
+  const escrow = new Client({ sites: named(context, addresses, await sitesAt(http.createServer(agree))), timeoutMs: 1_000 });
+  assert.ok(!(await escrow.redeem("acme", "job", 1)).ok);
+  addresses[1] = "127.0.0.1";
+  for (let call = 0; !(await escrow.redeem("acme", "job", 1)).ok; call++) assert.ok(call < 30);
   escrow.close();
 });
 
-test("a local redemption does not queue behind calls that wait for another site", async () => {
+test("local calls do not queue behind calls that wait for another site", async () => {
   const held: http.ServerResponse[] = [];
   let isCut = true;
   const server = http.createServer((request, response) => {
@@ -69,14 +109,22 @@ test("a local redemption does not queue behind calls that wait for another site"
   const far = Array.from({ length: 300 }, () => escrow.redeem("far", escrow.newId().replace("_iad_", "_fra_"), 1));
   const keepThemOpen = setInterval(() => held.forEach((response) => response.write(" ")), 100);
   await once(server, "held");
-  const local = await escrow.redeem("near", "job", 1);
+  const local = await Promise.all([
+    escrow.redeem("near", "job", 1),
+    escrow.cancel("near", "job"),
+    escrow.withdraw("near", "job", 1),
+    escrow.lookup("near", escrow.newId()),
+    escrow.lookupWithdrawal("near", escrow.newId()),
+    escrow.getHold("near", "iad", "job"),
+    escrow.events("iad"),
+  ]);
   const ahead = held.length;
   clearInterval(keepThemOpen);
   isCut = false;
   held.forEach((response) => response.end("{}"));
   await Promise.all(far);
   escrow.close();
-  assert.ok(local.ok && ahead < far.length, `${ahead} went first`);
+  assert.ok(local.every(({ ok }) => ok) && ahead < far.length, `${ahead} went first`);
 });
 
 test("a far site's page is awaited for as long as it keeps coming", async () => {

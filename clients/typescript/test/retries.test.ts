@@ -113,6 +113,21 @@ test("undecided answers steer no call to a node that gives none", async () => {
   assert.ok(!dead.ids.includes("fresh"));
 });
 
+test("a node that missed one attempt goes before one that answers none", async () => {
+  const [healthy, dead] = [await scriptedNode("yes"), await scriptedNode("lost")];
+  const escrow = new Client({ sites: { iad: [...healthy.urls, ...dead.urls] } });
+  const redeem = (id: string, ...answers: string[]) => {
+    healthy.ids.length = 0;
+    healthy.answers.splice(0, Infinity, ...answers);
+    return escrow.redeem("acme", id, 1);
+  };
+  while (dead.ids.length === 0) await redeem("first", "yes");
+  await redeem("undecided", "lost", "unavailable", "yes");
+  await redeem("refused", "unauthenticated"); // The healthy node is the last to fail it.
+  assert.ok((await redeem("fresh", "yes")).ok);
+  assert.ok(!dead.ids.includes("fresh"));
+});
+
 test("another site's refusal leaves the call undecided", async () => {
   const [home, other] = [await scriptedNode("unavailable"), await scriptedNode("cut_off")];
   assert.equal(await outcome({ sites: { iad: home.urls, fra: other.urls }, failoverAfterMs: 1000 }), "unavailable");
