@@ -1,6 +1,7 @@
 package dev.escrow.cli;
 
 import static dev.escrow.cli.SharedDemo.await;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.Access;
+import dev.escrow.server.security.Authority;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
 import dev.escrow.server.security.Tls;
@@ -95,6 +97,7 @@ class DismissalIT {
     // Their new owner switches them on, with a file by which iad has grown.
     for (String node : List.of("sin-0", "iad-1")) {
       overstateIad(node);
+      listInventedNodes(node, all);
       launch(node);
     }
     for (String node : SURVIVORS) {
@@ -119,6 +122,20 @@ class DismissalIT {
     for (String node : SURVIVORS) {
       assertThat(status(node).path("ready").asBoolean()).isTrue();
       await("no alarm is left", () -> status(node).path("alarms").toString().equals("[]"));
+    }
+  }
+
+  /** A node starts only if its list has a certificate for each node of its file. */
+  private void listInventedNodes(String node, List<String> real) throws Exception {
+    ClusterFile file = ClusterFile.read(dir.resolve(node).resolve("cluster.json"));
+    Path forged = Files.createDirectories(dir.resolve(node + "-forged"));
+    Authority.certify(forged, file);
+    Path list = dir.resolve(node).resolve("tls/nodes.pem");
+    for (var id : file.nodeIds()) {
+      String name = file.member(id).name();
+      if (!real.contains(name)) {
+        Files.writeString(list, Files.readString(forged.resolve(name + ".pem")), APPEND);
+      }
     }
   }
 
