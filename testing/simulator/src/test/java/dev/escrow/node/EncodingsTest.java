@@ -17,6 +17,8 @@ import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.dedup.IndexMessage;
+import dev.escrow.node.request.Forwarded;
 import dev.escrow.raft.RaftLog;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -26,6 +28,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -47,6 +50,7 @@ class EncodingsTest {
   private static final int RARE_MESSAGES_KIND = 27;
   private static final Set<Class<?>> NEW_KINDS =
       Set.of(
+          IndexMessage.FetchAll.class,
           Message.Archiving.class,
           Request.Acknowledge.class,
           Request.ReleaseArchiver.class,
@@ -101,6 +105,11 @@ class EncodingsTest {
       description.setLength(0);
       byte[] bytes = input(owner, random);
       List<Object> messages = decode(decoder, bytes);
+      messages.stream()
+          .filter(Objects::nonNull)
+          .map(Object::getClass)
+          .filter(NEW_KINDS::contains)
+          .forEach(seen::add);
       hasNewRequest = false;
       describe(isOfVersion12(owner, bytes, messages) ? List.of() : untilANewKind(messages));
       if (hasNewRequest) {
@@ -251,7 +260,8 @@ class EncodingsTest {
       }
       case Record record -> {
         seen.add(record.getClass());
-        if (record instanceof Request request && isNewIn12(request)) {
+        if ((record instanceof Request request && isNewIn12(request))
+            || (record instanceof Forwarded copy && copy.modest())) {
           hasNewRequest = true;
           return;
         }
@@ -280,7 +290,7 @@ class EncodingsTest {
           assertThat(value).isEqualTo(0L);
       case "Freeze.label" -> assertThat(value).isEqualTo(Label.NONE);
       case "Status.custody", "IndexReport.stored" -> assertThat(value).isNull();
-      case "Ready.firstIsImported" -> assertThat(value).isEqualTo(false);
+      case "Ready.firstIsImported", "Forwarded.modest" -> assertThat(value).isEqualTo(false);
       case "ReplicaSummary.feedCrowdsDisk" -> {} // Version 11 reads nothing of its byte.
       case "Sources.stored" -> assertThat(value).isEqualTo(Coverage.NONE);
       case "RecoveryPage.coverage" -> {

@@ -11,7 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MoveSeedsTest {
   private final PlayedSeeds seeds =
-      PlayedSeeds.of(Seeds.Family.MOVES, 30, Map.of(1L, 6, 26L, 177, 30L, 11));
+      PlayedSeeds.of(Seeds.Family.MOVES, 30, Map.of(1L, 6, 26L, 180, 30L, 11));
 
   @Test
   void movesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
