@@ -17,7 +17,6 @@ import dev.escrow.ledger.model.Message;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
-import dev.escrow.node.dedup.IndexMessage;
 import dev.escrow.node.request.Forwarded;
 import dev.escrow.raft.RaftLog;
 import java.lang.reflect.InvocationTargetException;
@@ -50,7 +49,6 @@ class EncodingsTest {
   private static final int RARE_MESSAGES_KIND = 27;
   private static final Set<Class<?>> NEW_KINDS =
       Set.of(
-          IndexMessage.FetchAll.class,
           Message.Archiving.class,
           Request.Acknowledge.class,
           Request.ReleaseArchiver.class,
@@ -108,7 +106,7 @@ class EncodingsTest {
       messages.stream()
           .filter(Objects::nonNull)
           .map(Object::getClass)
-          .filter(NEW_KINDS::contains)
+          .filter(kind -> kind.getSimpleName().equals("FetchAll"))
           .forEach(seen::add);
       hasNewRequest = false;
       describe(isOfVersion12(owner, bytes, messages) ? List.of() : untilANewKind(messages));
