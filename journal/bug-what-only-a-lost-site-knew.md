@@ -64,3 +64,5 @@ Nor can the heir skip this for a steward that was connected until it died, since
 This too is a choice. If a purchase's units could be spent only once its witnesses had replied, an unknown ID could safely be credited again. That needs rights that are booked but not yet spendable, which is not built.
 
 **A second reader** did not refute the argument for own IDs. But the brief does not ask for those, and requiring minted IDs would end the second charge. So it is the price of accepting own IDs, which release 1.0 promised.
+
+Game 371 of `CancelOracleTest` then called a write-off too large. Two lost sites had charged one ID, and the earlier charge had survived only as a lookup's copy, of which the oracle knew nothing. The ledger was right. The oracle now counts such a copy among those that the members must honour.

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Upgrades real processes from release 1.0 to this build, and from this build to that of
@@ -59,8 +61,10 @@ class UpgradeIT {
     assertThat(build.exit()).as(build.err()).isZero();
   }
 
-  @Test
-  void aClusterOfReleaseOneRollsToThisBuildUnderLoadAndKeepsEverything() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClusterOfReleaseOneRollsToThisBuildUnderLoadAndKeepsEverything(boolean archiverGoesFirst)
+      throws Exception {
     Path released = THIS.resolve("target/release-1.0");
     Tools.require(
         Files.exists(released.resolve("built-650ff4a0")),
@@ -75,6 +79,8 @@ class UpgradeIT {
       var history = new EarlierCalls(iad, fra);
       Http oldArchiver = replaceTheArchiver(released, cluster);
       awaitStatement(oldArchiver, EarlierCalls.LEFT_BEFORE);
+      Http archiver = archiverGoesFirst ? replaceTheArchiver(THIS, cluster) : oldArchiver;
+      awaitStatement(archiver, EarlierCalls.LEFT_BEFORE);
       try (var atIad = new SteadyCallers(iad, "iad", "acme");
           var atFra = new SteadyCallers(fra, "fra", "acme")) {
         roll(cluster.nodes(), THIS);
@@ -82,7 +88,7 @@ class UpgradeIT {
         awaitCheckpointAfter(newestCheckpoint(one.getFirst()), one.getFirst());
         roll(one, released);
         roll(one, THIS);
-        awaitStatement(oldArchiver, EarlierCalls.LEFT_BEFORE);
+        awaitStatement(archiver, EarlierCalls.LEFT_BEFORE);
         awaitStatement(replaceTheArchiver(THIS, cluster), EarlierCalls.LEFT_BEFORE);
         Run finalized = upgrade(cluster, "--finalize");
         assertThat(finalized.exit()).as("%s", finalized).isEqualTo(Exit.YES);

@@ -382,6 +382,11 @@ final class Oracle {
       }
     }
 
+    @Override
+    public void kept(ChargeRecord charge) {
+      indexes.noteReplay(site, charge);
+    }
+
     /** A site's first yes for a steward's replay binds the members, even if no index has a copy. */
     private void enterReplay(Call call) {
       ChargeRecord charge = call.replays.size() == 1 ? call.replays.iterator().next() : null;

@@ -15,6 +15,7 @@ import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.model.IdKind;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.View;
 import dev.escrow.ledger.placement.Layered;
 import dev.escrow.ledger.steward.Placement;
@@ -155,7 +156,16 @@ public final class Node {
         new IdLookups(host, log, store, () -> ledger().entries(), counters, attempts.nextNumber());
     forwarding =
         new Forwarding(
-            host, log, outboxes, attempts, lookups, ledgerClock, seen, this::admit, this::leader);
+            host,
+            log,
+            outboxes,
+            attempts,
+            lookups,
+            ledgerClock,
+            seen,
+            () -> ledger().activeVersion() >= ProtocolVersion.SECOND,
+            this::admit,
+            this::leader);
     linkStates = new LinkStateTable(cluster.topology(), site, loop.random(), loop.nanos());
     couriers = new Couriers(host, this::cluster, other -> ledger().departedFrom(other));
     keepalive = new ElectionKeepalive(host, linkStates, couriers, log::members);

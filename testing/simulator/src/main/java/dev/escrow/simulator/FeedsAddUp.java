@@ -25,9 +25,6 @@ final class FeedsAddUp implements Histories.Reader {
     long writtenOff;
     long refunded;
 
-    /** A survivor's duplicate may take over a lost site's refund, which lowers the write-off. */
-    long refundedSinceWriteOff;
-
     // What the events of the site that is to be lost have added, and have taken off.
     long addedByDoomed;
     long takenByDoomed;
@@ -83,7 +80,6 @@ final class FeedsAddUp implements Histories.Reader {
         if (event.type() == EventType.WRITE_OFF) account.writtenOff += event.units();
         if (event.type() == EventType.REFUND) {
           account.refunded += event.units();
-          if (account.writtenOff > 0) account.refundedSinceWriteOff += event.units();
         }
         if (chapter.site() == doomed) {
           account.addedByDoomed += Math.max(0, change);
@@ -107,8 +103,7 @@ final class FeedsAddUp implements Histories.Reader {
   void checkSettled(String name, long remaining, long openCaptures) {
     Account account = requireNonNull(watched.get(name));
     long writtenOff = histories.writtenOff(name);
-    long highest = writtenOff + account.refundedSinceWriteOff;
-    requireBetween(name, "the feeds' write-offs", writtenOff, account.writtenOff, highest);
+    requireBetween(name, "the feeds' write-offs", writtenOff, account.writtenOff, writtenOff);
     requireBetween(
         name,
         "the feeds",

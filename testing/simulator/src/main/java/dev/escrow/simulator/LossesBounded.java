@@ -78,7 +78,9 @@ final class LossesBounded implements Histories.Reader {
     inFlight.read(chapter);
     for (Request request : chapter.requests()) {
       if (request instanceof Request.Purchase purchase) noteSale(purchase, chapter);
-      if (request instanceof Request.HoldCall call && call.action().charges()) {
+      if (request instanceof Request.HoldCall call
+          && call.action().charges()
+          && chapter.site() == lost) {
         account(call.account()).openCaptures += call.amount();
       }
     }
@@ -130,7 +132,7 @@ final class LossesBounded implements Histories.Reader {
   }
 
   private void noteCapture(Request.HoldCall call, Answer answer, Chapter chapter) {
-    account(call.account()).openCaptures -= call.amount();
+    if (chapter.site() == lost) account(call.account()).openCaptures -= call.amount();
     if (answer instanceof Answer.Yes && captures.add(new Capture(chapter.site(), call.hold()))) {
       notePayment(new Request.Redeem(call.account(), call.redemption(), call.amount()), chapter);
     }

@@ -22,6 +22,9 @@ public interface Observer {
   /** News of this purchase has been put in the streams to the sites that want it. */
   default void toppedUp(Key purchaseId) {}
 
+  /** This site keeps a copy of another's charge, so that a lookup may show it. */
+  default void kept(ChargeRecord charge) {}
+
   /** Rights left for another site. */
   default void transferred(int to, Key account, long units) {}
 

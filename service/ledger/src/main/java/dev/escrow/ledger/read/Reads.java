@@ -361,6 +361,7 @@ public final class Reads implements Component {
     int slot = site.topology.slotOf(charge.account());
     if (!site.comparisons.hasStored(slot, charge.payer(), charge.position())) {
       ids.keep(charge);
+      site.observer.kept(charge);
     }
     site.send(steward, new Kept(order.number(), charge.units()));
   }

@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,7 @@ public final class Forwarding {
   private final Attempts attempts;
   private final IdLookups lookups;
   private final OtherClock ledgerClock;
+  private final BooleanSupplier leaderPlacesStamps;
   private final SeenEntries seen;
   private final Consumer<Attempt> toLeader;
   private final Supplier<@Nullable Leader> currentLeader;
@@ -151,6 +153,7 @@ public final class Forwarding {
       IdLookups lookups,
       OtherClock ledgerClock,
       SeenEntries seen,
+      BooleanSupplier leaderPlacesStamps,
       Consumer<Attempt> toLeader,
       Supplier<@Nullable Leader> currentLeader) {
     this.host = host;
@@ -160,6 +163,7 @@ public final class Forwarding {
     this.lookups = lookups;
     this.ledgerClock = ledgerClock;
     this.seen = seen;
+    this.leaderPlacesStamps = leaderPlacesStamps;
     this.toLeader = toLeader;
     this.currentLeader = currentLeader;
     questions = new Questions(attempts);
@@ -313,7 +317,9 @@ public final class Forwarding {
               attempt.copy(
                   deadlineNanos,
                   leaderAheadNanos(now),
-                  attempt.stamp == null ? dateOf(attempt) : deadlineNanos + leaderAheadNanos(now),
+                  attempt.stamp == null || !leaderPlacesStamps.getAsBoolean()
+                      ? dateOf(attempt)
+                      : deadlineNanos + leaderAheadNanos(now),
                   entriesBefore(attempt),
                   attempt.mayGoElsewhere() ? readingBefore(attempt) : OptionalLong.empty()));
         });
