@@ -1,7 +1,8 @@
 """Runs a command as a job that costs one unit for each second that it has begun.
 
 It reserves the most that the job may cost, stops the job at that limit, and captures what it did
-cost. A job that fails is free. A scheduler that is told to stop ends its job, and charges for it.
+cost. A job that fails is free. A scheduler that is told to stop ends its job, and stays until
+it has charged for it. While the hold's site is out of reach, it also charges at another site.
 If it is killed outright, the hold times out and the units come back, so run it under a supervisor
 that ends its children too, as systemd does.
 
@@ -24,7 +25,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import settings
-from escrow_client import Client, Problem
+from escrow_client import Client, Hold, Problem
 
 SETTLING_S = 300
 """By how much the hold outlasts the job's limit."""
@@ -55,7 +56,15 @@ def only_copy(account: str, job: str) -> Iterator[None]:
         yield
 
 
-def run(command: list[str], limit_s: int) -> int:
+def defer_stops() -> set[int]:
+    """From now on, a signal to stop is only noted in the returned set, so that it cannot cut a charge short."""
+    stops: set[int] = set()
+    for stop in signal.SIGTERM, signal.SIGHUP, signal.SIGINT:
+        signal.signal(stop, lambda number, _frame: stops.add(number))
+    return stops
+
+
+def run(command: list[str], limit_s: int, stops: set[int]) -> int:
     """Returns the job's cost, once the job and all that it has started are stopped."""
     start = time.monotonic()
     try:
@@ -63,9 +72,10 @@ def run(command: list[str], limit_s: int) -> int:
     except OSError:
         return 0
     try:
-        with contextlib.suppress(subprocess.TimeoutExpired, KeyboardInterrupt):
-            if job.wait(limit_s) != 0:
-                return 0
+        while job.poll() is None and not stops and time.monotonic() - start < limit_s:
+            time.sleep(0.02)
+        if job.returncode and not stops:  # A supervisor may have sent its signal to the job too.
+            return 0
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(job.pid, signal.SIGKILL)
@@ -73,7 +83,15 @@ def run(command: list[str], limit_s: int) -> int:
     return min(limit_s, math.ceil(time.monotonic() - start))
 
 
-def schedule(escrow: Client, account: str, job: str, limit_s: int, command: list[str]) -> str:
+def capture(escrow: Client, anywhere: Client, account: str, site: str, job: str, cost: int) -> Hold | Problem:
+    """The ID counts once, wherever it is charged. Only the capture tells later deliveries that the job has run."""
+    result = escrow.capture(account, site, job, cost)
+    if isinstance(result, Problem) and result.undecided:
+        anywhere.redeem(account, job, cost)  # This process may not outlast the outage.
+    return result
+
+
+def schedule(escrow: Client, anywhere: Client, account: str, job: str, limit_s: int, command: list[str]) -> str:
     hold = decided(lambda: escrow.hold(account, job, limit_s, timeout_s=limit_s + SETTLING_S))
     if isinstance(hold, Problem):
         sys.exit(f"not started: {hold.code}: {hold.detail}")
@@ -81,11 +99,11 @@ def schedule(escrow: Client, account: str, job: str, limit_s: int, command: list
         sys.exit(f"not started: its hold is {hold.state} already")
 
     site = hold.site
-    cost = run(command, limit_s)
+    cost = run(command, limit_s, defer_stops())
     if cost == 0:
         escrow.release(account, site, job)  # If this fails, the hold's timeout does the same.
         sys.exit("the job failed, and costs nothing")
-    charge: object = decided(lambda: escrow.capture(account, site, job, cost))
+    charge: object = decided(lambda: capture(escrow, anywhere, account, site, job, cost))
     if isinstance(charge, Problem) and charge.state == "timed_out":
         charge = decided(lambda: escrow.redeem(account, job, cost))
     if isinstance(charge, Problem):
@@ -100,7 +118,9 @@ if __name__ == "__main__":
     parser.add_argument("limit", type=int, help="the most seconds that it may run")
     parser.add_argument("command", nargs="+")
     options = parser.parse_args()
-    for stop in signal.SIGTERM, signal.SIGHUP:
-        signal.signal(stop, signal.default_int_handler)
-    with only_copy(options.account, options.job), settings.connect(options, fails_over=False) as client:
-        print(schedule(client, options.account, options.job, options.limit, options.command))
+    with (
+        only_copy(options.account, options.job),
+        settings.connect(options, fails_over=False) as home,
+        settings.connect(options) as any_site,
+    ):
+        print(schedule(home, any_site, options.account, options.job, options.limit, options.command))

@@ -4,6 +4,7 @@ import hmac
 import http.client
 import json
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from contextlib import closing
 from pathlib import Path
 
 import demo
+from escrow_client import EventPage
 
 
 def command(example: str, *arguments: str) -> list[str]:
@@ -49,6 +51,31 @@ class Examples(unittest.TestCase):
                 first_line = scheduler.stdout.readline()
                 scheduler.kill()
         self.assertIn("no decision yet", first_line)
+
+    def test_a_scheduler_that_is_stopped_in_an_outage_charges_elsewhere_and_stays_to_capture(self) -> None:
+        account = demo.account_with(900)
+        job = command("scheduler.py", "--site", "sin", account, "job", "1", "--", "sh", "-c", "kill -STOP $PPID; echo")
+        with demo.client("iad", "fra") as escrow:
+
+            def is_charged_at(site: str) -> bool:
+                page = escrow.events(site, account=account)
+                return isinstance(page, EventPage) and any(event.id == "job" for event in page.events)
+
+            demo.wait_until(lambda: getattr(escrow.local_balance(account), "held", 0) >= 1)
+            scheduler = subprocess.Popen(job, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            self.addCleanup(scheduler.kill)
+            assert scheduler.stdout
+            self.assertIn("\n", scheduler.stdout)  # The job has stopped the scheduler, which cannot capture yet.
+            demo.order(do="pause", site="sin", node="all")
+            try:
+                scheduler.send_signal(signal.SIGCONT)
+                self.assertIn("no decision yet", scheduler.stdout.readline())
+                scheduler.terminate()
+                demo.wait_until(lambda: is_charged_at("iad") or is_charged_at("fra"))
+            finally:
+                demo.order(do="mend")
+            self.assertIn("charged 1 of the 1 units", scheduler.communicate(timeout=demo.PATIENCE_S)[0])
+        demo.wait_for_available(account, 899)
 
     def test_the_webhook_credits_racing_deliveries_once_and_forged_ones_never(self) -> None:
         account = demo.account_with(1)

@@ -483,3 +483,4 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [In a cut, TypeScript's cancels and withdrawals queued behind far calls](bug-typescript-cancels-queue.md) | Fixed |
 | Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
 | Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |
+| Bug: [A stopped example scheduler left a finished job unpaid](bug-stopped-scheduler-drops-its-charge.md) | Fixed |
