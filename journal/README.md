@@ -484,3 +484,5 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
 | Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |
 | Bug: [A stopped example scheduler left a finished job unpaid](bug-stopped-scheduler-drops-its-charge.md) | Fixed |
+| Bug: [Turnover makes a late capture use expired units](bug-turnover-beside-a-late-hold.md) | Open |
+| Bug: [A cut across generations delays `cut_off`](bug-no-cut-off-across-generations.md) | Open |

@@ -19,6 +19,8 @@
 
 **A tester** ran 300,000 calls a second on real processes, and another token's 100 a second got only yeses, of which about 3% were late. The pause also delayed a caller by up to 3.2 s as it changed from a revoked token to a good one. A connection that has ever shown a good token is therefore no longer paused; it is closed within seconds if it shows no other.
 
+**Timing.** Commit `5faf9e67` and release 1.0 ran `peak-on-sites` with TLS three times each. Release 1.0 had p50, p99 and p99.9 of 4.8/13.5/24.6, 5.1/17.5/46.0 and 4.6/11.2/17.6 ms, with 0, 2,078 and 197 late answers. The new build had 4.2/10.8/25.7 and 4.4/13.0/60.4 ms, with 123 and 0. Its third run collapsed, with 13.7 million late, and answered nothing 43 s after the load. That machine had waited five times as long for its host as in any other run, but a regression is not ruled out.
+
 ## What is left
 
 Two large tenants still share their fate. The ledger's room for waiting calls is shared by account, not by token. Handshakes, gRPC's health checks and a new connection's first read are not paced, and neither are forgeries on a connection that has shown a good token.

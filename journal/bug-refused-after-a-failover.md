@@ -10,10 +10,10 @@
 
 **Cost.** Some tens of megabytes after a long failover, by estimate, and a round trip for such a job's refusal.
 
-**What remains.** Another client, or the same one after a restart or 100,000 more moves, does not know of the move, and the cut-off home site cannot. The only cure is to ask every site before any `cut_off` of an own ID.
-A client that is cut off with its site would then never get an answer, against the promise of one within 200 ms, so we did not build it. Minted IDs never move.
+**What remains.** Another client, or the same one after a restart or 100,000 more moves, does not know of the move, and the cut-off home site cannot. A cure is to ask every site before any `cut_off` of an own ID.
+A client that is cut off with its site would then get only `unavailable`. That is not built. Minted IDs never move.
 
-**Why no design ends it.** This argument has had no second reader. Take a site that is cut off together with a new client, and has no rights left. That client sends an own ID.
+**Why no design ends it.** A second reader accepts this only for a client that is cut off too, so the test's own scene is curable and open. Take a site that is cut off together with a new client, and has no rights left. That client sends an own ID.
 
 1. In one history, another site has charged the ID since the cut began. In the other, nobody has, and that site has spent the same units on another job.
 2. The site and the client receive exactly the same in both, so they give the same answer in both.

@@ -9,7 +9,7 @@ A redemption that was minted for another site was charged, and a purchase with a
 In the simulator that also charged a call that the site decides itself, since a node that catches up applies many entries at one instant.
 
 **The fix.** The receiving node no longer interprets a stamp. A stamp now names a `SiteMoment`: the count of entries, and the issuer's latest reading of its leader's clock, with that leader's term.
-Those are the two figures by which [a suspended follower's calls](bug-suspended-machines.md#order-in-place-of-clocks) were already placed, so they go to the leader in the same fields, and no message between nodes has changed.
+Those are the two figures by which [a suspended follower's calls](bug-suspended-machines.md#order-in-place-of-clocks) were already placed, so they go to the leader in the same fields. From version 12 the copy's own date is then left to the leader. A second reader found that a leader of 1.0 would have passed that date on.
 The count places the call among this site's refusals, and the reading among those that the leader has heard from other sites. A reading from another term says nothing, so a far call then counts as older than any refusal.
 
 **What we rejected,** by argument.

@@ -220,6 +220,11 @@ public final class Sites {
           }
 
           @Override
+          public void kept(ChargeRecord charge) {
+            observerOf(site).kept(charge);
+          }
+
+          @Override
           public void returned(ChargeRecord charge, long units) {
             observerOf(site).returned(charge, units);
           }
