@@ -481,8 +481,9 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [In a cut, TypeScript kept sending local calls to a paused node](bug-libraries-return-to-a-paused-node.md) | Fixed |
 | Bug: [Python and TypeScript failed every call if a name's first address was paused](bug-name-with-a-paused-address.md) | Fixed |
 | Bug: [In a cut, TypeScript's cancels and withdrawals queued behind far calls](bug-typescript-cancels-queue.md) | Fixed |
+| Bug: [Known issues that no test showed](bug-untested-known-issues.md) | Some tested, some gone |
 | Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
 | Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |
 | Bug: [A stopped example scheduler left a finished job unpaid](bug-stopped-scheduler-drops-its-charge.md) | Fixed |
 | Bug: [Turnover makes a late capture use expired units](bug-turnover-beside-a-late-hold.md) | Open |
-| Bug: [A cut across generations delays `cut_off`](bug-no-cut-off-across-generations.md) | Open |
+| Bug: [A cut across generations delayed `cut_off`](bug-no-cut-off-across-generations.md) | Fixed |

@@ -16,7 +16,7 @@ In each seed we traced the call that was late with no fault near, and not every 
 
 ## A duplicate's units go to its payer first
 
-**Open.** A steward [lends a duplicate's units to one of its payers](bug-duplicates-before-a-fence.md#reports-that-were-free-to-leave), even while a request waits for them, and must then recall them. That adds a round trip to a request that needs the whole balance.
+**Gone since,** and its test passes. A steward [lends a duplicate's units to one of its payers](bug-duplicates-before-a-fence.md#reports-that-were-free-to-leave), even while a request waits for them, and must then recall them. That adds a round trip to a request that needs the whole balance.
 It also delays the refusal of an own ID, which waits until all that remains is in the pool. A pledge that meets such a loan is undone, and the units are recalled again, so a stream of requests can add several round trips. The longest took 1,250 ms.
 `soItDoesJustAfterItHasChargedADuplicate` takes 600 ms, and its twin 301.
 

@@ -5,6 +5,7 @@ import static dev.escrow.ledger.model.Request.HoldCall.Action.EXTEND;
 import static dev.escrow.ledger.model.Request.HoldCall.Action.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A minted ID makes one hold and one charge, whichever of their records is forgotten first. */
 class HeldIdsTest {
@@ -105,6 +107,19 @@ class HeldIdsTest {
     assertThat(call(CAPTURE, 30)).isEqualTo(No.EXPIRED);
     assertThat(call(RELEASE, 0)).isInstanceOf(Yes.class);
     assertThat(sites.ledger(SITE).held(ACME)).isEqualTo(70);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "version 11 has forgotten what would tell this ID from a charged one",
+      withExceptions = KnownBug.class)
+  void anUnusedIdIsCapturedThoughTheFirstVersionHasForgottenItsNeighbours() {
+    hold();
+    sites.settle(SITE, new Redeem(ACME, neighbour(), 1));
+    pass(2 * DAY);
+    upgrade();
+
+    assertThat(KnownBug.showsAs(No.EXPIRED, call(CAPTURE, 30))).isInstanceOf(Yes.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Answer.Yes;
@@ -12,6 +13,7 @@ import dev.escrow.ledger.model.Request;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A site is fenced, and the others reach each other, but one is slow to restate. See
@@ -62,7 +64,22 @@ class RefusalsWhileAFenceSettlesTest {
     assertThat(sites.settle(HEIR, new Request.Redeem(ACME, own("more"), 1))).isEqualTo(No.CUT_OFF);
   }
 
+  @Test
+  @ExpectedToFail(value = "no refusal is certain before the count", withExceptions = KnownBug.class)
+  void aLargerOneIsRefusedBeforeTheSlowSiteHasBeenCounted() {
+    Pending tooMuch = askBeforeTheCount(OTHER, 1);
+
+    KnownBug.showsIf(tooMuch.answer == null, "it has no verdict");
+    assertThat(tooMuch.answer).isEqualTo(No.INSUFFICIENT);
+  }
+
   private Pending askWhileItSettles(int lost, long beyondTheBalance) {
+    Pending request = askBeforeTheCount(lost, beyondTheBalance);
+    sites.runUntilSettled();
+    return request;
+  }
+
+  private Pending askBeforeTheCount(int lost, long beyondTheBalance) {
     long left = 4_000 - sites.ledger(lost).held(ACME);
     sites.isolate(lost);
     sites.runUntilQuiet();
@@ -71,7 +88,6 @@ class RefusalsWhileAFenceSettlesTest {
     Pending request =
         sites.send(HEIR, new Request.Redeem(ACME, own("job"), left + beyondTheBalance));
     runWithoutTheSlowSite();
-    sites.runUntilSettled();
     return request;
   }
 

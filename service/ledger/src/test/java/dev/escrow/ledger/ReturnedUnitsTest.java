@@ -4,6 +4,7 @@ import static dev.escrow.ledger.Sites.own;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.base.Invariants;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.Sites.Pending;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One site is down, and two others charge the same job of 100 units. See
@@ -163,6 +165,45 @@ class ReturnedUnitsTest {
 
   @Test
   void noRequestWaitsForAStreamThatBrokeOffInAnEarlierGeneration() {
+    long left = spendInACutThatBeganInAnEarlierGeneration();
+
+    assertThat(sites.settle(EAST, job("too much", left + 1))).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  void norDoesItIfTheAccountIsSoBusyThatItsLatestChargeIsNeverCompared() {
+    long left = spendInACutThatBeganInAnEarlierGeneration();
+    sites.settle(STEWARD, job("makes all sites report", left + 1));
+    sites.send(EAST, job("the latest", 1));
+
+    Pending tooMuch =
+        sites.send(EAST, new Request.Redeem(ACME, sites.minted("too much", EAST), left + 1));
+    sites.elapse(100);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+
+    assertThat(tooMuch.answer).isEqualTo(No.CUT_OFF);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "spending that the index has yet to compare may be a duplicate",
+      withExceptions = KnownBug.class)
+  void aRequestThatNoDuplicateCoversIsRefusedWhileTheIndexIsBehind() {
+    sites.send(WEST, job("once", 100));
+
+    Pending tooMuch =
+        sites.send(EAST, new Request.Redeem(ACME, sites.minted("too much", EAST), inReach));
+    sites.elapse(100);
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    boolean waited = tooMuch.answer == null;
+    sites.runUntilQuiet();
+
+    assertThat(tooMuch.answer).isEqualTo(No.CUT_OFF);
+    KnownBug.showsIf(waited, "it had no verdict until the IDs had come");
+  }
+
+  /** Gives the units that are then left in reach. */
+  private long spendInACutThatBeganInAnEarlierGeneration() {
     sites.heal();
     sites.runUntilSettled();
     long generation = sites.ledger(STEWARD).site.generations.current();
@@ -174,9 +215,7 @@ class ReturnedUnitsTest {
     sites.settle(EAST, job("in the next generation", 100));
     sites.elapse(5_000);
     sites.runUntilQuiet();
-    long left = sites.heldEverywhere(ACME) - sites.ledger(DOWN).held(ACME);
-
-    assertThat(sites.settle(EAST, job("too much", left + 1))).isEqualTo(No.CUT_OFF);
+    return sites.heldEverywhere(ACME) - sites.ledger(DOWN).held(ACME);
   }
 
   @Test

@@ -75,6 +75,15 @@ class LateSeedsTest {
   }
 
   @Test
+  void noAccountStaysUnsettledAfterCallsForASiteThatHadYetToStart() {
+    var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
+
+    var run = (Outcome.Finished) play(operations, 52_000_400);
+
+    assertThat(run.report().tree().at("/violations/unsettled").intValue()).isZero();
+  }
+
+  @Test
   void aGrantThatALostSiteHeldForAStaleAttemptCountsAsItsRights() {
     var operations = new Seeds(Story.NETWORK, Policies.SHIPPED, false).withOperations();
 

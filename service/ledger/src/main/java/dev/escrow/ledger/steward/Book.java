@@ -434,12 +434,10 @@ public final class Book {
    * stream may have broken off in an earlier generation, and then nothing later is ever checked.
    */
   long uncheckedAmong(int members) {
-    int slot = site.topology.slotOf(account);
     IntToLongFunction open =
         at ->
-            site.comparisons.isCheckedAmong(members, slot, at, position(at))
-                ? 0
-                : uncheckedSpent(at);
+            get(SPENT, at)
+                - books.checked.among(members, account, at, get(SPENT, at), position(at));
     return sum(members, open) + books.voids.dueTo(members, account);
   }
 

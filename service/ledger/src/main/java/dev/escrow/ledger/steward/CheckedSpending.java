@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.proto.CheckedSpendingState;
@@ -28,6 +30,14 @@ public final class CheckedSpending implements Component {
   private static final int CHECKED = 0;
   private static final int WAITING = 1;
   private static final int WAITING_POSITION = 2;
+
+  /**
+   * While some member's stream is in an earlier generation, those three stand still. Two more
+   * totals then follow the payer's stream alone, each with its position in the next column.
+   */
+  private static final int READ = 3;
+
+  private static final int UNREAD = 5;
 
   /** The least time for which a table is the younger. */
   private static final long TURN_MILLIS = 2_000;
@@ -59,6 +69,19 @@ public final class CheckedSpending implements Component {
     return row.get(waitIsOver ? WAITING : CHECKED);
   }
 
+  /** The same, but checked only against these members' charges. */
+  long among(int members, Key account, int payer, long spent, long position) {
+    int slot = site.topology.slotOf(account);
+    if (site.comparisons.isCheckedAmong(members, slot, payer, position)) {
+      return spent;
+    }
+    Row row = find(keyOf(account, payer));
+    return IntStream.of(READ, UNREAD)
+        .filter(total -> site.comparisons.isCheckedAmong(members, slot, payer, row.get(total + 1)))
+        .mapToLong(row::get)
+        .reduce(of(account, payer, spent, position), Math::max);
+  }
+
   /** Notes that the payer's latest totals are being replaced. */
   void onSpent(Key account, int payer, Totals before, Totals after) {
     int slot = site.topology.slotOf(account);
@@ -72,12 +95,40 @@ public final class CheckedSpending implements Component {
     long waiting = stillWaits ? last.get(WAITING) : after.spent();
     long waitingPosition = stillWaits ? last.get(WAITING_POSITION) : after.position();
 
+    if (site.upgrade.active() >= ProtocolVersion.SECOND
+        && Position.generation(after.position()) > site.comparisons.lowestGeneration(slot)) {
+      followStream(key, site.comparisons.watermark(slot, payer), before, after);
+    }
     Row row = young.findOrAdd(key);
     row.set(CHECKED, checked);
     row.set(WAITING, waiting);
     row.set(WAITING_POSITION, waitingPosition);
     int stream = streamOf(slot, payer);
     highest[stream] = Math.max(highest[stream], after.position());
+  }
+
+  private void followStream(Key key, long watermark, Totals before, Totals after) {
+    Row last = find(key);
+    Total read = Total.in(last, READ);
+    Total unread = Total.in(last, UNREAD);
+    if (unread.position() <= watermark) {
+      read = before.position() <= watermark ? new Total(before.spent(), before.position()) : unread;
+      unread = new Total(after.spent(), after.position());
+    }
+    Row row = young.findOrAdd(key);
+    read.putIn(row, READ);
+    unread.putIn(row, UNREAD);
+  }
+
+  private record Total(long spent, long position) {
+    static Total in(Row row, int column) {
+      return new Total(row.get(column), row.get(column + 1));
+    }
+
+    void putIn(Row row, int column) {
+      row.set(column, spent);
+      row.set(column + 1, position);
+    }
   }
 
   private Row find(Key key) {

@@ -114,11 +114,19 @@ final class Corrections {
       verdicts.violation(Check.WRONG_REFUSAL, attempt, "frozen, though no freeze applies");
     } else if (freeze != null
         && (attempt.isFreshYes() || (attempt.reply instanceof Reply.Hold hold && !hold.replayed()))
-        && freeze.sites.contains(siteNames.get(attempt.decidingSite()))
+        && binds(freeze, attempt.decidingSite())
         && freeze.completeNanos < attempt.request.chargeableSinceNanos()
         && attempt.endedNanos < freeze.endSentNanos) {
       verdicts.violation(Check.OVERSPENT, attempt, "a frozen account has spent");
     }
+  }
+
+  /** A complete freeze's answer may leave out only a site that has been added or given up. */
+  private boolean binds(Freeze freeze, int site) {
+    return freeze.sites.contains(siteNames.get(site))
+        || timeline.eras().stream()
+            .filter(era -> era.fromNanos() <= freeze.completeNanos)
+            .noneMatch(era -> Stretch.has(era.absent(), site));
   }
 
   /**

@@ -68,6 +68,14 @@ class CorrectionsTest {
   }
 
   @Test
+  void soItIsIfTheFreezeLeftThatMemberOut() {
+    h.call(Call.freeze("acme")).at(EAST, 0).ends(5, new Reply.Freeze(List.of("east"), true));
+    h.redeem(1).at(FAR, 100).yes(5);
+
+    h.failsOnce(Check.OVERSPENT);
+  }
+
+  @Test
   void frozenIsWrongOnlyOnceTheFreezeHasEnded() {
     h.call(Call.freeze("acme")).at(EAST, 0).ends(5, EVERYWHERE);
     h.redeem(1).at(EAST, 100).gets(Code.FROZEN, 5);
