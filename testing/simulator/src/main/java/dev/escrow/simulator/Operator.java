@@ -338,7 +338,8 @@ final class Operator {
     steps.then(this::resendPayments);
     if (loss.manner() == Manner.RETURNS) {
       steps.then(() -> heals.forEach(Runnable::run));
-      steps.until("the fenced site halts", () -> ledger(site).isFenced());
+      // A site that has retired is switched off for good, so it cannot return.
+      steps.until("the fenced site halts", () -> site == retiredSite || ledger(site).isFenced());
     }
     steps.then(this::destroyLostSite);
     steps.pause(loss.reopenAfterS());
