@@ -39,3 +39,5 @@ The workload mints them from its start, and the site is added after five seconds
 We left the check as it is, so `operationsKeepTheirEarlierBound` is still expected to fail, by at most one. `noAnswerIsLateDuringOperations` now caps the other five by themselves. They are yeses for whole balances at a far site, up to 132 ms late.
 
 Seed 26 of the moves had 177 late answers with the fixes for moves, and 180 once those for lost sites' IDs were merged. Those three are not traced. Its exact count was set to 180, against the 772 from before the rise.
+
+We later listed all 180. Every one that we sampled was sent within half a second of the move. 158 are refusals that began again at the new steward, 8 are refunds, and 14 are other calls for that steward. So the count says how many calls the seed has in flight at that moment.
