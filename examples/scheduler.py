@@ -91,8 +91,17 @@ def capture(escrow: Client, anywhere: Client, account: str, site: str, job: str,
     return result
 
 
+def reserve(escrow: Client, account: str, job: str, limit_s: int) -> Hold | Problem:
+    """A hold that an earlier delivery has made keeps its timeout, so it is extended."""
+    timeout_s = limit_s + SETTLING_S
+    hold = escrow.hold(account, job, limit_s, timeout_s=timeout_s)
+    if isinstance(hold, Hold) and hold.replayed and hold.state == "open":
+        return escrow.extend(account, hold.site, job, timeout_s)
+    return hold
+
+
 def schedule(escrow: Client, anywhere: Client, account: str, job: str, limit_s: int, command: list[str]) -> str:
-    hold = decided(lambda: escrow.hold(account, job, limit_s, timeout_s=limit_s + SETTLING_S))
+    hold = decided(lambda: reserve(escrow, account, job, limit_s))
     if isinstance(hold, Problem):
         sys.exit(f"not started: {hold.code}: {hold.detail}")
     if hold.state != "open":

@@ -38,6 +38,14 @@ class Examples(unittest.TestCase):
         self.assertIn("not started: insufficient", schedule("large", "5000", "true"))
         demo.wait_for_available(account, 900 - int(first.split()[1]) - 1)
 
+    def test_the_hold_of_a_redelivered_job_outlasts_the_job(self) -> None:
+        account = demo.account_with(900)
+        with demo.client("iad") as escrow:
+            escrow.hold(account, "job", 20, timeout_s=8)  # As a delivery that was killed long ago has left it.
+            job = command("scheduler.py", "--site", "iad", account, "job", "20", "sleep", "10")
+            subprocess.run(job, capture_output=True, check=True)
+            self.assertEqual(getattr(escrow.get_hold(account, "iad", "job"), "state"), "captured")
+
     def test_the_scheduler_starts_no_job_at_a_site_that_a_later_delivery_would_not_ask(self) -> None:
         cluster = json.loads(Path(os.environ["ESCROW_DEMO"]).read_text())
         with socket.socket() as dead, tempfile.NamedTemporaryFile("w") as file:

@@ -482,6 +482,10 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Python and TypeScript failed every call if a name's first address was paused](bug-name-with-a-paused-address.md) | Fixed |
 | Bug: [In a cut, TypeScript's cancels and withdrawals queued behind far calls](bug-typescript-cancels-queue.md) | Fixed |
 | Bug: [Known issues that no test showed](bug-untested-known-issues.md) | Some tested, some gone |
+| Bug: [A burst through the TypeScript library failed at a healthy site](bug-bursts-outran-the-retry-budget.md) | Fixed |
+| Bug: [TypeScript sold units with no expiry for an invalid date](bug-typescript-sends-null.md) | Fixed |
+| Bug: [The example scheduler ran a redelivered job unpaid](bug-redelivered-job-outlasts-its-hold.md) | Fixed |
+| Bug: [The Java library wastes its first attempt at a far site](bug-java-far-site.md) | Open |
 | Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
 | Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |
 | Bug: [A stopped example scheduler left a finished job unpaid](bug-stopped-scheduler-drops-its-charge.md) | Fixed |

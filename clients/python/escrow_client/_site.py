@@ -18,11 +18,13 @@ _LONGEST_PAUSE_S = 1.0
 
 
 class RetryBudget:
-    """A token bucket that holds retries to a tenth of the calls, so that a failing site can recover."""
+    """A token bucket that holds retries that come to nothing to a tenth of the calls, so that a site can recover."""
 
     _PER_CALL = 0.1
     _PER_SECOND = 10.0
     _MOST = 100.0
+    _PER_USEFUL_RETRY = 1.25
+    _MOST_USEFUL_RETRIES = 2
 
     def __init__(self, now: float) -> None:
         self._lock = threading.Lock()
@@ -32,6 +34,11 @@ class RetryBudget:
     def note_call(self) -> None:
         with self._lock:
             self._retries = min(self._MOST, self._retries + self._PER_CALL)
+
+    def note_decided_after(self, retries: int) -> None:
+        earned = min(retries, self._MOST_USEFUL_RETRIES) * self._PER_USEFUL_RETRY
+        with self._lock:
+            self._retries = min(self._MOST, self._retries + earned)
 
     def take(self, now: float) -> bool:
         with self._lock:
@@ -56,6 +63,7 @@ class Site:
         in_doubt: Problem | None = None  # The answer to an attempt that may have counted.
         tried: Counter[Node] = Counter()
         may_seek_second_opinion = True
+        retries = 0
         pause_s = _FIRST_PAUSE_S
         while (now := time.monotonic()) < deadline:
             if last is None or self._budget.take(now):
@@ -64,6 +72,9 @@ class Site:
                 node = self._standings.pick(nodes, tried)
                 tried[node] += 1
                 answer = self._attempt(node, request, deadline)
+                retries += last is not None
+                if not (isinstance(answer, Problem) and answer.undecided):
+                    self._budget.note_decided_after(retries)
                 if not isinstance(answer, Problem):
                     return answer
                 if answer.code == "unauthenticated" and may_seek_second_opinion and len(nodes) > 1:

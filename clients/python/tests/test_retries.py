@@ -189,6 +189,12 @@ class Retries(unittest.TestCase):
         self.assertEqual(outcome(escrow.redeem("acme", job, 1)), "unavailable")
         self.assertEqual(home.ids, [])
 
+    def test_retries_that_are_decided_pay_for_more(self) -> None:
+        node = self.node(*["unavailable", "yes"] * 150)
+        with mock.patch.object(RetryBudget, "_PER_SECOND", 0), Client({"iad": node.urls}) as escrow:
+            for job in range(150):
+                self.assertEqual(outcome(escrow.redeem("acme", f"job-{job}", 1)), "yes")
+
     def test_when_every_call_fails_a_tenth_are_retried_beyond_the_first_hundred(self) -> None:
         budget = RetryBudget(now=0)
         retries = 0

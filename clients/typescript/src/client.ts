@@ -165,6 +165,9 @@ export class Client {
     if ("id" in request && !(typeof request.id === "string" && /^[!-~]{1,255}$/.test(request.id))) {
       return problem("invalid", "a request ID is 1 to 255 visible ASCII characters");
     }
+    // JSON has null for these, which a node takes for a value that is left out.
+    const [unwritable] = Object.entries(request.body ?? {}).find(([, value]) => value !== null && JSON.stringify(value) === "null") ?? [];
+    if (unwritable) return problem("invalid", `${unwritable} is not a finite number or a valid date`);
     const answer = (await this.#router.call(request)) as Result<T>;
     return answer;
   }
@@ -189,5 +192,6 @@ function cancelOf(account: string, id: string): Request {
 }
 
 function path(account: string, ...rest: string[]): string {
+  if ((account as unknown) == null) throw new TypeError("the account is missing");
   return `/v1/accounts/${[account, ...rest].map(encodeURIComponent).join("/")}`;
 }

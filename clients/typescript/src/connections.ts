@@ -4,6 +4,7 @@ import http from "node:http";
 import https from "node:https";
 import net from "node:net";
 import type { Duplex } from "node:stream";
+import { createSecureContext } from "node:tls";
 import { until } from "./time.js";
 
 /** Further calls wait for a connection, so that a burst does not use up the node's. */
@@ -39,7 +40,8 @@ export function abandon(request: http.ClientRequest): void {
 }
 
 export function agentFor(url: URL, ca: string | Buffer | undefined): http.Agent {
-  return url.protocol === "https:" ? new TlsAgent({ keepAlive: true, ca }) : new http.Agent({ keepAlive: true });
+  if (url.protocol !== "https:") return new http.Agent({ keepAlive: true });
+  return new TlsAgent({ keepAlive: true, secureContext: createSecureContext({ ca }) });
 }
 
 /** Bounds the connections that one kind of call has in use. An agent's own limit would miss those that are still connecting. */

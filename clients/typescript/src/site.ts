@@ -15,14 +15,20 @@ const LONGEST_PAUSE_MS = 1_000;
 const RETRIES_PER_CALL = 0.1;
 const RETRIES_PER_MS = 0.01;
 const MOST_SAVED_RETRIES = 100;
+const RETRIES_PER_USEFUL_RETRY = 1.25;
+const MOST_USEFUL_RETRIES = 2;
 
-/** A token bucket that holds retries to a tenth of the calls, so that a failing site can recover. */
+/** A token bucket that holds retries that come to nothing to a tenth of the calls, so that a failing site can recover. */
 class RetryBudget {
   #retries = MOST_SAVED_RETRIES;
   #counted = performance.now();
 
   noteCall(): void {
     this.#retries += RETRIES_PER_CALL;
+  }
+
+  noteDecidedAfter(retries: number): void {
+    this.#retries += Math.min(retries, MOST_USEFUL_RETRIES) * RETRIES_PER_USEFUL_RETRY;
   }
 
   take(): boolean {
@@ -50,12 +56,15 @@ export class Site {
     let last: Problem | undefined;
     let inDoubt: Problem | undefined; // The answer to an attempt that may have counted.
     let maySeekSecondOpinion = true;
+    let retries = 0;
     const tried = new Set<Node>();
     for (let pauseMs = FIRST_PAUSE_MS; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       if (!last || this.#budget.take()) {
         await this.nodes.refresh(deadline);
         const nodes = this.nodes.all;
         const answer = await this.#attempt(this.#standings.pick(nodes, tried), request, deadline);
+        if (last) retries++;
+        if (answer.ok || !answer.undecided) this.#budget.noteDecidedAfter(retries);
         if (answer.ok) return answer;
         if (answer.code === "unauthenticated" && maySeekSecondOpinion && nodes.length > 1 && performance.now() < deadline) {
           maySeekSecondOpinion = false; // That node's clock may be wrong, or its keys old.

@@ -154,3 +154,24 @@ test("when every call fails, retries stay within the budget", async () => {
   await Promise.all(Array.from({ length: calls }, (_, job) => escrow.redeem("acme", `job-${job}`, 1)));
   assert.ok(node.ids.length - calls <= 100 + calls / 10 + (performance.now() - start) / 100);
 });
+
+test("retries that are decided pay for more, so a burst outlives a node that fails it", async () => {
+  const [failing, sound] = [await scriptedNode("lost"), await scriptedNode("yes")];
+  const escrow = new Client({ sites: { iad: [...failing.urls, ...sound.urls] }, timeoutMs: 25_000 });
+  const results = await Promise.all(Array.from({ length: 1000 }, (_, job) => escrow.redeem("acme", `job-${job}`, 1)));
+  escrow.close();
+  assert.equal(results.filter((result) => !result.ok).length, 0);
+});
+
+test("a value that JSON would turn into null is invalid, and a missing account throws", async () => {
+  const node = await scriptedNode("yes");
+  const escrow = new Client({ sites: { iad: node.urls } });
+  const results = await Promise.all([
+    escrow.purchase("acme", "order", 10, new Date("31/01/2028")),
+    escrow.hold("acme", "job", 10, Infinity),
+    escrow.hold("acme", "job", 10, NaN),
+  ]);
+  assert.deepEqual(results.map((result) => result.ok || result.code), ["invalid", "invalid", "invalid"]);
+  assert.throws(() => escrow.purchase(undefined as unknown as string, "order", 10), TypeError);
+  assert.deepEqual(node.ids, []);
+});

@@ -266,10 +266,14 @@ final class Story {
   }
 
   Retrier library(String site) {
+    return library(site, 500_000);
+  }
+
+  Retrier library(String site, long oneWayNanos) {
     var nodes = cluster.site(leader(site).site());
     Timers timers = timers();
     Connector connector =
-        (node, stream) -> new ClientStream(world, nodes.get(node), stream, 500_000);
+        (node, stream) -> new ClientStream(world, nodes.get(node), stream, oneWayNanos);
     var dispatcher = new Dispatcher(site, nodes.size(), connector, timers, world.splitRandom());
     return new Retrier(dispatcher, timers, world.splitRandom());
   }
