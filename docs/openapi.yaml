@@ -1189,7 +1189,7 @@ components:
         account: {type: string}
         id: {type: string, description: "The caller's request ID. A purchase, a redemption and a withdrawal always have one."}
         ref: {type: string, description: "It is the same at all sites for one request, and for its refunds and duplicates."}
-        units: {type: integer, format: int64}
+        units: {type: integer, format: int64, description: They are negative only for a write-off that has fallen.}
         refunded: {type: integer, format: int64, description: "Of a duplicate: this site's refunds that count elsewhere."}
         expires_at: {type: string, format: date-time, description: Of a purchase that expires.}
         held_at: {type: string, format: date-time, description: "Of a capture, when its hold was made, if the site then knew of any purchase with an expiry."}

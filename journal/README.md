@@ -476,7 +476,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [Any machine led a site through the retries after an outage](bug-slow-leader-after-an-outage.md) | Fixed |
 | Bug: [A pinned node went by the whole machine's load](bug-pinned-nodes-misjudge-their-load.md) | Fixed |
 | Bug: [The checkers excused more than the contract does](bug-checks-excused-too-much.md) | Fixed |
-| Bug: [A write-off can fall, and no event tells of that](bug-write-off-falls-unlisted.md) | Open |
+| Bug: [A write-off fell, and no event told of that](bug-write-off-falls-unlisted.md) | Fixed in part |
 | [Sightings of late answers on full cores](late-on-full-cores.md) | Open |
 | Bug: [In a cut, TypeScript kept sending local calls to a paused node](bug-libraries-return-to-a-paused-node.md) | Fixed |
 | Bug: [Python and TypeScript failed every call if a name's first address was paused](bug-name-with-a-paused-address.md) | Fixed |

@@ -44,4 +44,12 @@ A second reader found these after that fix.
 
 **What it cost.** Once trillions of an account's units have been refunded under own IDs, further such refunds are `unavailable` in any cut. So are the refunds of own IDs that were charged in the first 27 hours after a migration.
 
-**What is left,** by reading. An imported charge can still void a refund through a chain: the ID is charged at a second site within a day of the migration and at a third more than 27 hours after it, and is refunded there before its void.
+**What is left.** An imported charge can still void a refund through a chain: the ID is charged at a second site within a day of the migration and at a third more than 27 hours after it, and is refunded there before its void.
+`AfterAMigrationTest.aRefundIsPaidThoughAChainOfDuplicatesLeadsToAnImportedCharge` reproduces that, and is expected to fail. These cures were argued, and none was built.
+
+| Option | Why it lost |
+|---|---|
+| Ask every site for 54 hours, and not 27 | A fourth charge outlasts that too, and a chain can have any length |
+| Ask every site for good after a migration | No such cluster could refund an own ID in a cut, or while a site is down |
+| Say `unavailable` if a reply shows a charge from the first 27 hours | It cures the test's scene, but not the same chain in a cut, where that payer does not reply |
+| Let a charge that only an import has voided pay the refund | Two such charges would both pay until one voided the other, and that void would have to take back rights that may have been spent |

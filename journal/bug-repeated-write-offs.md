@@ -21,3 +21,7 @@ They travel ahead of the markers for which a new steward waits, so neither assum
 **It came back** when the heir was cut off as the steward listed its last event. Other survivors had the total, but nobody passed it on. Every member now restates its totals to each new steward, and `WriteOffEventsTest.soItDoesIfItHasNotHeardOfTheStewardsLastEvent` shows that.
 
 **What is left.** A steward can be lost after an event and before any survivor has the total. The heir then repeats the event, since it cannot know that there was one. Telling the others first would instead lose events.
+`WriteOffEventsTest.soItDoesIfNoSurvivorHasHeardOfThatEvent` reproduces that, and is expected to fail.
+
+No order of messages cures it while an event states a change. The steward may be destroyed just before or just after the entry with the event, and the survivors have received the same in both cases. So they repeat it in one, or omit it in the other.
+An event that stated the total would let a reader drop the repeat, but every reader would have to change.

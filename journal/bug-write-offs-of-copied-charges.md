@@ -23,3 +23,11 @@ Each of these has a test in `WriteOffsTest` that is expected to fail. The time t
 
 - **The site is lost while the index catches up after such a stall,** or the slot has had another steward. The last figure may then span settled and unsettled generations, and not all of them are counted again. A cure needs totals without a bound on their list, which is a new format.
 - **A full steward has evicted charges of a generation that it could not settle,** and their payer and second reader are both lost. No copy is left to count. A cure needs a third site to stand in for a full reader, as one does for a reader that is cut off.
+
+Three more cures for the first case were argued, and lost.
+
+| Option | Why |
+|---|---|
+| Enter no generation that is 18 beyond the last settled one | A full index [makes room](evicting-from-a-full-index.md) only once it has read 18 generations beyond its oldest, so it could wait for good |
+| Settle nothing until the index has nearly caught up | An index that lags steadily, as under a short period, would never let an ID be forgotten |
+| A longer list in the totals | A steward keeps one for each site and account, so a long stall would fill its memory |

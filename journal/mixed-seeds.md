@@ -18,7 +18,7 @@ The other families draw the same scenarios as before.
 
 The invariants watch every run. If no site goes and no ID can expire, the workload's own audit ends it. Otherwise `HistoryAudit` does, which was the audit after a fence. With no site lost its bounds are equalities, and the workload's checks of single answers apply too.
 
-The feeds must add up to every complete balance, now after a retirement too. After a loss their write-offs must equal the ledger's, but for later refunds that [may have lowered it](bug-write-off-falls-unlisted.md). Their sum may be off only by the lost site's own events and unanswered captures.
+The feeds must add up to every complete balance, now after a retirement too. After a loss their write-offs must equal the ledger's. Their sum may be off only by the lost site's own events and unanswered captures.
 
 ## What it does not cover
 

@@ -50,7 +50,7 @@ export class Events {
 
   draw() {
     show(byId("events"), this.#latest.map(({ time, site, type, units, refunded = 0, id, ref }) =>
-      html("li", {}, ...[new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" }), site, type.replaceAll("_", " "), (SIGNS[type] ?? "") + whole(units - refunded), id ?? ref ?? ""].map((text) => html("span", {}, text)))));
+      html("li", {}, ...[new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" }), site, type.replaceAll("_", " "), (units < 0 ? "+" : SIGNS[type] ?? "") + whole(Math.abs(units) - refunded), id ?? ref ?? ""].map((text) => html("span", {}, text)))));
     say(byId("events-note"), ...this.#note);
   }
 }

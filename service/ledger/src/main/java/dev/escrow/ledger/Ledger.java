@@ -187,7 +187,7 @@ public final class Ledger {
     parts.saleCopies.flush();
     parts.feedClocks.tell();
     tellOfArchivers();
-    parts.recount.advance();
+    parts.recount.advance(parts.writeOffEvents::onVoided);
     parts.writeOffEvents.advance();
     parts.settlement.advance();
     parts.handover.advance();

@@ -1,7 +1,9 @@
 package dev.escrow.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Key;
@@ -11,12 +13,15 @@ import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.proto.ExportRow;
 import dev.escrow.ledger.proto.SiteExport;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What only the migration knew reaches the sites that take accounts over, or join, afterwards. */
 class AfterAMigrationTest {
@@ -109,6 +114,40 @@ class AfterAMigrationTest {
     sites.heal();
     assertThat(sites.settle(LAST, refund)).isEqualTo(No.FOR_THE_STEWARD);
     assertThat(sites.settle(STEWARD, refund)).isEqualTo(No.NOT_REFUNDABLE);
+  }
+
+  /** See journal/bug-refund-never-paid.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRefundIsPaidThoughAChainOfDuplicatesLeadsToAnImportedCharge() {
+    migrateWithTheJob(History.MIGRATED_BY_THIS_RELEASE);
+    passHours(20);
+    buyAndChargeAt(HEIR);
+    passHours(20);
+    sites.stoppedIndexes = 1 << STEWARD;
+    buyAndChargeAt(LAST);
+
+    Answer answer = sites.settle(LAST, new Request.Refund(ACME, JOB.id(), 4));
+    sites.stoppedIndexes = 0;
+    settle();
+
+    var balance = (Answer.Balance) requireNonNull(sites.settle(STEWARD, new Request.Balance(ACME)));
+    KnownBug.showsIf(
+        answer instanceof Answer.Refunded && balance.refunded() == 0,
+        "the void has taken the refund back");
+  }
+
+  private void buyAndChargeAt(int site) {
+    sites.settle(
+        site, new Request.Purchase(ACME, "acme", sites.minted("order" + site, site), 7, site));
+    assertThat(sites.settle(site, JOB)).isEqualTo(new Answer.Yes(7, site, false));
+  }
+
+  private void passHours(int hours) {
+    for (int half = 0; half < 2 * hours; half++) {
+      sites.elapse(Duration.ofMinutes(30).toMillis());
+      sites.runUntilSettled();
+    }
   }
 
   @ParameterizedTest

@@ -495,6 +495,7 @@ final class OracleGame {
       oracle.billing.checkAtRest(oracle.books.facts, balance);
     } else {
       auditLostRefunds(sites.ledger(steward), balance);
+      auditWriteOffEvents(Math.max(0, book.lost()));
     }
     for (int site = 0; site < sites.count(); site++) {
       Totals known = book.totals(site);
@@ -522,6 +523,15 @@ final class OracleGame {
               || generation - fact.charge.generation() > ChargeRecord.WINDOW
               || holders >= Math.min(3, members().length),
           "too few copies of a charge");
+    }
+  }
+
+  /** A lost steward's last events may have been repeated. */
+  private void auditWriteOffEvents(long writtenOff) {
+    if (sites.writeOffEventsAt(destroyed & ~retired).findAny().isEmpty()) {
+      check(
+          sites.writeOffEventsAt(~0).sum() == writtenOff,
+          "books: the feeds list another write-off");
     }
   }
 

@@ -15,6 +15,8 @@ import dev.escrow.ledger.dedup.ChargeSource;
 import dev.escrow.ledger.dedup.ChargeSource.Agreement;
 import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexReport;
+import dev.escrow.ledger.feed.EventType;
+import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.ledger.hold.HoldLimits;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
@@ -40,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -556,6 +559,16 @@ public final class Sites {
         .mapToLong(
             link -> ledger(link / count()).streams().outbox(link % count(), Lane.URGENT).end())
         .sum();
+  }
+
+  /** The units of the write-offs in these sites' feeds. */
+  public LongStream writeOffEventsAt(int feeds) {
+    return IntStream.range(0, count())
+        .filter(site -> (feeds >> site & 1) != 0)
+        .boxed()
+        .flatMap(site -> ledger(site).site.feed.eventsAfter(0).stream())
+        .filter(event -> event.type() == EventType.WRITE_OFF)
+        .mapToLong(StoredEvent::units);
   }
 
   public long heldEverywhere(Key account) {

@@ -2,16 +2,16 @@ package dev.escrow.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.ledger.feed.EventType;
-import dev.escrow.ledger.feed.StoredEvent;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All sites' write-off events add up to the write-off, whoever has been the steward. */
 class WriteOffEventsTest {
@@ -49,12 +49,7 @@ class WriteOffEventsTest {
   }
 
   private long listed() {
-    return IntStream.range(0, sites.count())
-        .boxed()
-        .flatMap(site -> sites.ledger(site).site.feed.eventsAfter(0).stream())
-        .filter(event -> event.type() == EventType.WRITE_OFF)
-        .mapToLong(StoredEvent::units)
-        .sum();
+    return sites.writeOffEventsAt(~0).sum();
   }
 
   @Test
@@ -92,6 +87,21 @@ class WriteOffEventsTest {
     fence(STEWARD);
 
     assertListed(94);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void soItDoesIfNoSurvivorHasHeardOfThatEvent() {
+    sellAndLoseASite();
+    sites.settle(WEST, new Request.Redeem(ACME, Sites.own("job"), 10));
+    sites.cutOff(fenced | 1 << HEIR);
+    sites.send(WEST, new Request.Refund(ACME, Sites.own("job"), 4));
+    sites.deliver(WEST, STEWARD, Lane.BULK);
+    assertListed(44);
+
+    fence(STEWARD);
+
+    assertThat(KnownBug.showsAs(98L, listed())).isEqualTo(94);
   }
 
   @Test

@@ -325,6 +325,33 @@ class WriteOffsTest extends LossStories {
     assertThat(sites.send(WEST, redeem("job", 1)).isYes()).isTrue();
     sites.deliverCharges(WEST, STEWARD, 1);
     beginToFence(WEST);
+    recoverWithoutTheMembersCharges();
+    assertThat(sites.ledger(STEWARD).site.comparisons.isRecovered(0)).isTrue();
+    assertThat(sites.ledger(STEWARD).indexInput().awaitedRecount(0, ChargeRecord.ALL_RANGES))
+        .isNotNull();
+    sites.runUntilSettled();
+
+    assertThat(writtenOffAt(STEWARD)).isEqualTo(20);
+  }
+
+  @Test
+  void theFeedTellsWhenAMembersLateChargeVoidsTheLostSites() {
+    sites.apply(WEST, 60_000, List.of(), List.of(), List.of()); // Its charge sorts last.
+    assertThat(sites.send(WEST, redeem("job", 1)).isYes()).isTrue();
+    sites.deliverCharges(WEST, HEIR, 1);
+    beginToFence(WEST);
+    IntStream.range(0, 5).forEach(_ -> moveLanes());
+    assertThat(sites.send(EAST, redeem("job", 1)).isYes()).isTrue();
+    recoverWithoutTheMembersCharges();
+    assertThat(writtenOffAt(STEWARD)).isEqualTo(19);
+
+    sites.runUntilSettled();
+
+    assertThat(writtenOffAt(STEWARD)).isEqualTo(20);
+    assertThat(sites.writeOffEventsAt(~0)).containsExactly(19L, 1L);
+  }
+
+  private void recoverWithoutTheMembersCharges() {
     for (int round = 0; round < 10; round++) {
       sites.elapse(1_000);
       moveLanes();
@@ -334,12 +361,6 @@ class WriteOffsTest extends LossStories {
       }
       sites.runIndexes(STEWARD);
     }
-    assertThat(sites.ledger(STEWARD).site.comparisons.isRecovered(0)).isTrue();
-    assertThat(sites.ledger(STEWARD).indexInput().awaitedRecount(0, ChargeRecord.ALL_RANGES))
-        .isNotNull();
-    sites.runUntilSettled();
-
-    assertThat(writtenOffAt(STEWARD)).isEqualTo(20);
   }
 
   @Test

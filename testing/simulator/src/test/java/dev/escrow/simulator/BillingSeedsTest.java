@@ -14,23 +14,7 @@ class BillingSeedsTest {
 
   @Test
   void refundsWithdrawalsAndFreezesOnRandomClustersUnderRandomFaultsGiveNoWrongAnswer() {
-    var others =
-        seeds.failures().stream().filter(failure -> !isTheFallenWriteOff(failure)).toList();
-    new PlayedSeeds(others, seeds.knownLate()).assertThatNoOtherFails();
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void theFeedsListNoMoreThanIsWrittenOff() {
-    KnownBug.showsIf(
-        seeds.failures().stream().anyMatch(BillingSeedsTest::isTheFallenWriteOff),
-        "a write-off has fallen with no event");
-  }
-
-  private static boolean isTheFallenWriteOff(Seeds.Result failure) {
-    return failure.seed() == 72
-        && String.valueOf(failure.reason())
-            .matches(".*the feeds' write-offs .* 50, and not 49 to 49");
+    seeds.assertThatNoOtherFails();
   }
 
   @Test

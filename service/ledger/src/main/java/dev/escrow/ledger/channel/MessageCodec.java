@@ -174,7 +174,7 @@ public final class MessageCodec {
       case Message.RefundedInAll m -> m.encode(begin(RARE, m).tag(48));
       case Message.BindingRefund m -> m.order().encode(begin(RARE, m).tag(49));
       case Message.Prolong m -> m.encode(out.tag(RARE).tag(58));
-      case Message.WriteOffListed m -> begin(RARE, m).tag(59).count(m.units());
+      case Message.WriteOffListed m -> begin(RARE, m).tag(59).count(m.rises()).count(m.falls());
       case Message.HoldsUncounted m -> begin(RARE, m).tag(55);
       case Message.UncountedSeen m -> begin(RARE, m).tag(56);
       case Message.FeedTime m ->
@@ -349,7 +349,7 @@ public final class MessageCodec {
       case 56 -> new Message.UncountedSeen(named(account));
       case 57 -> Message.RefundMarker.decode(named(account), in);
       case 58 -> Message.Prolong.decode(in);
-      case 59 -> new Message.WriteOffListed(named(account), in.count());
+      case 59 -> new Message.WriteOffListed(named(account), in.count(), in.count());
       case 60 -> new Message.Subscribe();
       case 61 -> new Message.Subscribed(in.count());
       case 62 -> new Message.Unsubscribe();

@@ -21,6 +21,10 @@ public final class EventBlock {
   public static final int EVENTS = 64;
 
   private static final EventType[] TYPES = EventType.values();
+
+  /** It stands in place of the type for a write-off of negative units. */
+  private static final int FALL = 15;
+
   private static final int HAS_TIME = 16;
   private static final int IS_KEYED = 32;
   private static final int HAS_REFUNDED = 64;
@@ -41,8 +45,9 @@ public final class EventBlock {
       long units,
       long refunded,
       long heldMillis) {
+    boolean isFall = units < 0 && type == EventType.WRITE_OFF;
     out.tag(
-        type.ordinal()
+        (isFall ? FALL : type.ordinal())
             | (eventMillis != millis ? HAS_TIME : 0)
             | (subject instanceof Keyed ? IS_KEYED : 0)
             | (refunded != 0 ? HAS_REFUNDED : 0)
@@ -59,7 +64,7 @@ public final class EventBlock {
         keyed.request().encode(out);
       }
     }
-    out.count(units);
+    out.count(isFall ? -units : units);
     if (refunded != 0) {
       out.count(refunded);
     }
@@ -89,12 +94,12 @@ public final class EventBlock {
           (head & IS_KEYED) != 0
               ? new Keyed(in.signed(), in.flag() ? Key.decode(in) : null)
               : new Labelled(Label.decode(in));
-      long units = in.count();
+      boolean isFall = head % HAS_TIME == FALL;
+      EventType type = isFall ? EventType.WRITE_OFF : TYPES[head % HAS_TIME];
+      long units = isFall ? -in.count() : in.count();
       long refunded = (head & HAS_REFUNDED) != 0 ? in.count() : 0;
       long heldMillis = (head & HAS_HELD) != 0 ? millis - in.count() : 0;
-      events.add(
-          new StoredEvent(
-              seq, millis, TYPES[head % HAS_TIME], subject, units, refunded, heldMillis));
+      events.add(new StoredEvent(seq, millis, type, subject, units, refunded, heldMillis));
     }
     return events;
   }

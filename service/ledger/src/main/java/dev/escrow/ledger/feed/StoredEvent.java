@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event as the feed keeps it.
  *
+ * @param units negative only for a write-off that has fallen
  * @param refunded of a duplicate, the refunds that count elsewhere
  * @param heldMillis of a capture, when its hold was made, or 0 if that is not known
  */

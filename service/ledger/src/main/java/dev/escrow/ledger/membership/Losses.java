@@ -6,6 +6,7 @@ import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.steward.Book;
@@ -89,7 +90,15 @@ public final class Losses {
     if (addedBy(order) > 0 && order.totalUnits() > book.lost()) {
       return No.NOT_WRITTEN_OFF;
     }
+    if (addedBy(order) > 0 && mayLackCopies()) {
+      return No.UNDECIDED;
+    }
     return book.purchased() > Units.MAX - addedBy(order) ? No.ACCOUNT_FULL : null;
+  }
+
+  /** A lost site may have admitted a new one, and have copied its last charges only there. */
+  private boolean mayLackCopies() {
+    return site.listings.expectsANewSite() && site.upgrade.active() >= ProtocolVersion.SECOND;
   }
 
   public Loss.Page writtenOff(long from) {

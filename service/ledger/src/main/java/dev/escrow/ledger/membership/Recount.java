@@ -23,6 +23,7 @@ import dev.escrow.ledger.steward.Books;
 import dev.escrow.ledger.steward.Voids;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -273,8 +274,10 @@ public final class Recount implements Component, RecountInput {
 
   /**
    * Takes the voids that no payer is left to answer. A member's late charge can still cause one.
+   *
+   * @param changed takes the accounts whose write-offs those may have raised
    */
-  public void advance() {
+  public void advance(Consumer<Key> changed) {
     if (fenced() == 0 || !rewound) {
       return;
     }
@@ -282,7 +285,12 @@ public final class Recount implements Component, RecountInput {
     int slots = site.topology.slotsOf(site.self);
     // Such a void may be for a charge that no index has any more, and so must follow the sums.
     for (int rest = slots & finishedSlots; rest != 0; rest &= rest - 1) {
-      books.voids.takeDueToFenced(Integer.numberOfTrailingZeros(rest), this::takeOff);
+      books.voids.takeDueToFenced(
+          Integer.numberOfTrailingZeros(rest),
+          (charge, upTo) -> {
+            takeOff(charge, upTo);
+            changed.accept(charge.account());
+          });
     }
     int settled =
         site.topology.slotsWhere(slot -> site.generations.settled(slot) >= duplicatesGeneration);

@@ -19,16 +19,17 @@ import java.util.List;
  * Puts write-offs into the feed. A write-off follows from a book's totals, and no one entry makes
  * it. So once the {@link Losses} of a fence are final, this visits every book.
  *
- * <p>An event is for the rise since the last one. Any member may be the next steward, so each is
- * told how much has been listed. See journal/bug-repeated-write-offs.md.
+ * <p>An event is for the change since the last one, and so can be negative. Any member may be the
+ * next steward, so each is told how much has been listed. See journal/bug-repeated-write-offs.md.
  */
 public final class WriteOffEvents implements Component {
   // The accounts that are visited in one entry, and in one that finds a queue on the links.
   private static final int BATCH = 2_000;
   private static final int QUEUED_BATCH = 20;
 
-  /** The one column: how much of the account's write-off the feeds are known to have had. */
-  private static final int LISTED = 0;
+  // What the feeds are known to have had of an account's write-off. Both sums only grow.
+  private static final int RISES = 0;
+  private static final int FALLS = 1;
 
   private final LedgerContext site;
   private final Books books;
@@ -55,7 +56,7 @@ public final class WriteOffEvents implements Component {
 
   /** Notes a write-off that a migrated account's opening balance already leaves out. */
   public void importWriteOff(Key account, long units) {
-    table.findOrAdd(account).set(LISTED, units);
+    table.findOrAdd(account).set(RISES, units);
   }
 
   @Override
@@ -64,7 +65,7 @@ public final class WriteOffEvents implements Component {
     int gained = site.topology.slotsOf(site.self) & site.topology.slotsChangedSince(before);
     if (lost != before.configuration().lost()) {
       movedSlots = 0;
-    } else if (lost != 0 && gained != 0) {
+    } else if (lost != 0 && (gained != 0 || listsEveryChange())) {
       movedSlots |= listeners() == 0 ? gained : 0;
       unvisitedBooks = books.table.size();
     }
@@ -76,6 +77,9 @@ public final class WriteOffEvents implements Component {
     if (hasNewListeners()) {
       toldSites |= listeners();
       untoldRows = table.size();
+      if (fenced != 0) {
+        unvisitedBooks = books.table.size(); // For what the first version left out.
+      }
     }
     for (int end = Math.max(0, untoldRows - batch); untoldRows > end; ) {
       Key account = table.key(--untoldRows);
@@ -98,7 +102,7 @@ public final class WriteOffEvents implements Component {
     }
   }
 
-  /** A refund can enlarge a write-off after its book has been visited. */
+  /** A refund can change a write-off after its book has been visited. */
   public void onChanged(Key account) {
     if (losses.areFinal()) {
       visit(account);
@@ -107,18 +111,31 @@ public final class WriteOffEvents implements Component {
     }
   }
 
+  /** So can the void of a fenced site's charge. */
+  public void onVoided(Key account) {
+    if (listsEveryChange()) {
+      onChanged(account);
+    }
+  }
+
   private void visit(Key account) {
     if (site.topology.stewardOf(account) != site.self) {
       return;
     }
-    long more = books.read(account).lost() - table.findOrBlank(account).get(LISTED);
-    if (more > 0) {
-      table.findOrAdd(account).add(LISTED, more);
+    Table.Row listed = table.findOrBlank(account);
+    long more = Math.max(0, books.read(account).lost()) - listed.get(RISES) + listed.get(FALLS);
+    if (more > 0 || (more < 0 && listsEveryChange())) {
+      table.findOrAdd(account).add(more > 0 ? RISES : FALLS, Math.abs(more));
       if ((movedSlots >> site.topology.slotOf(account) & 1) == 0) {
         site.feed.add(EventType.WRITE_OFF, account, null, more, 0);
       }
       tell(account);
     }
+  }
+
+  /** The first version lists only the rises that a fence, a move or a refund brings. */
+  private boolean listsEveryChange() {
+    return site.upgrade.active() >= ProtocolVersion.SECOND;
   }
 
   private int listeners() {
@@ -130,13 +147,18 @@ public final class WriteOffEvents implements Component {
   }
 
   private void tell(Key account) {
-    site.sendInBulk(
-        listeners(), new WriteOffListed(account, table.findOrBlank(account).get(LISTED)));
+    site.sendInBulk(listeners(), listed(account));
+  }
+
+  private WriteOffListed listed(Key account) {
+    Table.Row row = table.findOrBlank(account);
+    return new WriteOffListed(account, row.get(RISES), row.get(FALLS));
   }
 
   public void onListed(WriteOffListed news) {
     Table.Row row = table.findOrAdd(news.account());
-    row.set(LISTED, Math.max(row.get(LISTED), news.units()));
+    row.set(RISES, Math.max(row.get(RISES), news.rises()));
+    row.set(FALLS, Math.max(row.get(FALLS), news.falls()));
   }
 
   @Override
@@ -154,9 +176,7 @@ public final class WriteOffEvents implements Component {
   }
 
   private void restate(Key account) {
-    site.send(
-        site.topology.stewardOf(account),
-        new WriteOffListed(account, table.findOrBlank(account).get(LISTED)));
+    site.send(site.topology.stewardOf(account), listed(account));
   }
 
   @Override

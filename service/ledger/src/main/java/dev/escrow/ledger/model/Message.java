@@ -1105,8 +1105,8 @@ public sealed interface Message {
     }
   }
 
-  /** To every member: the feeds have had events for so many units of the account's write-off. */
-  record WriteOffListed(Key account, long units) implements About, Leisurely {}
+  /** To every member: the sums of the feeds' events for the account's write-off. */
+  record WriteOffListed(Key account, long rises, long falls) implements About, Leisurely {}
 
   /** An order that its payer carries out even if it has used up its share for refunds. */
   record BindingRefund(RefundCharge order) implements About, Leisurely {

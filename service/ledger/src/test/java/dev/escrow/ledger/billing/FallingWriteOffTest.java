@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
-import dev.escrow.ledger.feed.EventType;
-import dev.escrow.ledger.feed.StoredEvent;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Loss;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -18,6 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FallingWriteOffTest {
   private static final int STEWARD = 0;
   private static final int EAST = 1;
+  private static final int NEWCOMER = 2;
   private static final Key ACME = Sites.key("acme");
   private static final Request JOB = new Request.Redeem(ACME, Sites.own("job"), 4);
   private static final Request REFUND = new Request.Refund(ACME, Sites.own("job"), 4);
@@ -25,8 +25,28 @@ class FallingWriteOffTest {
   private final Sites sites = new Sites(2, 50, new NoLoans());
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void theFeedTellsWhenASurvivorPaysARefundThatWasWrittenOff() {
+    fenceWithARefundButNotItsCharge();
+    assertThat(listedInTheFeed()).isEqualTo(writtenOff());
+
+    assertThat(sites.settle(STEWARD, JOB)).isInstanceOf(Answer.Yes.class);
+    assertThat(sites.settle(STEWARD, REFUND)).isInstanceOf(Answer.Refunded.class);
+    sites.runUntilSettled();
+
+    assertThat(listedInTheFeed()).isEqualTo(writtenOff());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aCreditDoesNotPayForARefundWhoseChargeIsForgotten() {
+    fenceWithARefundButNotItsCharge();
+
+    sites.settle(STEWARD, new Request.Credit(ACME, writtenOff()));
+
+    assertThat(KnownBug.showsAs(24L, sites.ledger(STEWARD).held(ACME))).isEqualTo(20);
+  }
+
+  private void fenceWithARefundButNotItsCharge() {
     sites.meet();
     buyTenAt(STEWARD);
     buyTenAt(EAST);
@@ -36,14 +56,72 @@ class FallingWriteOffTest {
     sites.cutOff(1 << EAST);
     sites.settle(STEWARD, new Request.Fence(EAST, true));
     sites.runUntilSettled();
-    assertThat(listedInTheFeed()).isEqualTo(writtenOff());
+  }
 
-    assertThat(sites.settle(STEWARD, JOB)).isInstanceOf(Answer.Yes.class);
-    assertThat(sites.settle(STEWARD, REFUND)).isInstanceOf(Answer.Refunded.class);
+  @Test
+  void soItDoesWhenAJoiningSiteBringsTheOnlyCopyOfACharge() {
+    fenceWhileOnlyAJoiningSiteHasTheCharge();
+    assertThat(listedInTheFeed()).isEqualTo(10);
+
+    letTheNewSiteIn();
+
+    assertThat(listedInTheFeed()).isEqualTo(writtenOff()).isEqualTo(6);
+  }
+
+  @Test
+  void aFallFromBeforeAnUpgradeIsListedAfterIt() {
+    sites.version = ProtocolVersion.FIRST;
+    fenceWhileOnlyAJoiningSiteHasTheCharge();
+    letTheNewSiteIn();
+    assertThat(listedInTheFeed()).isEqualTo(10);
+
+    sites.version = ProtocolVersion.NEWEST;
+    sites.elapse(1);
     sites.runUntilSettled();
 
-    KnownBug.showsIf(listedInTheFeed() == writtenOff() + 4, "no event tells of the fall");
-    assertThat(listedInTheFeed()).isEqualTo(writtenOff());
+    assertThat(listedInTheFeed()).isEqualTo(6);
+  }
+
+  @Test
+  void aCreditWaitsForThatSite() {
+    fenceWhileOnlyAJoiningSiteHasTheCharge();
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 10))).isEqualTo(Answer.No.UNDECIDED);
+
+    letTheNewSiteIn();
+
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 10)))
+        .isEqualTo(Answer.No.NOT_WRITTEN_OFF);
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 6))).isInstanceOf(Answer.Yes.class);
+  }
+
+  @Test
+  void orForItsFence() {
+    fenceWhileOnlyAJoiningSiteHasTheCharge();
+
+    sites.settle(STEWARD, new Request.Fence(NEWCOMER, true));
+    sites.runUntilSettled();
+
+    assertThat(sites.settle(STEWARD, new Request.Credit(ACME, 10))).isInstanceOf(Answer.Yes.class);
+  }
+
+  private void fenceWhileOnlyAJoiningSiteHasTheCharge() {
+    sites.meet();
+    buyTenAt(EAST);
+    sites.join();
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.deliver(NEWCOMER, EAST, Lane.URGENT);
+    sites.isolate(STEWARD);
+    assertThat(sites.send(EAST, JOB).isYes()).isTrue();
+    assertThat(sites.deliverCharges(EAST, NEWCOMER, 10)).isTrue();
+    sites.cutOff(1 << STEWARD | 1 << EAST);
+    sites.settle(STEWARD, new Request.Fence(EAST, true));
+    sites.runUntilSettled();
+  }
+
+  private void letTheNewSiteIn() {
+    sites.cutOff(1 << EAST);
+    sites.runUntilSettled();
+    sites.reload(STEWARD);
   }
 
   private void buyTenAt(int site) {
@@ -56,9 +134,6 @@ class FallingWriteOffTest {
   }
 
   private long listedInTheFeed() {
-    return sites.ledger(STEWARD).site.feed.eventsAfter(0).stream()
-        .filter(event -> event.type() == EventType.WRITE_OFF)
-        .mapToLong(StoredEvent::units)
-        .sum();
+    return sites.writeOffEventsAt(~0).sum();
   }
 }
