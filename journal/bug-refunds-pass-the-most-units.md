@@ -18,5 +18,11 @@ The same mistake had a second form. A large purchase took the room that other si
 **A site that joined** got a share although the others had used theirs up. Its share is now less by all that older sites have refunded beyond it. It also asks before it sells to an account with such refunds, since those left no room for its sales.
 We first left room for the sales of every site that could ever join. That halved the shares, and `RefundsTest` rightly objected. The third and fourth stories fail without the fix, which costs nothing below 150 trillion units.
 
-**What is left.** A refund can race a purchase that fills the account, as `aRefundDoesNotRaceAPurchaseThatFillsTheAccount` shows. A new site likewise acts on what it knows before the account's book has reached it.
+**A refund raced a purchase that filled the account.** A site answered the purchase's `Intent`, and then refunded by a book that lacked the sale.
+A seller now tells every member the most that its sales can come to (`MaySell`), before it asks and again after each outcome. Refunds leave room for that.
+It costs two more messages to each member for a purchase that asks. While over 150 trillion units are pending, the account's refunds are `unavailable`, which lasts until the heal if their seller is cut off.
+`aRefundDoesNotRaceAPurchaseThatFillsTheAccount` fails without it.
+
+**What is left.** An own ID's [binding order](bug-refund-never-paid.md#three-more-ways-for-an-unknown-payer-to-fail) that was sent before the purchase is paid whatever the room, as `aPurchaseThatFillsTheAccountDoesNotOvertakeABindingOrder` shows.
+Setting room aside for those for good would stop every account 15 trillion units or more short of the limit (argued). A new site likewise acts on what it knows before the account's book has reached it.
 An exact limit needs room to be moved between sites as rights are, and that is not built.

@@ -282,12 +282,20 @@ final class LedgerParts {
                   reads.onPromiseKept(account);
                 }));
     RefundPayer refundPayer =
-        components.add("refund payer", new RefundPayer(site, holdings, redemptionIds, refundDebts));
+        components.add(
+            "refund payer", new RefundPayer(site, holdings, redemptionIds, refundDebts, headroom));
     refunds =
         components.add(
             "refunds",
             new Refunds(
-                site, redemptionIds, books, reads, refundPayer, refundDebts, refundPromises));
+                site,
+                redemptionIds,
+                books,
+                reads,
+                refundPayer,
+                refundDebts,
+                refundPromises,
+                headroom));
     freezes = components.add("freezes", new Freezes(site, staleness, this::isDrained));
     feedClocks = components.add("feed clocks", new FeedClocks(site));
     var moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);

@@ -177,6 +177,7 @@ record MessageRouter(
       case Message.Trace _ -> {}
       case Message.Intent m -> headroom.onIntent(from, m);
       case Message.Large m -> headroom.onLarge(from, m);
+      case Message.MaySell m -> headroom.onMaySell(from, m);
       case Message.Intents m -> headroom.onIntents(from, m);
       case Message.Room m -> headroom.onRoom(m);
       case Message.Clock m -> site.wallClock.onClock(from, m);

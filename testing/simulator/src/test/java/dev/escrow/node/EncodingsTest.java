@@ -58,6 +58,7 @@ class EncodingsTest {
           Message.LostIds.class,
           Message.RefundedInAll.class,
           Message.BindingRefund.class,
+          Message.MaySell.class,
           Message.WriteOffListed.class,
           Message.Reported.class);
 

@@ -24,6 +24,7 @@ import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.RefundPayerState;
+import dev.escrow.ledger.purchase.Headroom;
 import dev.escrow.ledger.state.Component;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,26 +41,31 @@ public final class RefundPayer implements Component {
   private final Holdings holdings;
   private final RequestIds ids;
   private final RefundDebts debts;
+  private final Headroom headroom;
   private final Announcements<List<Reply>> unheard;
 
-  public RefundPayer(LedgerContext site, Holdings holdings, RequestIds ids, RefundDebts debts) {
+  public RefundPayer(
+      LedgerContext site, Holdings holdings, RequestIds ids, RefundDebts debts, Headroom headroom) {
     this.site = site;
     this.holdings = holdings;
     this.ids = ids;
     this.debts = debts;
+    this.headroom = headroom;
     unheard = new Announcements<>(site);
   }
 
   void refundMinted(long ticket, Request.Refund request) {
     Key account = request.account();
-    RefundEffect effect =
-        ids.refundMinted(
-            request.id().key(), request.totalUnits(), holdings.roomForRefunds(account));
+    RefundEffect effect = ids.refundMinted(request.id().key(), request.totalUnits(), room(account));
     var reply =
         new ChargeRefunded(
             ticket, effect.earlierTotal(), effect.share(), effect.isFull(), RefundParts.NONE);
     conclude(account, request.id(), effect, new Reply(site.self, reply));
     tellWitnesses(account, ticket);
+  }
+
+  private long room(Key account) {
+    return holdings.roomForRefunds(account, headroom.pendingSales(account));
   }
 
   /** It travels ahead of any rights that the refunds have freed. */
@@ -82,8 +88,7 @@ public final class RefundPayer implements Component {
    */
   private void pay(int from, RefundCharge order, RefundParts known, boolean isBinding) {
     Key account = order.account();
-    RefundEffect effect =
-        ids.refundOwn(order, isBinding ? Units.MAX : holdings.roomForRefunds(account));
+    RefundEffect effect = ids.refundOwn(order, isBinding ? Units.MAX : room(account));
     RefundParts own =
         ids.partsOfRefund(account, order.id(), order.generation(), order.totalUnits());
     RefundParts corrections = order.owed().parts().includes(own) ? RefundParts.NONE : own;

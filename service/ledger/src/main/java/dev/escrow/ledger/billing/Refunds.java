@@ -24,6 +24,7 @@ import dev.escrow.ledger.model.Request.Refund;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.proto.RefundsState;
+import dev.escrow.ledger.purchase.Headroom;
 import dev.escrow.ledger.read.Reads;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.steward.Books;
@@ -53,6 +54,7 @@ public final class Refunds implements Component {
   private final Reads reads;
   private final RefundPayer payer;
   private final RefundDebts debts;
+  private final Headroom headroom;
   private final Quota quota = Quota.forRefunds();
 
   /** By ticket, with the oldest first. */
@@ -68,13 +70,15 @@ public final class Refunds implements Component {
       Reads reads,
       RefundPayer payer,
       RefundDebts debts,
-      RefundPromises promises) {
+      RefundPromises promises,
+      Headroom headroom) {
     this.site = site;
     this.ids = ids;
     this.books = books;
     this.reads = reads;
     this.payer = payer;
     this.debts = debts;
+    this.headroom = headroom;
     this.promises = promises;
   }
 
@@ -230,7 +234,8 @@ public final class Refunds implements Component {
   }
 
   private @Nullable No objectionTo(Key account) {
-    if (site.lacksWitnesses()) {
+    // A huge purchase may yet be refused, so it must not make the account seem full.
+    if (site.lacksWitnesses() || headroom.pendingSales(account) > Units.FREE_SHARE) {
       return No.UNDECIDED;
     }
     if (site.disks != Entry.Disks.AMPLE) {

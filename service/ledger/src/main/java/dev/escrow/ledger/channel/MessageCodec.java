@@ -177,6 +177,7 @@ public final class MessageCodec {
       case Message.WriteOffListed m -> begin(RARE, m).tag(59).count(m.rises()).count(m.falls());
       case Message.HoldsUncounted m -> begin(RARE, m).tag(55);
       case Message.UncountedSeen m -> begin(RARE, m).tag(56);
+      case Message.MaySell m -> begin(RARE, m).tag(46).count(m.total());
       case Message.FeedTime m ->
           out.tag(RARE).tag(54).count(m.millis()).count(m.latestExpiryMillis());
       case Message.Subscribe _ -> out.tag(RARE).tag(60);
@@ -338,6 +339,7 @@ public final class MessageCodec {
       }
       case 44 -> new Renew(in.count(), in.count());
       case 45 -> new Renewed(in.count());
+      case 46 -> new Message.MaySell(named(account), in.count());
       case 48 -> Message.RefundedInAll.decode(named(account), in);
       case 49 -> new Message.BindingRefund(Message.RefundCharge.decode(named(account), in));
       case 50 -> Message.RefundCharge.decode(named(account), in);

@@ -549,8 +549,8 @@ public final class Holdings implements Component {
   }
 
   /** Refunds count as purchases, so the sites share what the account may still buy. */
-  public long roomForRefunds(Key account) {
-    long share = books.read(account).shareForRefunds();
+  public long roomForRefunds(Key account, long pendingSales) {
+    long share = books.read(account).shareForRefunds(pendingSales);
     return Math.max(0, share - table.findOrBlank(account).get(REFUNDED));
   }
 

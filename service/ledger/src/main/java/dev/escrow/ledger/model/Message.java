@@ -761,6 +761,9 @@ public sealed interface Message {
     }
   }
 
+  /** The most that the sender's sales can come to, if all that have asked are credited. */
+  record MaySell(Key account, long total) implements About {}
+
   /** Tells a new site of such an account, and whether it is the last that the sender knows. */
   record Large(Key account, boolean last) implements Rare, About {
     @Override

@@ -15,6 +15,7 @@ import dev.escrow.ledger.model.Lane;
 import dev.escrow.ledger.model.Message.Intent;
 import dev.escrow.ledger.model.Message.Intents;
 import dev.escrow.ledger.model.Message.Large;
+import dev.escrow.ledger.model.Message.MaySell;
 import dev.escrow.ledger.model.Message.Room;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
@@ -33,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Keeps an account's purchases at all sites together within {@link Units#MAX}.
@@ -44,6 +46,8 @@ import java.util.function.BiPredicate;
  *
  * <p>Purchases that race, and fit only apart, would all give way to each other. So each asks once
  * more, and then <em>insists</em>: its rivals at its own site and at later ones are left undecided.
+ *
+ * <p>Refunds do not ask, so each site leaves room for what the others {@link MaySell}.
  *
  * <p>A member's first messages to a new site name the accounts that are that large. The new site
  * sells nothing before the account's steward has spoken to it, and has named them all.
@@ -75,7 +79,10 @@ public final class Headroom implements Component {
     }
   }
 
-  /** The accounts that may be near the most that they can buy. Its rows have no columns. */
+  /**
+   * The accounts that may be near the most that they can buy. A row has each site's {@link
+   * MaySell}.
+   */
   private final Table large = new Table();
 
   private final LedgerContext site;
@@ -130,6 +137,7 @@ public final class Headroom implements Component {
     } else {
       int asked = mustAsk ? site.topology.roster().members() : 0;
       hold(ticket, new Waiting(request, disksFull, asked));
+      tellWhatMayBeSold(asked, account);
       site.sendToAll(asked, new Intent(account, ticket, /* insists= */ false));
     }
   }
@@ -201,13 +209,13 @@ public final class Headroom implements Component {
   @Override
   public void onReconfigured(Topology before) {
     int sites = site.others() & ~before.roster().members();
-    if (sites != 0 || site.topology.configuration().moves() != before.configuration().moves()) {
-      giveUpAsking();
-    }
     if (sites != 0) {
       listeners |= sites;
       named = 0;
       nameSomeAccounts();
+    }
+    if (sites != 0 || site.topology.configuration().moves() != before.configuration().moves()) {
+      giveUpAsking();
     }
   }
 
@@ -240,6 +248,35 @@ public final class Headroom implements Component {
   private void release(long ticket, Waiting purchase) {
     waiting.remove(ticket);
     quota.release(purchase.request.account());
+  }
+
+  private void tellWhatMayBeSold(int sites, Key account) {
+    if (sites != 0 && site.upgrade.active() >= ProtocolVersion.SECOND) {
+      long total =
+          waiting.values().stream()
+              .filter(each -> each.awaitedSites != 0 && each.request.account().equals(account))
+              .mapToLong(each -> unitsOf(each.request))
+              .reduce(holdings.totals(account).sold(), Units::addWants);
+      site.sendToAll(sites, new MaySell(account, Math.min(Units.MAX, total)));
+    }
+  }
+
+  public void onMaySell(int seller, MaySell news) {
+    large.findOrAdd(news.account()).set(seller, news.total());
+  }
+
+  /** What the purchases that have asked may add to the sales in this site's book. */
+  public long pendingSales(Key account) {
+    Table.Row row = large.find(account);
+    if (row == null) {
+      return 0;
+    }
+    Book book = books.read(account);
+    int sellers = site.topology.roster().members() | site.reconfiguration.newlyFenced();
+    return IntStream.range(0, book.sites())
+        .filter(seller -> (sellers >> seller & 1) != 0)
+        .mapToLong(seller -> Math.max(0, row.get(seller) - book.totals(seller).sold()))
+        .sum();
   }
 
   public void onIntent(int seller, Intent intent) {
@@ -291,6 +328,7 @@ public final class Headroom implements Component {
     } else {
       site.answer(room.ticket(), spare < 0 ? No.ACCOUNT_FULL : No.UNDECIDED);
     }
+    tellWhatMayBeSold(site.topology.roster().members(), purchase.request.account());
   }
 
   private void insist(long ticket, Waiting outbid) {
@@ -317,6 +355,7 @@ public final class Headroom implements Component {
       if (which.test(entry.getKey(), entry.getValue())) {
         site.answer(entry.getKey(), No.UNDECIDED);
         release(entry.getKey(), entry.getValue());
+        tellWhatMayBeSold(site.topology.roster().members(), entry.getValue().request.account());
       }
     }
   }

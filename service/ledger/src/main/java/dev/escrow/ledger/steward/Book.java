@@ -463,13 +463,13 @@ public final class Book {
    * The most that this site may refund. It leaves room for all that sites can add unasked. Older
    * sites may have used the larger shares of a smaller cluster.
    */
-  public long shareForRefunds() {
+  public long shareForRefunds(long pendingSales) {
     if (site.upgrade.active() < ProtocolVersion.SECOND) {
       return (Units.MAX - sales()) / sites();
     }
     // Each site sells a share under minted IDs, and the steward one more under own IDs.
     long unasked = (sites() + 1) * Units.FREE_SHARE + sites() * Units.BINDING_SHARE;
-    long share = (Units.MAX - Math.max(sales(), unasked)) / sites();
+    long share = (Units.MAX - Math.max(sales() + pendingSales, unasked)) / sites();
     int older = site.self < site.topology.founders() ? 0 : (1 << site.self) - 1;
     return share - sum(older, at -> Math.max(0, mintedRefunds(at) + mostOwnIdRefunds(at) - share));
   }

@@ -103,12 +103,65 @@ class RoomForRefundsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRefundDoesNotRaceAPurchaseThatFillsTheAccount() {
+    Request refund = chargeTenAtEast(newId(EAST));
+    sellUnknownToEast(Units.MAX - 10);
+    sites.reload(EAST);
+
+    assertThat(sites.settle(EAST, refund)).isEqualTo(No.UNDECIDED);
+
+    assertThat(purchased()).isEqualTo(Units.MAX);
+    assertThat(sites.settle(EAST, refund)).isEqualTo(No.ACCOUNT_FULL);
+  }
+
+  @Test
+  void norASmallOneThatTakesTheLastRoom() {
+    Request refund = chargeTenAtEast(newId(EAST));
+    buy(STEWARD, Units.MAX - 110);
+    sellUnknownToEast(100);
+
+    sites.settle(EAST, refund);
+
+    assertThat(purchased()).isEqualTo(Units.MAX);
+  }
+
+  @Test
+  void aHugePurchaseThatIsRefusedOrGivenUpLeavesTheRoomToRefunds() {
+    Request refund = chargeTenAtEast(newId(EAST));
+    assertThat(buy(WEST, Units.MAX - 5)).isEqualTo(No.ACCOUNT_FULL);
+    Sites.Pending givenUp =
+        sites.send(
+            STEWARD, new Request.Purchase(ACME, "acme", newId(STEWARD), Units.MAX - 10, STEWARD));
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.isolate(WEST);
+    sites.runUntilQuiet();
+    assertThat(givenUp.answer).isEqualTo(No.UNDECIDED);
+
+    assertThat(sites.settle(EAST, refund)).isInstanceOf(Refunded.class);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aPurchaseThatFillsTheAccountDoesNotOvertakeABindingOrder() {
+    RequestId job = Sites.own("job");
+    Request refund = chargeTenAtEast(job);
+    sites.settle(WEST, new Request.Redeem(ACME, job, 10)); // It learns of the charge.
+    sites.send(WEST, refund);
+    sellUnknownToEast(Units.MAX - 10);
+    sites.runUntilQuiet();
+
+    KnownBug.showsIf(purchased() > Units.MAX, "the purchases have passed their limit");
+  }
+
+  /** Returns the job's refund. */
+  private Request chargeTenAtEast(RequestId job) {
     buy(EAST, 10);
-    RequestId job = newId(EAST);
     sites.settle(EAST, new Request.Redeem(ACME, job, 10));
-    sites.send(WEST, new Request.Purchase(ACME, "acme", newId(WEST), Units.MAX - 10, WEST));
+    return new Request.Refund(ACME, job, 10);
+  }
+
+  private void sellUnknownToEast(long units) {
+    sites.send(WEST, new Request.Purchase(ACME, "acme", newId(WEST), units, WEST));
     for (int trip = 0; trip < 10 && sites.ledger(WEST).held(ACME) == 0; trip++) {
       sites.deliver(WEST, STEWARD, Lane.URGENT);
       sites.deliver(WEST, EAST, Lane.URGENT);
@@ -116,9 +169,6 @@ class RoomForRefundsTest {
       sites.deliver(STEWARD, WEST, Lane.URGENT);
     }
     assertThat(sites.ledger(WEST).held(ACME)).isPositive();
-    sites.settle(EAST, new Request.Refund(ACME, job, 10));
-
-    KnownBug.showsIf(purchased() > Units.MAX, "the purchases have passed their limit");
   }
 
   @Test
