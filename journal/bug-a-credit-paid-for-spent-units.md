@@ -68,3 +68,6 @@ While `Congestion` sees a queue on any link, batches fall back to that rate and 
 
 **Tests.** `aBurstOverManyAccountsIsReportedWithinASecond` and `soIsASteadyLoadOnFortyThousandAccountsASecond` fail without it. The test of the bound now spends in a cut.
 Reports still lag behind a queue, which the printed time shows: `spendingIsReportedWithinASecondBehindAQueue` is expected to fail.
+
+Neither that lag nor the one after a heal can be cured by sending faster (argued). A site can be lost while a link has yet to carry its news, and the survivors then see the same whether or not it has spent.
+Only turning redemptions away would bound what is unreported, and a cut-off site must not do that.

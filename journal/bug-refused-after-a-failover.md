@@ -22,4 +22,11 @@ A client that is cut off with its site would then get only `unavailable`. That i
 
 The argument does not cover a client that can still reach the other site, as the test's can. Asking every site before each `cut_off` of an own ID would cure that case, at the price of a round trip to the farthest site, and of a timeout for each that is out of reach.
 
+**An attempt that failed.** We made the Java library send the job to every listed site before it reported `cut_off`, and the test's scene passed in the simulator.
+But a `cut_off` means that some site is out of reach, and usually out of the client's reach too. With fra paused, iad said `cut_off` within 200 ms, and the caller got `unavailable` after 2,012 ms.
+So any dead site would break the fifth promise for every such call, and we took the change back.
+
+A lookup could be given up sooner, since it charges nothing. But in the partition fra answered `unavailable` both for the job and for an unknown ID.
+We did not try sending the job only to the sites that answer a probe in time, which would still miss a far one.
+
 **Test.** `CallsAfterAFailoverTest.itsRetryIsNotRefusedAtHomeAfterTheYesCameTooLate`, and the scenes of retries in `clients/scenes.txt`. `CallsAfterAFailoverTest.norIsARetryThroughAnotherClient` is expected to fail.
