@@ -486,6 +486,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [TypeScript sold units with no expiry for an invalid date](bug-typescript-sends-null.md) | Fixed |
 | Bug: [The example scheduler ran a redelivered job unpaid](bug-redelivered-job-outlasts-its-hold.md) | Fixed |
 | Bug: [The Java library wastes its first attempt at a far site](bug-java-far-site.md) | Open |
+| Bug: [A credit paid for a grant that a steward had spent in a cut](bug-grant-spent-in-an-heirs-cut.md) | Fixed |
 | Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
 | Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |
 | Bug: [A stopped example scheduler left a finished job unpaid](bug-stopped-scheduler-drops-its-charge.md) | Fixed |

@@ -94,6 +94,22 @@ class SpendingReportsTest extends LossStories {
     assertThat(writtenOff()).isEqualTo(BOUGHT - 10);
   }
 
+  @Test
+  void norIsAGrantThatAStewardSpentWhileItsHeirWasCutOff() {
+    sites.settle(EAST, mintedOrder(EAST, BOUGHT));
+    sites.isolate(HEIR);
+    var job = new Redeem(ACME, sites.minted("job", STEWARD), 10);
+    assertThat(sites.settle(STEWARD, job)).isInstanceOf(Answer.Yes.class);
+    pass(5_000);
+    sites.heal();
+    pass(1_000);
+    long lost = sites.ledger(STEWARD).held(ACME);
+
+    fence(STEWARD);
+
+    assertThat(writtenOff()).isEqualTo(lost);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {EAST, STEWARD})
   void ownIdsThatHaveYetToBeCopiedAreNotCalledReported(int payer) {

@@ -278,10 +278,16 @@ public final class Holdings implements Component {
         && placement.worthReporting(row.get(HELD), row.get(SPENT_LATELY), row.get(REQUESTS))) {
       report(account, row);
     }
-    if (!request.isHold() && (hasNews(row) || !reports.canLeave(site.topology.slotOf(account)))) {
-      reportSoon(request, row);
-    }
+    queueUnlessReported(request, row);
     return true;
+  }
+
+  /** A steward's report goes no further than its own book while its heir is out of reach. */
+  private void queueUnlessReported(Request.Redeem charge, Row row) {
+    if (!charge.isHold()
+        && (hasNews(row) || !reports.canLeave(site.topology.slotOf(charge.account())))) {
+      reportSoon(charge, row);
+    }
   }
 
   private void reportSoon(Request.Redeem charge, Row row) {
@@ -488,6 +494,7 @@ public final class Holdings implements Component {
     } else {
       report(account, row);
     }
+    queueUnlessReported(request, row);
   }
 
   /** Keeps the rights of a grant whose request no longer needs them. */
