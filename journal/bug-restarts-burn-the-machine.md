@@ -34,6 +34,24 @@ We cut `churn.json` down to three sites of three nodes on five cores, with 3,000
 
 The cores were full throughout all three runs, and the faults hit different nodes. So the last two rows do not show what putting off the warm-up gains. Its thread took 2 to 12 processor seconds in the second row's restarted nodes, and none in the third's.
 
+## The whole workload
+
+`churn.json --nodes 3 --scale 0.1` later ran three times at `fb6697bd`, in turn with release 1.0, on 32 cores. [The benchmarks](../BENCHMARKS.md#a-cut-and-other-faults-at-12-sites) have each run.
+Release 1.0 collapsed every time. The later build always caught up, and left nothing unsettled. At worst it had 20,508 late answers and a failover of 39 s. Many other changes lie between the two builds, so the gain may not all be this fix's.
+
+These are processor seconds in the first of those runs, over 194 s of load and audit. The other two differ by under 6%.
+
+| | Nodes in their first life | Restarted nodes |
+|---|--:|--:|
+| The compilers | 291 | 1,207 |
+| The loop | 552 | 931 |
+| The listeners | 129 | 205 |
+
+The load driver, which also plays the network, took 685. The machine was only a quarter idle before the first fault, and 15 to 23% idle during the restarts.
+
+The failovers that we saw fell into two groups: up to 1.3 s, and 7 s or more. We infer that the long ones are sites that lost their majority, as a site of three does whenever the workload cuts the power of two nodes.
+The simulator has no JVM to start. It played the first 102 s of the same file with one late answer, and local waits of up to 11 s, before we stopped it. So we take most of the rest to be the cost of starting on shared cores. The longest failovers and the late answers are not traced.
+
 ## Wrong trails
 
 - One site waited for a minute for another to vouch for it, which looked like a stall in the protocol. But two of the three sites were down, and it started within a second of the other's return.
