@@ -10,4 +10,4 @@
 
 **The cost.** One more report after a heal, for each account that took a grant in the cut.
 
-**The test** is `SpendingReportsTest.norIsAGrantThatAStewardSpentWhileItsHeirWasCutOff`, which failed before. The tester's script now passes.
+**The test** is `SpendingReportsTest.norIsAGrantThatAStewardSpentWhileItsHeirWasCutOff`, which failed before.

@@ -103,11 +103,11 @@ class SpendingReportsTest extends LossStories {
     pass(5_000);
     sites.heal();
     pass(1_000);
-    long lost = sites.ledger(STEWARD).held(ACME);
+    assertThat(sites.ledger(STEWARD).held(ACME)).isZero();
 
     fence(STEWARD);
 
-    assertThat(writtenOff()).isEqualTo(lost);
+    assertThat(sites.ledger(HEIR).writtenOff(0).losses()).isEmpty();
   }
 
   @ParameterizedTest
