@@ -116,10 +116,13 @@ final class Database implements AutoCloseable {
     return this;
   }
 
-  /** A reader finds no such table in a file that only release 1.0 has written. */
-  private Database withCaptures() {
+  /** A reader finds no such tables in a file that only release 1.0 has written. */
+  private Database withAdditions() {
     if (!has("captures")) {
       run("CREATE TEMP TABLE captures (position INTEGER PRIMARY KEY, held_ms INTEGER)");
+    }
+    if (!has("stamps")) {
+      run("CREATE TEMP TABLE stamps (site TEXT, stamp INTEGER)");
     }
     return this;
   }
@@ -152,7 +155,7 @@ final class Database implements AutoCloseable {
     return new Database(folder, settings, isUnlocked)
         .ofThisRelease()
         .withHours("TEMP TABLE")
-        .withCaptures();
+        .withAdditions();
   }
 
   private Database ofThisRelease() {

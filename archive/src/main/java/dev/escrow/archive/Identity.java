@@ -2,6 +2,8 @@ package dev.escrow.archive;
 
 import dev.escrow.api.Acknowledgement;
 import dev.escrow.api.v1.StatusResponse;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The cluster that an archive belongs to. Nodes of release 1.0 tell no ID. */
 record Identity(Database database) {
@@ -36,7 +38,17 @@ record Identity(Database database) {
 
   /** It is 0 until the site has told one. */
   long stampOf(String site) {
-    return database.number("SELECT stamp FROM stamps WHERE site = ?", site);
+    return stamps().getOrDefault(site, 0L);
+  }
+
+  /** Of each site that has told one. */
+  Map<String, Long> stamps() {
+    Map<String, Long> stamps = new HashMap<>();
+    database.forEach(
+        "SELECT site, stamp FROM stamps",
+        row -> Map.entry(row.getString(1), row.getLong(2)),
+        site -> stamps.put(site.getKey(), site.getValue()));
+    return stamps;
   }
 
   /** A node that is behind may have no stamp yet, and then has no event of version 12 either. */

@@ -1,40 +1,33 @@
 package dev.escrow.archive;
 
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * How many units an account has gained in any time. It reads each event once, and only if asked.
+ * What is left of an account's gains, if each debit takes the newest units that it can have had.
+ * The balance less what is left since some time is thus the least that was free since then.
  */
 final class Inflows {
-  private final History history;
+  private final NavigableMap<Long, Long> unitsByMillis = new TreeMap<>();
 
-  /** By time, all that has come from then on. It is known from its first key on. */
-  private final NavigableMap<Long, Long> sums = new TreeMap<>(Map.of(Long.MAX_VALUE, 0L));
-
-  Inflows(History history) {
-    this.history = history;
+  void add(long millis, long units) {
+    unitsByMillis.merge(millis, units, Long::sum);
   }
 
-  /** Both times are included. */
-  long between(long firstMillis, long lastMillis) {
-    if (firstMillis < sums.firstKey()) {
-      readBackTo(firstMillis);
+  /** Takes up to so many of the units that came before that time. */
+  void spendBefore(long millis, long units) {
+    NavigableMap<Long, Long> older = unitsByMillis.headMap(millis, false);
+    for (long wanted = units; wanted > 0 && !older.isEmpty(); ) {
+      var newest = older.pollLastEntry();
+      wanted -= newest.getValue();
+      if (wanted < 0) {
+        add(newest.getKey(), -wanted);
+      }
     }
-    return sums.ceilingEntry(firstMillis).getValue() - sums.higherEntry(lastMillis).getValue();
   }
 
-  private void readBackTo(long millis) {
-    NavigableMap<Long, Long> gains = new TreeMap<>(Map.of(millis, 0L));
-    history.forEach(
-        millis,
-        sums.firstKey(),
-        event -> {
-          if (event.change() > 0) {
-            gains.merge(event.time().toEpochMilli(), event.change(), Long::sum);
-          }
-        });
-    gains.reversed().forEach((time, units) -> sums.put(time, units + sums.firstEntry().getValue()));
+  /** That time is included. */
+  long leftSince(long millis) {
+    return unitsByMillis.tailMap(millis).values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -1,17 +1,12 @@
 package dev.escrow.archive;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.escrow.api.Event;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -34,17 +29,20 @@ final class LotReplay {
   private final PriorityQueue<Lot> byPurchase =
       new PriorityQueue<>(Comparator.comparingLong(Lot::boughtMillis));
 
-  /** The lots whose units the balance has counted ahead of their events. */
-  private final Set<String> backdated = new HashSet<>();
+  /** By lot, the units that the balance has counted ahead of their events. */
+  private final Map<String, Long> backdated = new HashMap<>();
 
-  private final Inflows inflows;
+  private final Inflows inflows = new Inflows();
+  private final DebitTimes times;
 
+  private long neededSinceMillis;
   private long openUnits;
   private long balance;
 
   /** Starts at that time, at which the account had that balance less all later {@link #lostBy}. */
-  LotReplay(List<Lot> lots, long sinceMillis, long balance, Inflows inflows) {
-    this.inflows = inflows;
+  LotReplay(List<Lot> lots, long sinceMillis, long balance, DebitTimes times) {
+    this.times = times;
+    neededSinceMillis = sinceMillis;
     this.balance = balance;
     for (Lot lot : lots) {
       if (lot.boughtMillis() < sinceMillis) {
@@ -61,44 +59,71 @@ final class LotReplay {
     return event.type() == Event.Type.ADJUSTMENT ? Math.max(0, -event.units()) : 0;
   }
 
+  /** The replay is right only if it has had the events from this time on. */
+  long neededSinceMillis() {
+    return neededSinceMillis;
+  }
+
+  /** Follows an event without booking it on any lot, as is due for one from before the start. */
+  void observe(Event event) {
+    if (event.change() > 0) {
+      inflows.add(event.time().toEpochMilli(), event.change());
+    } else if (isSpending(event)) {
+      inflows.spendBefore(times.earliestMillis(event), event.units());
+    }
+  }
+
   void apply(Event event) {
+    observe(event);
     openBackdatedBefore(event.time().toEpochMilli());
-    balance += backdated.remove(event.ref()) ? 0 : event.change() + lostBy(event);
+    balance += backdated.remove(event.ref()) != null ? 0 : event.change() + lostBy(event);
     Lot bought = event.type() == Event.Type.PURCHASE ? unbought.remove(event.ref()) : null;
     if (bought != null) {
       keep(bought);
-    } else if (event.type() == Event.Type.WITHDRAWAL && EXPIRY_ID.matcher(event.id()).matches()) {
+    } else if (isExpiry(event)) {
       expire(event);
     } else if (event.type() == Event.Type.WRITE_OFF) {
       use(event.units(), _ -> true); // The lost site may have spent these units before any expiry.
-    } else if (event.isCapture()) {
-      capture(event);
-    } else if (event.type().sign() < 0) {
-      use(event.units(), lot -> lot.usableMillis() > event.time().toEpochMilli());
+    } else if (isSpending(event)) {
+      spend(event);
     }
     use(openUnits - balance, _ -> true);
   }
 
+  private static boolean isExpiry(Event event) {
+    return event.type() == Event.Type.WITHDRAWAL && EXPIRY_ID.matcher(event.id()).matches();
+  }
+
+  private static boolean isSpending(Event event) {
+    return event.type().sign() < 0 && event.type() != Event.Type.WRITE_OFF && !isExpiry(event);
+  }
+
   /**
-   * A hold cannot have reserved units that came after it. If the others were too few, it had
-   * expired ones. One whose time is not known is taken to precede every expiry.
+   * A debit cannot have had units that came after it, or after its hold. If the others were too
+   * few, it had expired ones.
    */
-  private void capture(Event event) {
-    long heldMillis = requireNonNullElse(event.heldAt(), Instant.EPOCH).toEpochMilli();
-    Predicate<Lot> hadExpired = lot -> lot.usableMillis() <= heldMillis;
+  private void spend(Event debit) {
+    long datedMillis = times.datedMillis(debit);
+    Predicate<Lot> hadExpired = lot -> lot.usableMillis() <= datedMillis;
     long expired =
         open.stream()
-            .takeWhile(lot -> lot.expiresMillis() <= heldMillis)
+            .takeWhile(lot -> lot.expiresMillis() <= datedMillis)
             .filter(hadExpired)
             .mapToLong(Lot::units)
             .sum();
     long used = 0;
     if (expired > 0) {
-      long older = balance - inflows.between(heldMillis, event.time().toEpochMilli());
-      used = Math.clamp(expired - older, 0, Math.min(expired, event.units()));
+      long older = unitsFromBefore(times.earliestMillis(debit));
+      used = Math.clamp(expired - older, 0, Math.min(expired, debit.units()));
     }
     use(used, hadExpired);
-    use(event.units() - used, hadExpired.negate());
+    use(debit.units() - used, hadExpired.negate());
+  }
+
+  private long unitsFromBefore(long millis) {
+    neededSinceMillis = Math.min(neededSinceMillis, millis);
+    long ahead = backdated.values().stream().mapToLong(Long::longValue).sum();
+    return balance - ahead - inflows.leftSince(millis);
   }
 
   /**
@@ -123,7 +148,7 @@ final class LotReplay {
     while (!byPurchase.isEmpty() && byPurchase.element().boughtMillis() < millis) {
       Lot lot = unbought.remove(byPurchase.remove().ref());
       if (lot != null) {
-        backdated.add(lot.ref());
+        backdated.put(lot.ref(), lot.units());
         balance += lot.units();
         keep(lot);
       }

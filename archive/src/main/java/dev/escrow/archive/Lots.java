@@ -71,11 +71,21 @@ record Lots(Database database) {
     var history = new History(database, account, Long.MAX_VALUE);
     long sinceMillis = lots.getFirst().asOfMillis();
     long lostUnits = new Coverage(database).gaps() == 0 ? 0 : lostSince(history, sinceMillis);
-    var replay =
-        new LotReplay(
-            lots, sinceMillis, history.balanceAt(sinceMillis) - lostUnits, new Inflows(history));
-    history.forEach(sinceMillis, untilMillis, replay::apply);
-    return replay.leftAt(untilMillis);
+    long balance = history.balanceAt(sinceMillis) - lostUnits;
+    var times =
+        DebitTimes.since(lots.stream().mapToLong(Lot::expiresMillis).min().orElseThrow(), database);
+    // Only a replay shows how far back its holds and wrong clocks reach.
+    for (long firstMillis = sinceMillis; ; ) {
+      var replay = new LotReplay(lots, sinceMillis, balance, times);
+      if (firstMillis < sinceMillis) {
+        history.forEach(firstMillis, sinceMillis, replay::observe);
+      }
+      history.forEach(sinceMillis, untilMillis, replay::apply);
+      if (replay.neededSinceMillis() >= firstMillis) {
+        return replay.leftAt(untilMillis);
+      }
+      firstMillis = replay.neededSinceMillis();
+    }
   }
 
   /** Lost debits came before their adjustments, so a replay takes them off from its start. */

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.ClockError;
 import dev.escrow.api.FeedSums;
-import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -19,10 +18,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -38,6 +40,8 @@ class ExpiryAndAlertsTest {
     this.folder = folder;
     archive = new Archive(folder);
     archive.change(tables -> tables.coverage().copyOnly(Set.of("east", "west")));
+    east.stamp = 1;
+    west.stamp = 1;
   }
 
   private void buy(long millis, String id, long units, long expiresMillis) {
@@ -172,18 +176,16 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(200)).containsExactly(10L);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void aCaptureUnderVersion11UsesTheExpiredUnits() {
-    east.stamp = 300;
+  /** See journal/bug-capture-under-version-11.md. A feed has no stamp until the finalize. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300})
+  void aCaptureUnderVersion11UsesTheExpiredUnits(long stamp) {
+    east.stamp = stamp;
     buy(1, "lot", 100, 100);
     east.add(150, PURCHASE, ACME, "top-up", 500);
     east.add(160, REDEMPTION, ACME, "held-job", 100);
 
-    List<Long> due = dueAt(400);
-
-    KnownBug.showsIf(due.equals(List.of(100L)), "the captured units are due");
-    assertThat(due).isEmpty();
+    assertThat(dueAt(400)).isEmpty();
   }
 
   @Test
@@ -209,21 +211,78 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(300)).containsExactly(1L);
   }
 
-  /** See journal/bug-archive-after-losses.md. */
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void aTopUpThatASlowClockDatesBeforeALateJobIsNotTaken() {
-    buy(1, "lot", 100, 100);
-    east.add(9_000, REDEMPTION, ACME, "job", 100);
-    west.add(7_100, PURCHASE, ACME, "top-up", 500);
+  private void westIsSlow() {
     west.clockErrors.add(
         new ClockError(
             Instant.ofEpochMilli(4_000), Instant.ofEpochMilli(12_000), Duration.ofMillis(2_500)));
+  }
 
-    List<Long> due = dueAt(20_000);
+  /** See journal/bug-slow-clock-hides-an-empty-account.md. */
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "2999-01-01T00:00:00Z")
+  void aTopUpThatASlowClockDatesBeforeALateJobIsNotTaken(@Nullable Instant itsExpiry) {
+    buy(1, "lot", 100, 100);
+    east.add(9_000, REDEMPTION, ACME, "job", 100);
+    west.add(7_100, PURCHASE, ACME, "top-up", 500, itsExpiry);
+    westIsSlow();
 
-    KnownBug.showsIf(due.equals(List.of(100L)), "the top-up's units are due");
-    assertThat(due).isEmpty();
+    assertThat(dueAt(20_000)).isEmpty();
+  }
+
+  @Test
+  void norIsOneThatItDatesBeforeALateHoldAndAStoredReplay() {
+    buy(1, "lot", 100, 100);
+    west.add(7_100, PURCHASE, ACME, "top-up", 500);
+    westIsSlow();
+    assertThat(dueAt(15_000)).containsExactly(100L);
+    east.addCapture(16_000, ACME, "job", 100, Instant.ofEpochMilli(9_000));
+
+    assertThat(dueAt(20_000)).isEmpty();
+  }
+
+  @Test
+  void norIsALaterLotThatCountsEarlyBecauseOfThatClock() {
+    buy(1, "lot", 100, 100);
+    east.add(9_000, REDEMPTION, ACME, "job", 100);
+    buy(9_100, "top-up", 500, 99_000);
+    westIsSlow();
+
+    assertThat(dueAt(20_000)).isEmpty();
+  }
+
+  @Test
+  void aTopUpFromBeforeTheClocksErrorPaysForALateJob() {
+    buy(1, "lot", 100, 100);
+    east.add(9_000, REDEMPTION, ACME, "job", 100);
+    west.add(6_400, PURCHASE, ACME, "top-up", 500);
+    westIsSlow();
+
+    assertThat(dueAt(20_000)).containsExactly(100L);
+  }
+
+  /** See journal/bug-turnover-beside-a-late-hold.md. */
+  @Test
+  void turnoverBesideALateHoldLeavesTheExpiredUnitsDue() {
+    buy(1, "lot", 100, 100);
+    east.add(2, PURCHASE, ACME, "lasting", 1_000);
+    east.add(160, PURCHASE, ACME, "top-up", 2_000);
+    east.add(170, REDEMPTION, ACME, "job", 2_000);
+    east.addCapture(180, ACME, "held-job", 100, Instant.ofEpochMilli(150));
+
+    assertThat(dueAt(200)).containsExactly(100L);
+  }
+
+  @Test
+  void lateHoldsThatOverlapEachOtherAndAnExpiryLeaveATopUpWhole() {
+    buy(1, "lot", 100, 100);
+    east.add(160, PURCHASE, ACME, "top-up", 500);
+    east.add(165, WITHDRAWAL, ACME, "expiry:" + FakeFeed.refOf("lot") + ":part", 20);
+    east.addCapture(170, ACME, "job-1", 40, Instant.ofEpochMilli(151));
+    assertThat(dueAt(175)).containsExactly(40L);
+    east.addCapture(180, ACME, "job-2", 40, Instant.ofEpochMilli(150));
+
+    assertThat(dueAt(200)).isEmpty();
   }
 
   @Test

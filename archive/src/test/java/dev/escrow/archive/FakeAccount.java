@@ -24,6 +24,10 @@ final class FakeAccount {
 
   private final Map<String, Reply.Hold> holds = new HashMap<>();
 
+  FakeAccount() {
+    feed.stamp = 1;
+  }
+
   void add(Event.Type type, String id, long units) {
     feed.add(feed.throughMillis, type, NAME, id, units);
   }
