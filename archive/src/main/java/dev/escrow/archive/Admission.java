@@ -123,8 +123,7 @@ final class Admission {
     feeds.forEach(feed -> sites.add(feed.site()));
     boolean isProven = isVouchedFor;
     for (Answer answer : heard) {
-      if (answer.finding == Finding.OTHER_FEED
-          || Identity.contradicts(cluster, answer.site, answer.node)) {
+      if (answer.finding == Finding.OTHER_FEED || Identity.contradicts(cluster, answer.node)) {
         throw Identity.foreignFeed(answer.site);
       }
       String told = answer.node.getCluster();

@@ -38,7 +38,7 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
     Reply.Problem objection =
         mistake != null
             ? new Reply.Problem(Code.INVALID, mistake)
-            : tokens.objection(authorization, account);
+            : tokens.objection(authorization, account, this::isFenced);
     if (objection != null) {
       return Problems.of(objection);
     }
@@ -48,6 +48,12 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
           : responseOf(statement(tables, account, target.parameters()));
     } catch (InvalidRequestException e) {
       return Problems.of(e.problem());
+    }
+  }
+
+  private boolean isFenced(String site) {
+    try (Tables tables = archive.snapshot()) {
+      return tables.coverage().isFenced(site);
     }
   }
 

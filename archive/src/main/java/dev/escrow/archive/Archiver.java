@@ -74,7 +74,7 @@ public final class Archiver implements AutoCloseable {
     repeat(
         () -> {
           if (!isCopying) {
-            var answering = new Admission(sources.sites(), archive, settings.sameCluster).await();
+            var answering = new Admission(sources.members(), archive, settings.sameCluster).await();
             archive.commit();
             answering.forEach(feed -> new Acknowledger(feed, archive, registrant).register());
             beginCopying(writer, settings.expire);

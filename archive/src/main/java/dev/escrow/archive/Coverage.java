@@ -49,6 +49,25 @@ record Coverage(Database database) {
         site);
   }
 
+  /** Notes all that a node has named, and drops the placeholders of their positions. */
+  void noteAllSites(Set<String> names) {
+    names.forEach(this::noteSite);
+    for (int position = 0; position < names.size(); position++) {
+      String placeholder = "site-" + position;
+      if (!names.contains(placeholder) && isPlaceholder(placeholder)) {
+        database.update("DELETE FROM sites WHERE site = ?", placeholder);
+      }
+    }
+  }
+
+  /** A node whose file lacks a site calls it {@code site-N}, after its position. */
+  boolean isPlaceholder(String site) {
+    return database.number(
+            "SELECT site GLOB 'site-[0-9]*' AND state = 'uncopied' AND seq = 0 FROM sites WHERE site = ?",
+            site)
+        != 0;
+  }
+
   /** Whatever the site did after it was last read is lost. */
   void noteFence(String site, long nowMillis) {
     noteSite(site);

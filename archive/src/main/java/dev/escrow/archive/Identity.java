@@ -13,12 +13,12 @@ record Identity(Database database) {
   }
 
   /**
-   * Refuses a node of another site or cluster. It keeps the first ID that it is told, so it may be
-   * called only after the {@link Admission}.
+   * Refuses a node of another cluster. It keeps the first ID that it is told, so it may be called
+   * only after the {@link Admission}.
    */
   void check(String site, StatusResponse node) {
     String cluster = cluster();
-    if (contradicts(cluster, site, node)) {
+    if (contradicts(cluster, node)) {
       throw foreignFeed(site);
     }
     if (cluster.isEmpty() && !node.getCluster().isEmpty()) {
@@ -73,9 +73,8 @@ record Identity(Database database) {
         round);
   }
 
-  static boolean contradicts(String cluster, String site, StatusResponse node) {
-    return !node.getSite().equals(site)
-        || !(cluster.isEmpty() || node.getCluster().isEmpty() || node.getCluster().equals(cluster));
+  static boolean contradicts(String cluster, StatusResponse node) {
+    return !(cluster.isEmpty() || node.getCluster().isEmpty() || node.getCluster().equals(cluster));
   }
 
   static IllegalArgumentException foreignFeed(String site) {

@@ -3,13 +3,16 @@ package dev.escrow.archive;
 import dev.escrow.api.v1.StatusResponse;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** Learns which sites the cluster has and which are fenced, by asking its nodes in turn. */
 final class SiteWatch implements Task {
-  private final List<Source> sites;
+  private final Supplier<List<Source>> members;
   private final Archive archive;
 
   /** Where each site's feed ended when it had finished retiring. */
@@ -20,8 +23,8 @@ final class SiteWatch implements Task {
   private volatile boolean seesCut;
   private volatile List<String> retiring = List.of();
 
-  SiteWatch(List<Source> sites, Archive archive) {
-    this.sites = sites;
+  SiteWatch(Supplier<List<Source>> members, Archive archive) {
+    this.members = members;
     this.archive = archive;
   }
 
@@ -41,6 +44,10 @@ final class SiteWatch implements Task {
   /** It keeps to a node for as long as that is ready. */
   @Override
   public Duration step() throws InterruptedException {
+    List<Source> sites = members.get();
+    if (sites.isEmpty()) {
+      return Duration.ofSeconds(1);
+    }
     Source site = sites.get(turn % sites.size());
     StatusResponse status = statusOf(site, turn / sites.size());
     if (!status.getReady()) {
@@ -56,13 +63,7 @@ final class SiteWatch implements Task {
     archive.change(
         tables -> {
           tables.identity().check(site.site(), status);
-          for (String retired : status.getRetiredList()) {
-            tables.coverage().noteRetired(retired, finalSeqs.getOrDefault(retired, Long.MAX_VALUE));
-          }
-          status.getReachMap().keySet().forEach(tables.coverage()::noteSite);
-          status
-              .getFencedList()
-              .forEach(fenced -> tables.coverage().noteFence(fenced, System.currentTimeMillis()));
+          noteSites(status, finalSeqs, tables.coverage());
         });
     retiring = status.getRetiringList();
     hasHeard = true;
@@ -72,8 +73,24 @@ final class SiteWatch implements Task {
                 reach ->
                     reach.getValue().equals("cut")
                         && !status.getFencedList().contains(reach.getKey()));
-    turn += seesCut ? 1 : 0; // The others may have fenced this one.
+    // The others may have fenced this one, or know a name that it lacks.
+    turn += seesCut || archive.call(tables -> tables.coverage().leavesSitesOut()) ? 1 : 0;
     return Duration.ofSeconds(1);
+  }
+
+  /** A site whose name is not known keeps the archive incomplete until some node names it. */
+  static void noteSites(StatusResponse status, Map<String, Long> finalSeqs, Coverage coverage) {
+    Set<String> names = new HashSet<>(status.getReachMap().keySet());
+    names.addAll(status.getFencedList());
+    coverage.noteAllSites(names);
+    for (String site : status.getFencedList()) {
+      if (!coverage.isPlaceholder(site)) {
+        if (status.getRetiredList().contains(site)) {
+          coverage.noteRetired(site, finalSeqs.getOrDefault(site, Long.MAX_VALUE));
+        }
+        coverage.noteFence(site, System.currentTimeMillis());
+      }
+    }
   }
 
   /** Under protocol version 11 only the site itself can tell, and only until it leaves. */

@@ -8,17 +8,23 @@ import dev.escrow.api.v1.StatusResponse;
 import dev.escrow.client.EscrowClient;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The way to one site, which stays the same while the site's nodes change. Thread-safe. */
 final class Source implements Feed {
+  private static final Logger LOG = LoggerFactory.getLogger(Source.class);
   private static final long STATUS_SECONDS = 3;
 
   record Connection(EscrowClient client, List<String> addresses) {}
 
   private final String name;
+  private final Set<String> strangers = ConcurrentHashMap.newKeySet();
   private volatile Connection connection;
 
   /** The node that is asked for its status, until it fails to answer. */
@@ -69,14 +75,23 @@ final class Source implements Feed {
     return status;
   }
 
-  /** Any number stands for one of the nodes. */
+  /** Any number stands for one of the nodes. Another site's node at its address is no answer. */
   Optional<StatusResponse> statusOf(int number) throws InterruptedException {
     Connection used = connection;
+    int asked = Math.floorMod(number, used.addresses.size());
     try {
-      return Optional.of(
-          used.client
-              .status(Math.floorMod(number, used.addresses.size()))
-              .get(STATUS_SECONDS, TimeUnit.SECONDS));
+      StatusResponse status = used.client.status(asked).get(STATUS_SECONDS, TimeUnit.SECONDS);
+      if (status.getSite().equals(name)) {
+        return Optional.of(status);
+      }
+      if (strangers.add(status.getSite())) {
+        LOG.warn(
+            "{} is listed for {}, but belongs to {}",
+            used.addresses.get(asked),
+            name,
+            status.getSite());
+      }
+      return Optional.empty();
     } catch (ExecutionException | TimeoutException _) {
       return Optional.empty();
     }

@@ -46,12 +46,8 @@ final class Sources implements Task, AutoCloseable {
     this.writer = writer;
     this.registrant = registrant;
     this.starter = starter;
-    watch = new SiteWatch(sites, archive);
+    watch = new SiteWatch(this::members, archive);
     connect();
-  }
-
-  List<Source> sites() {
-    return sites;
   }
 
   Map<String, Acknowledger> acknowledgers() {

@@ -10,6 +10,9 @@ import dev.escrow.server.security.Guard;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a bearer may read the archive, by the rules that the nodes apply. */
@@ -18,13 +21,15 @@ public interface TokenCheck {
    * Why the bearer may not read, or null if it may.
    *
    * @param account the account in question, or null for all
+   * @param isFenced which sites must not be shown the token, since others may have their addresses
    */
-  Reply.@Nullable Problem objection(@Nullable String authorization, @Nullable String account);
+  Reply.@Nullable Problem objection(
+      @Nullable String authorization, @Nullable String account, Predicate<String> isFenced);
 
   /** Uses the nodes' file of keys, and so works while no node does. */
   static TokenCheck withKeys(Path keys) {
     var guard = new Guard(keys, InstantSource.system());
-    return (authorization, account) -> {
+    return (authorization, account, _) -> {
       guard.reload();
       Access access = guard.newChecker().check(authorization);
       return account == null
@@ -34,19 +39,23 @@ public interface TokenCheck {
   }
 
   /**
-   * Tries the token on a read at the first site that answers, and so needs no keys.
+   * Tries the token on a read at the first member that answers, and so needs no keys.
    *
    * @param sites the settings of a client for each site, which nobody else may use
    */
-  static TokenCheck byAsking(Iterable<EscrowClient.Builder> sites) {
-    return (authorization, account) -> {
+  static TokenCheck byAsking(Supplier<Map<String, EscrowClient.Builder>> sites) {
+    return (authorization, account, isFenced) -> {
       if (authorization == null || !authorization.matches("(?i)Bearer [!-~]{1,8192}")) {
         return Guard.MISSING.problem();
       }
       String token = authorization.substring("Bearer ".length());
-      Reply.Problem objection = null;
-      for (EscrowClient.Builder site : sites) {
-        try (EscrowClient client = connect(site, token)) {
+      Reply.Problem objection =
+          new Reply.Problem(Code.UNAVAILABLE, "every site that could check the token has left");
+      for (var site : sites.get().entrySet()) {
+        if (isFenced.test(site.getKey())) {
+          continue;
+        }
+        try (EscrowClient client = connect(site.getValue(), token)) {
           objection = objectionAt(client, account);
         }
         if (objection == null

@@ -8,6 +8,7 @@ import dev.escrow.api.Code;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,27 @@ class AdmissionTest {
 
     assertThatThrownBy(() -> stranger("south", "theirs").copyTo(archive))
         .hasMessageContaining("a new folder");
+  }
+
+  /** See journal/bug-phantom-site.md. */
+  @Test
+  void aFencedSiteThatOneNodeCannotNameIsLeftOutOnlyUntilAnotherNamesIt() throws Exception {
+    east.fenced = List.of("site-1");
+    admit(east);
+    watchEast();
+    assertThat(archive.<Boolean>call(tables -> tables.coverage().leavesSitesOut())).isTrue();
+
+    east.fenced = List.of("west");
+    watchEast();
+
+    assertThat(archive.call(tables -> tables.coverage().cursors()).keySet())
+        .containsExactly("east", "west");
+    assertThat(archive.<Boolean>call(tables -> tables.coverage().leavesSitesOut())).isFalse();
+  }
+
+  private void watchEast() {
+    archive.change(
+        tables -> SiteWatch.noteSites(east.status().orElseThrow(), Map.of(), tables.coverage()));
   }
 
   @Test

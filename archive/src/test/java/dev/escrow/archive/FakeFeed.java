@@ -23,6 +23,7 @@ final class FakeFeed implements Feed {
   long throughMillis;
   int trimmed;
   long stamp;
+  List<String> fenced = List.of();
 
   /** It is empty for release 1.0. */
   String cluster = "";
@@ -96,7 +97,13 @@ final class FakeFeed implements Feed {
 
   @Override
   public Optional<StatusResponse> status() {
-    return Optional.of(StatusResponse.newBuilder().setSite(site).setCluster(cluster).build());
+    return Optional.of(
+        StatusResponse.newBuilder()
+            .setSite(site)
+            .setCluster(cluster)
+            .putReach(site, "up")
+            .addAllFenced(fenced)
+            .build());
   }
 
   @Override

@@ -12,7 +12,6 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,8 +104,7 @@ final class ArchiveCommand implements Callable<Void>, Archiver.Directory {
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
   /** The sites that are asked about readers' tokens, at their latest addresses. */
-  private final Map<String, EscrowClient.Builder> judges =
-      Collections.synchronizedMap(new LinkedHashMap<>());
+  private volatile Map<String, EscrowClient.Builder> judges = Map.of();
 
   @Override
   public Void call() throws IOException {
@@ -146,7 +144,9 @@ final class ArchiveCommand implements Callable<Void>, Archiver.Directory {
     if (!cluster.nodes(site).equals(addresses)) {
       throw new IOException("the cluster file changed while it was being read");
     }
-    judges.put(site, cluster.settingsFor(site));
+    var latest = new LinkedHashMap<>(judges);
+    latest.put(site, cluster.settingsFor(site));
+    judges = latest;
     return (tokenFile == null ? client : client.tokenFile(tokenFile)).build();
   }
 
@@ -172,9 +172,7 @@ final class ArchiveCommand implements Callable<Void>, Archiver.Directory {
   }
 
   private TokenCheck tokenCheck() {
-    return tokenKeys == null
-        ? TokenCheck.byAsking(() -> List.copyOf(judges.values()).iterator())
-        : TokenCheck.withKeys(tokenKeys);
+    return tokenKeys == null ? TokenCheck.byAsking(() -> judges) : TokenCheck.withKeys(tokenKeys);
   }
 
   private static void stop(Archiver archiver) {

@@ -211,7 +211,7 @@ class ArchiveIT {
             folder.resolve("growing"),
             Address.parse(listen),
             null,
-            (_, _) -> null,
+            (_, _, _) -> null,
             false,
             null,
             false);
