@@ -39,9 +39,11 @@ public final class Balances {
   /**
    * What an export stands on.
    *
-   * @param complete false if the archive leaves out a site, or awaits adjustments
+   * @param complete false if the archive leaves out a site, awaits adjustments or has undated units
+   * @param undated by account, the most units that are exported as lasting but may have had an
+   *     expiry, since their purchases' events are lost
    */
-  public record Basis(boolean complete, List<Progress> sites) {}
+  public record Basis(boolean complete, List<Progress> sites, Map<String, Long> undated) {}
 
   private Balances() {}
 
@@ -55,18 +57,32 @@ public final class Balances {
     return byAccount;
   }
 
+  /** Whether each account is frozen at that site. One that it has not told of is left out. */
+  public static Map<String, Boolean> readFreezes(EscrowClient site, List<String> accounts) {
+    var replies = accounts.stream().map(Call::localBalance).map(site::callAsync).toList();
+    Map<String, Boolean> byAccount = new LinkedHashMap<>();
+    for (int i = 0; i < accounts.size(); i++) {
+      if (replies.get(i).join() instanceof Reply.LocalBalance local) {
+        byAccount.put(accounts.get(i), local.frozen());
+      }
+    }
+    return byAccount;
+  }
+
   /**
    * Hands over what remains according to the archive in that folder, whose archiver may be running.
    * An account is in debt if the archive has its spending, but not the purchase that paid for it.
    */
   public static Basis export(Path folder, Consumer<Line> out) {
     try (Tables tables = Tables.forReading(folder)) {
+      Map<String, Long> undated = new LinkedHashMap<>();
+      Consumer<Line> checked = out.andThen(line -> noteUndated(line, tables.lots(), undated));
       tables
           .database()
           .forEach(
               "SELECT account, remaining FROM balances WHERE (remaining != 0 OR purchased != 0) AND account != '' ORDER BY account",
               row -> new Line(row.getString(1), row.getLong(2), null),
-              whole -> split(whole, tables.lots().leftAt(whole.account, Long.MAX_VALUE), out));
+              whole -> split(whole, tables.lots().leftAt(whole.account, Long.MAX_VALUE), checked));
       tables.freezes().accounts().stream().map(Line::freezing).forEach(out);
       List<Progress> sites = new ArrayList<>();
       boolean addsUp = tables.coverage().addsUp();
@@ -83,7 +99,15 @@ public final class Balances {
                           Instant.ofEpochMilli(
                               Math.max(at.throughMillis(), at.isFenced() ? adjustedMillis : 0)),
                           at.isFenced())));
-      return new Basis(addsUp, sites);
+      return new Basis(addsUp && undated.isEmpty(), sites, undated);
+    }
+  }
+
+  private static void noteUndated(Line line, Lots lots, Map<String, Long> undated) {
+    long units =
+        line.expiresAt == null ? Math.min(line.units, lots.undatedUnitsOf(line.account)) : 0;
+    if (units > 0) {
+      undated.put(line.account, units);
     }
   }
 

@@ -124,6 +124,9 @@ final class Database implements AutoCloseable {
     if (!has("stamps")) {
       run("CREATE TEMP TABLE stamps (site TEXT, stamp INTEGER)");
     }
+    if (!has("undated")) {
+      run("CREATE TEMP TABLE undated (account TEXT, units INTEGER)");
+    }
     return this;
   }
 

@@ -124,10 +124,10 @@ record Events(Database database) {
         seq);
   }
 
-  Set<String> accountsWrittenOffAfter(long position) {
+  Set<String> accountsWrittenOffOrFrozenAfter(long position) {
     return Set.copyOf(
         database.list(
-            "SELECT DISTINCT account FROM events WHERE position > ? AND type = 'write_off'",
+            "SELECT DISTINCT account FROM events WHERE position > ? AND type IN ('write_off', 'freeze')",
             row -> row.getString(1),
             position));
   }

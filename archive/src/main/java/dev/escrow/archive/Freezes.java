@@ -10,6 +10,15 @@ record Freezes(Database database) {
         "REPLACE INTO freezes VALUES (?, ?, ?)", freeze.account(), freeze.site(), freeze.units());
   }
 
+  /** Takes up a site's word after lost events. An account that was never frozen needs no row. */
+  void mend(String account, String site, boolean isFrozen) {
+    database.update(
+        "REPLACE INTO freezes SELECT ?1, ?2, ?3 WHERE ?3 OR EXISTS (SELECT 1 FROM freezes WHERE account = ?1)",
+        account,
+        site,
+        isFrozen ? 1L : 0L);
+  }
+
   /** Those that any site has frozen. A fenced site's word counts only if there is no other. */
   List<String> accounts() {
     if (!database.has("freezes")) {

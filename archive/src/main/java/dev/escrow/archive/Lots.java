@@ -127,6 +127,18 @@ record Lots(Database database) {
         error.most().toMillis());
   }
 
+  /** So many units came by lost events, which may have had expiry times. */
+  void noteUndated(String account, long units) {
+    database.update(
+        "INSERT INTO undated VALUES (?1, ?2) ON CONFLICT DO UPDATE SET units = units + ?2",
+        account,
+        units);
+  }
+
+  long undatedUnitsOf(String account) {
+    return database.number("SELECT units FROM undated WHERE account = ?", account);
+  }
+
   void remove(String account, Lot lot) {
     database.update("DELETE FROM lots WHERE account = ? AND ref = ?", account, lot.ref());
   }

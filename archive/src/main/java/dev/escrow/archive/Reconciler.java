@@ -13,13 +13,22 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /**
- * After a gap or a fence, gives each account the adjustment that makes its events add up.
+ * After a gap or a fence, gives each account the adjustment that makes its events add up, and takes
+ * up its freezes.
  *
  * <p>Each site tells its part of the account's balance, and the number of the last event in that.
  * Once the archive has those events, it can be compared with the parts however busy the account is.
  */
 final class Reconciler implements Task {
   private static final Duration PAUSE = Duration.ofMillis(500);
+
+  /**
+   * What one site has told of some accounts.
+   *
+   * @param freezes see {@link Balances#readFreezes}
+   * @param nothingExpires whether it knows of no purchase that has ever had an expiry
+   */
+  record Report(FeedSums sums, Map<String, Boolean> freezes, boolean nothingExpires) {}
 
   private final Sources sources;
   private final Archive archive;
@@ -74,9 +83,14 @@ final class Reconciler implements Task {
   private boolean reconcile(List<String> accounts, List<Source> members)
       throws InterruptedException {
     long position = archive.call(tables -> tables.events().lastPosition());
-    Map<String, FeedSums> bySite = new HashMap<>();
+    Map<String, Report> bySite = new HashMap<>();
     for (Source member : members) {
-      member.client().sums(accounts).ifPresent(sums -> bySite.put(member.site(), sums));
+      EscrowClient site = member.client();
+      FeedSums sums = site.sums(accounts).orElse(null);
+      if (sums != null && site.accounts(Long.MAX_VALUE) instanceof FeedReply.Accounts page) {
+        var freezes = Balances.readFreezes(site, accounts);
+        bySite.put(member.site(), new Report(sums, freezes, page.nothingExpires()));
+      }
     }
     if (bySite.size() < members.size() || !sources.catchUp(Duration.ofMinutes(1))) {
       return false;
@@ -87,36 +101,52 @@ final class Reconciler implements Task {
 
   /**
    * The sums were read after the archive had reached that position, and it has caught up since. A
-   * write-off from that time may offset another site's event, of which they count only one.
+   * write-off from that time may offset another site's event, of which they count only one, and a
+   * freeze may be newer than they are.
    */
   static void adjustAll(
-      Tables tables, List<String> accounts, Map<String, FeedSums> bySite, long position) {
+      Tables tables, List<String> accounts, Map<String, Report> bySite, long position) {
     if (tables.coverage().hasUnlistedGaps()
-        || !bySite.values().stream().allMatch(sums -> sums.members().equals(bySite.keySet()))) {
+        || !bySite.values().stream()
+            .allMatch(site -> site.sums.members().equals(bySite.keySet()))) {
       return;
     }
     Map<String, Events.Sum> figures = new HashMap<>();
-    bySite.forEach((site, sums) -> tables.events().sumAfter(position, site, sums.seq(), figures));
-    Set<String> unsettled = tables.events().accountsWrittenOffAfter(position);
+    bySite.forEach(
+        (site, told) -> tables.events().sumAfter(position, site, told.sums.seq(), figures));
+    Set<String> unsettled = tables.events().accountsWrittenOffOrFrozenAfter(position);
     tables.events().addToTotals();
     for (int i = 0; i < accounts.size(); i++) {
-      Events.Sum sum = figures.getOrDefault(accounts.get(i), new Events.Sum(0, 0));
+      String account = accounts.get(i);
+      if (unsettled.contains(account)
+          || !bySite.values().stream().allMatch(site -> site.freezes.containsKey(account))) {
+        continue;
+      }
+      Events.Sum sum = figures.getOrDefault(account, new Events.Sum(0, 0));
       int stewards = 0;
-      for (FeedSums sums : bySite.values()) {
-        FeedSums.Part part = sums.parts().get(i);
+      for (var site : bySite.entrySet()) {
+        FeedSums.Part part = site.getValue().sums.parts().get(i);
+        tables
+            .freezes()
+            .mend(account, site.getKey(), site.getValue().freezes.getOrDefault(account, false));
         sum = sum.plus(new Events.Sum(part.purchased(), part.remaining()));
         stewards += part.isStewards() ? 1 : 0;
       }
-      if (stewards == 1 && !unsettled.contains(accounts.get(i))) {
-        adjust(tables, accounts.get(i), sum);
+      if (stewards == 1) {
+        long lostCredits = adjust(tables, account, sum);
+        if (lostCredits > 0 && !bySite.values().stream().allMatch(Report::nothingExpires)) {
+          tables.lots().noteUndated(account, lostCredits);
+        }
       }
     }
   }
 
   /**
    * An adjustment is dated at the archive's {@code through}, so it changes no complete statement.
+   *
+   * @return the units of the purchases and other credits whose events are lost
    */
-  static void adjust(Tables tables, String account, Events.Sum balance) {
+  static long adjust(Tables tables, String account, Events.Sum balance) {
     long units = balance.remaining() - tables.events().totalOf(account);
     long lostCredits = tables.events().notePurchased(account, balance.purchased());
     tables.lots().allowForLostDebits(account, lostCredits - units);
@@ -126,5 +156,6 @@ final class Reconciler implements Task {
           List.of(new Event("", 0, time, Event.Type.ADJUSTMENT, account, "", "", units, 0)));
     }
     tables.coverage().markReconciled(account);
+    return lostCredits;
   }
 }

@@ -34,6 +34,11 @@ CREATE TABLE IF NOT EXISTS captures (
   held_ms INTEGER NOT NULL -- When that was made, or 0 if it is not known.
 ) STRICT;
 
+CREATE TABLE IF NOT EXISTS undated (
+  account TEXT PRIMARY KEY,
+  units INTEGER NOT NULL -- It got these by lost events, which may have had expiry times.
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS postponements (
   account TEXT PRIMARY KEY, -- Some of its expired units were in holds.
   until_ms INTEGER NOT NULL -- It is looked at again at this time.

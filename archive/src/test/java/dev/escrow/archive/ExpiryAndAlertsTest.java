@@ -1,5 +1,6 @@
 package dev.escrow.archive;
 
+import static dev.escrow.api.Event.Type.FREEZE;
 import static dev.escrow.api.Event.Type.PURCHASE;
 import static dev.escrow.api.Event.Type.REDEMPTION;
 import static dev.escrow.api.Event.Type.REFUND;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.ClockError;
 import dev.escrow.api.FeedSums;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -146,6 +149,10 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(200)).containsExactly(19L);
   }
 
+  private static Reconciler.Report unfrozen(FeedSums sums) {
+    return new Reconciler.Report(sums, Map.of(ACME, false), false);
+  }
+
   /** See journal/bug-busy-account-is-never-adjusted.md. */
   @Test
   void anAccountThatIsNeverIdleGetsItsAdjustment() {
@@ -162,8 +169,9 @@ class ExpiryAndAlertsTest {
       west.add(20 + job, REDEMPTION, ACME, "job-" + job, 1);
     }
     Set<String> members = Set.of("east", "west");
-    var atEast = new FeedSums(1, members, List.of(new FeedSums.Part(50, 50, true)));
-    var afterFourJobs = new FeedSums(5, members, List.of(new FeedSums.Part(0, -34, false)));
+    var atEast = unfrozen(new FeedSums(1, members, List.of(new FeedSums.Part(50, 50, true))));
+    var afterFourJobs =
+        unfrozen(new FeedSums(5, members, List.of(new FeedSums.Part(0, -34, false))));
     copyThrough(40);
 
     archive.change(
@@ -285,6 +293,72 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(200)).isEmpty();
   }
 
+  /** West drops all its events, and then tells that it has 100 units of the account. */
+  private void loseAndAdjust(boolean isFrozen, boolean nothingExpires, Runnable meanwhile) {
+    west.trimmed = west.events.size();
+    copyThrough(20);
+    archive.change(tables -> tables.coverage().noteListed(1));
+    long position = archive.call(tables -> tables.events().lastPosition());
+    var part = new FeedSums.Part(100, 100, true);
+    var sums = new FeedSums(west.trimmed, Set.of("west"), List.of(part));
+    var report = new Reconciler.Report(sums, Map.of(ACME, isFrozen), nothingExpires);
+    meanwhile.run();
+    copyThrough(40);
+    archive.change(
+        tables -> Reconciler.adjustAll(tables, List.of(ACME), Map.of("west", report), position));
+    archive.commit();
+  }
+
+  private List<String> frozenAccounts() {
+    return archive.call(tables -> tables.freezes().accounts());
+  }
+
+  /** See journal/bug-export-after-a-gap.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostFreezeOrUnfreezeIsTakenFromTheSites(boolean isFrozen) {
+    west.add(1, FREEZE, ACME, "", isFrozen ? 0 : 1);
+    copyThrough(2);
+    west.add(3, FREEZE, ACME, "", isFrozen ? 1 : 0);
+
+    loseAndAdjust(isFrozen, true, () -> {});
+
+    assertThat(frozenAccounts().contains(ACME)).isEqualTo(isFrozen);
+  }
+
+  @Test
+  void aFreezeThatFollowsTheSitesWordStands() {
+    west.add(1, PURCHASE, ACME, "order", 100);
+
+    loseAndAdjust(false, true, () -> west.add(30, FREEZE, ACME, "", 1));
+
+    assertThat(frozenAccounts()).containsExactly(ACME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExportOfALostPurchaseIsCompleteOnlyIfNothingExpires(boolean nothingExpires) {
+    west.add(1, PURCHASE, ACME, "order", 100);
+    loseAndAdjust(false, nothingExpires, () -> {});
+
+    Balances.Basis basis = Balances.export(folder, _ -> {});
+
+    assertThat(basis.complete()).isEqualTo(nothingExpires);
+    assertThat(basis.undated()).isEqualTo(nothingExpires ? Map.of() : Map.of(ACME, 100L));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aPurchaseWhoseEventIsLostExpires() {
+    west.add(1, PURCHASE, ACME, "lot", 100, Instant.ofEpochMilli(100));
+    loseAndAdjust(false, false, () -> {});
+
+    List<Long> due = dueAt(200);
+
+    KnownBug.showsIf(due.isEmpty(), "its units last");
+    assertThat(due).containsExactly(100L);
+  }
+
   @Test
   void aRestoreRepeatsNoPurchaseOfAFencedSiteThatAdjustmentsStandFor() {
     copyThrough(100);
@@ -334,7 +408,13 @@ class ExpiryAndAlertsTest {
     west.add(4_000_000, REDEMPTION, ACME, "job", 20);
     west.add(8_000_000, PURCHASE, ACME, "lasting", 7);
     copyThrough(0);
-    for (String addition : List.of("TRIGGER fill_hours", "TABLE hours", "TABLE captures")) {
+    for (String addition :
+        List.of(
+            "TRIGGER fill_hours",
+            "TABLE hours",
+            "TABLE captures",
+            "TABLE stamps",
+            "TABLE undated")) {
       archive.change(tables -> tables.database().update("DROP " + addition));
     }
     archive.commit();

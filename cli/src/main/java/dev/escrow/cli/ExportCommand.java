@@ -2,7 +2,6 @@ package dev.escrow.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.escrow.api.Call;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
@@ -54,12 +54,9 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<Balances.Line> lines = new ArrayList<>();
-    List<Balances.Progress> sites = List.of();
-    boolean complete;
+    Balances.Basis basis;
     if (archive != null) {
-      Balances.Basis basis = Balances.export(archive, lines::add);
-      complete = basis.complete();
-      sites = basis.sites();
+      basis = Balances.export(archive, lines::add);
     } else {
       AccountsCommand.Listing listing = AccountsCommand.list(cluster, cluster.sites().keySet());
       FeedReply.Failure failure = listing.failure();
@@ -70,12 +67,13 @@ final class ExportCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "this cluster may have purchases that expire, and only an archive knows their times; add --from-archive DIR. Nothing was written");
       }
-      complete = addBalances(listing, lines) && failure == null;
+      basis =
+          new Balances.Basis(addBalances(listing, lines) && failure == null, List.of(), Map.of());
     }
     lines.sort(Comparator.comparing(Balances.Line::isFreeze));
     Files.write(file, lines.stream().map(BalanceLines::format).toList());
-    report(lines, complete, sites);
-    return complete ? Exit.YES : Exit.UNDECIDED;
+    report(lines, basis);
+    return basis.complete() ? Exit.YES : Exit.UNDECIDED;
   }
 
   private boolean nothingExpiresAt(List<String> sites) throws IOException {
@@ -89,14 +87,15 @@ final class ExportCommand implements Callable<Integer> {
     return true;
   }
 
-  private void report(List<Balances.Line> lines, boolean complete, List<Balances.Progress> sites) {
+  private void report(List<Balances.Line> lines, Balances.Basis basis) {
+    boolean complete = basis.complete();
     var json = Output.object().put("lines", lines.size()).put("complete", complete);
     var text = new StringJoiner(System.lineSeparator());
     text.add(
         "Wrote %d lines to %s.".formatted(lines.size(), file)
             + (complete ? "" : " It is incomplete: some accounts may be missing or wrong."));
     var read = json.putObject("sites");
-    for (Balances.Progress site : sites) {
+    for (Balances.Progress site : basis.sites()) {
       String through = EventJson.text(site.through());
       read.putObject(site.site())
           .put("seq", site.seq())
@@ -115,6 +114,13 @@ final class ExportCommand implements Callable<Integer> {
             "%s owes %d units, which it spent from a purchase that the archive lacks."
                 .formatted(line.account(), -line.units()));
       }
+    }
+    var undated = json.putObject("undated");
+    for (var account : basis.undated().entrySet()) {
+      undated.put(account.getKey(), account.getValue());
+      text.add(
+          "%s has up to %d units from purchases that the archive lacks. Add their expiry times, if they had any."
+              .formatted(account.getKey(), account.getValue()));
     }
     output.print(json, text.toString());
   }
@@ -146,13 +152,14 @@ final class ExportCommand implements Callable<Integer> {
   /** Adds the freezes that this site has applied. Returns whether it told of every account. */
   private static boolean addFreezes(
       EscrowClient site, List<String> accounts, List<Balances.Line> lines) {
-    var replies = accounts.stream().map(Call::localBalance).map(site::callAsync).toList();
-    for (int i = 0; i < accounts.size(); i++) {
-      if (replies.get(i).join() instanceof Reply.LocalBalance local && local.frozen()) {
-        lines.add(Balances.Line.freezing(accounts.get(i)));
-      }
-    }
-    return replies.stream().allMatch(reply -> reply.join() instanceof Reply.LocalBalance);
+    Map<String, Boolean> freezes = Balances.readFreezes(site, accounts);
+    freezes.forEach(
+        (account, isFrozen) -> {
+          if (isFrozen) {
+            lines.add(Balances.Line.freezing(account));
+          }
+        });
+    return freezes.size() == accounts.size();
   }
 
   private static long remainingIn(Reply reply) {
