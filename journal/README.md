@@ -446,7 +446,12 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A capture during an expiry cost units that never expire](bug-capture-during-an-expiry.md) | Fixed |
 | Bug: [After an upgrade, a moment of a fast clock expired fresh holds](bug-fresh-holds-expired-after-an-upgrade.md) | Fixed |
 | Bug: [One site's shorter log ends the archive of all sites](bug-rewound-feed-ends-the-archive.md) | Fixed |
-| Bug: [The archive after losses, upgrades and wrong clocks](bug-archive-after-losses.md) | Fixed in part |
+| Bug: [The archive after losses, upgrades and wrong clocks](bug-archive-after-losses.md) | Fixed |
+| Bug: [A slow clock let an expiry take a top-up](bug-slow-clock-hides-an-empty-account.md) | Fixed |
+| Bug: [A capture during an upgrade cost its units twice](bug-capture-under-version-11.md) | Fixed |
+| Bug: [After a gap, an export lacked freezes and expiry times](bug-export-after-a-gap.md) | Fixed in part |
+| Bug: [A phantom site stopped expiry for good](bug-phantom-site.md) | Fixed |
+| Bug: [The archiver went on calling sites that had left](bug-archiver-calls-departed-sites.md) | Fixed |
 | Bug: [Archivers on clones of one disk shared a name](bug-cloned-archivers.md) | Fixed |
 | Bug: [A running archiver keeps the old certificate authority](bug-archiver-keeps-the-old-authority.md) | Fixed |
 | Bug: [A remembered own ID pays again after a smaller retry](bug-remembered-id-pays-again.md) | Fixed |
@@ -491,5 +496,5 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
 | Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |
 | Bug: [A stopped example scheduler left a finished job unpaid](bug-stopped-scheduler-drops-its-charge.md) | Fixed |
-| Bug: [Turnover makes a late capture use expired units](bug-turnover-beside-a-late-hold.md) | Open |
+| Bug: [Turnover makes a late capture use expired units](bug-turnover-beside-a-late-hold.md) | Fixed |
 | Bug: [A cut across generations delayed `cut_off`](bug-no-cut-off-across-generations.md) | Fixed |

@@ -12,15 +12,6 @@
 
 **Cost.** The last errs towards the customer, so an expiry may take too little. After any gap, a replay reads its events twice.
 
-## Open
+## Their other finds
 
-A fix has been tried only for the first.
-
-| How it shows | Cause |
-|---|---|
-| A job that is captured during an upgrade costs its units twice | Version 11 does not mark captures. Counting each redemption from before its feed's stamp as one passed a unit test but failed on real processes, and was taken out. Probably the replay is stored before the feed has a stamp, so a feed without one must count too. `aCaptureUnderVersion11UsesTheExpiredUnits` is expected to fail |
-| An expiry takes a top-up that a slow clock dates before a late job | The replay never sees the empty account. It would have to count a credit only after the clocks' error. `aTopUpThatASlowClockDatesBeforeALateJobIsNotTaken` is expected to fail |
-| A site named `site-3` stops expiry and complete statements | `Admission` stores the name that a node with an old file gives to a fenced site |
-| An export after a gap lacks freezes and expiry times | Adjustments mend only balances |
-| A new site at a fenced one's addresses ends the archiver | It still asks those addresses, and takes another name for another cluster |
-| Each statement takes 3 s once the first site has left | `TokenCheck` asks fenced sites too |
+Each has its own entry: [a capture under version 11](bug-capture-under-version-11.md), [a slow clock](bug-slow-clock-hides-an-empty-account.md), [a phantom site](bug-phantom-site.md), [an export after a gap](bug-export-after-a-gap.md) and [calls to sites that had left](bug-archiver-calls-departed-sites.md).
