@@ -107,6 +107,12 @@ final class Sources implements Task, AutoCloseable {
     for (var listed : directory.sites().entrySet()) {
       String name = listed.getKey();
       Source known = sites.stream().filter(site -> site.site().equals(name)).findAny().orElse(null);
+      if (archive.call(tables -> tables.coverage().isFenced(name))) {
+        if (known != null) {
+          known.client().close(); // Even an idle client connects, and shows its token.
+        }
+        continue;
+      }
       if (isClosed || (known != null && known.addresses().equals(listed.getValue()))) {
         continue;
       }
