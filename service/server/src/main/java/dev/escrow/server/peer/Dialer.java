@@ -1,7 +1,6 @@
 package dev.escrow.server.peer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import java.nio.ByteBuffer;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in a close.
 final class Dialer {
   static final int CONNECT_MILLIS = 1_000;
+  static final String UNCERTIFIED = "its certificate has run out, or our ca.pem has not signed it";
 
   /** How long a resent segment may go unanswered, beyond a round trip. */
   private static final int SILENCE_MILLIS = 200;
@@ -45,7 +45,7 @@ final class Dialer {
   private final NettyLoop loop;
   private final Complaints complaints;
   private final BiConsumer<NodeId, SiteSizes.Report> sizesHearer;
-  private final BiConsumer<NodeId, Channel> lastWords;
+  private final FencedPeers fenced;
   private ClusterFile file;
   private long serial;
   private long wanSentBytes;
@@ -60,7 +60,7 @@ final class Dialer {
       NettyLoop loop,
       Complaints complaints,
       BiConsumer<NodeId, SiteSizes.Report> sizesHearer,
-      BiConsumer<NodeId, Channel> lastWords) {
+      FencedPeers fenced) {
     this.file = file;
     this.self = self;
     this.tls = tls;
@@ -70,7 +70,7 @@ final class Dialer {
     this.loop = loop;
     this.complaints = complaints;
     this.sizesHearer = sizesHearer;
-    this.lastWords = lastWords;
+    this.fenced = fenced;
   }
 
   void reconfigure(ClusterFile changed) {
@@ -137,26 +137,39 @@ final class Dialer {
               } else if (tls.proves(handler, file, to)) {
                 loop.execute(greet);
               } else {
-                complaints.about(
-                    "to " + file.member(to).name(),
-                    "another node answered, or its certificate is revoked");
-                // It may have been restored from an image, and the greeting tells it so.
-                greet(socket, to, bulk, roundTripMillis);
-                lastWords.accept(to, socket);
-                socket.flush();
-                if (!bulk && tls.provesNewerKey(handler, file, to)) {
-                  closeAfterSizes(socket, to, roundTripMillis);
-                } else {
-                  socket.close();
-                }
+                refuse(socket, tls, handler, to, bulk, roundTripMillis);
               }
             });
   }
 
-  /** This node may be the one that was restored, and the answer to its greeting tells it so. */
-  private void closeAfterSizes(Channel socket, NodeId peer, int roundTripMillis) {
-    listen(socket, new SizesReader(report -> sizesHearer.accept(peer, report)));
-    loop.schedule(MILLISECONDS.toNanos(roundTripMillis + CONNECT_MILLIS), socket::close);
+  /** Either end may be fenced, or restored from an image, and the other's last words tell it so. */
+  private void refuse(
+      Channel socket, Tls tls, SslHandler handler, NodeId to, boolean bulk, int roundTripMillis) {
+    boolean certified = tls.isCertified(handler);
+    boolean listed = tls.holdsListedKey(handler, file, to);
+    complaints.about(
+        "to " + file.member(to).name(),
+        certified ? "another node answered, or its certificate is revoked" : UNCERTIFIED);
+    if (certified || listed || fenced.contains(to)) {
+      greet(socket, to, bulk, roundTripMillis);
+      fenced.tellIfFenced(to, socket);
+      socket.flush();
+    }
+    if (listed) {
+      listen(socket, fenced.noticeReader(to, roundTripMillis));
+    } else if (!bulk && tls.provesNewerKey(handler, file, to)) {
+      listen(
+          socket,
+          new LastFrameReader(roundTripMillis, frame -> sizesHearer.accept(to, sizesIn(frame))));
+    } else {
+      socket.close();
+    }
+  }
+
+  private static SiteSizes.Report sizesIn(Frames.Frame frame) {
+    return frame.type() == Frames.SIZES
+        ? SiteSizes.Report.read(ByteBuffer.wrap(frame.message()))
+        : Hello.decode(frame).sizes();
   }
 
   void greet(Channel socket, NodeId to, boolean bulk, int roundTripMillis) {

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.config.Cluster;
-import dev.escrow.node.wire.Packet.Envelope;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.machine.ConnectionLimit;
@@ -66,6 +65,7 @@ public final class PeerNetwork implements Network {
   private final Complaints complaints = new Complaints();
   private final ConnectionLimit limit;
   private final AddressBook addresses;
+  private final FencedPeers fencedPeers;
   private final Dialer dialer;
   private final SecretKey secretWithoutTls;
   private final PairKeys keys;
@@ -100,6 +100,7 @@ public final class PeerNetwork implements Network {
     this.incompatible = new IncompatiblePeers(loop::nanos);
     this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
     this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
+    this.fencedPeers = new FencedPeers(self.site(), this::isFenced, (from, notice) -> loop.runNow(() -> deliver(from, Channel.SITES, notice)));
     this.dialer =
         new Dialer(
             file,
@@ -111,7 +112,7 @@ public final class PeerNetwork implements Network {
             loop,
             complaints,
             this::hearSizes,
-            this::tellIfFenced);
+            fencedPeers);
     this.datagrams = new Datagrams(loop, seals, addresses, this::deliverDatagram);
   }
 
@@ -155,7 +156,7 @@ public final class PeerNetwork implements Network {
     Map.copyOf(connectedPeers)
         .forEach(
             (socket, peer) -> {
-              if (socket.isActive() && !proves(socket, peer)) {
+              if (socket.isActive() && !holdsListedKey(socket, peer)) {
                 socket.close();
               }
             });
@@ -264,19 +265,6 @@ public final class PeerNetwork implements Network {
     return node.site() != self.site() && fenced.contains(file.sites().get(node.site()).name());
   }
 
-  /**
-   * A fenced site spends until it hears of its fence, so it is told even on a connection that is
-   * about to be refused. The fence is no secret, and the peer has checked this node's certificate.
-   */
-  private void tellIfFenced(NodeId peer, io.netty.channel.Channel socket) {
-    if (isFenced(peer)) {
-      ByteBuf notice = socket.alloc().ioBuffer();
-      Frames.write(
-          notice, Channel.SITES.ordinal(), Envelope.noticeOfFence(self.site(), peer.site()));
-      socket.writeAndFlush(notice);
-    }
-  }
-
   private boolean isRetired(NodeId node) {
     return members.contains(node)
         && !file.sites().get(node.site()).members().contains(node.number());
@@ -299,8 +287,8 @@ public final class PeerNetwork implements Network {
     return tls == null ? secretWithoutTls : tls.secretSharedWith(file, peer);
   }
 
-  private boolean proves(io.netty.channel.Channel socket, NodeId peer) {
-    return tls == null || tls.proves(socket.pipeline().get(SslHandler.class), file, peer);
+  private boolean holdsListedKey(io.netty.channel.Channel socket, NodeId peer) {
+    return tls == null || tls.holdsListedKey(socket.pipeline().get(SslHandler.class), file, peer);
   }
 
   private void noteConnected(io.netty.channel.Channel socket, NodeId peer) {
@@ -439,9 +427,15 @@ public final class PeerNetwork implements Network {
       String cluster = file.identityUpTo(Math.max(from.site(), self.site()));
       require(claim.cluster().equals(cluster), "its secret, sites or stewards differ from ours");
       require(claim.to().equals(self), "it was meant for another node");
-      tellIfFenced(from, socket);
+      fencedPeers.tellIfFenced(from, socket);
+      if (tls != null && !tls.isCertified(socket.pipeline().get(SslHandler.class))) {
+        require(!unlisted && holdsListedKey(socket, from), Dialer.UNCERTIFIED);
+        complaints.about("from " + socket.remoteAddress(), Dialer.UNCERTIFIED);
+        socket.pipeline().replace(this, null, fencedPeers.noticeReader(from, claim.roundTripMillis()));
+        return;
+      }
       if (!worksWith(claim.dialect())) {
-        if (!unlisted && proves(socket, from)) {
+        if (!unlisted && holdsListedKey(socket, from)) {
           noteIncompatible(from, claim.dialect());
           // The reply lets the peer name the cause too.
           dialer.greet(socket, from, claim.bulk(), claim.roundTripMillis());
@@ -453,7 +447,7 @@ public final class PeerNetwork implements Network {
         hearSizes(from, claim.sizes());
       }
       require(!unlisted, "it is not in our cluster file");
-      boolean proven = proves(socket, from);
+      boolean proven = holdsListedKey(socket, from);
       if ((isRetired(from) || !proven) && !claim.bulk()) {
         // It may have been restored from an image, and must hear this even if it is refused.
         ByteBuf report = socket.alloc().ioBuffer();

@@ -1,5 +1,7 @@
 package dev.escrow.server.security;
 
+import javax.net.ssl.TrustManagerFactory;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import dev.escrow.server.config.SetupException;
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.ClientAuth;
@@ -27,11 +29,18 @@ final class OwnCertificate {
   record Edition(
       List<X509Certificate> chain,
       List<X509Certificate> authorities,
+      X509TrustManager trust,
       Instant expiry,
       SslContext toPeers,
       SslContext fromPeers,
       SslContext http,
       SslContext grpc) {}
+
+  /**
+   * A handshake between peers proves only who holds which key, and {@link Tls} then judges the
+   * certificate. A site that is fenced could not be told so if the handshake failed.
+   */
+  private static final TrustManagerFactory JUDGED_AFTERWARDS = InsecureTrustManagerFactory.INSTANCE;
 
   private final Path chainFile;
   private final Path keyFile;
@@ -90,19 +99,21 @@ final class OwnCertificate {
   private Edition accept(List<X509Certificate> chain, List<X509Certificate> authorities) {
     try {
       check(chain.getFirst());
-      checkPeersWouldTrust(chain.toArray(X509Certificate[]::new), authorities);
+      X509TrustManager trust = Tls.trustManager(authorities);
+      checkPeersWouldTrust(chain.toArray(X509Certificate[]::new), trust);
       return new Edition(
           chain,
           authorities,
+          trust,
           ChainExpiry.of(chain, authorities),
           SslContextBuilder.forClient()
               .keyManager(key, chain)
-              .trustManager(authorities)
+              .trustManager(JUDGED_AFTERWARDS)
               .endpointIdentificationAlgorithm(null)
               .protocols("TLSv1.3")
               .build(),
           SslContextBuilder.forServer(key, chain)
-              .trustManager(authorities)
+              .trustManager(JUDGED_AFTERWARDS)
               .clientAuth(ClientAuth.REQUIRE)
               .protocols("TLSv1.3")
               .build(),
@@ -125,13 +136,16 @@ final class OwnCertificate {
   }
 
   /** A node is both a server and a client to its peers, so its certificate must serve for both. */
-  private void checkPeersWouldTrust(X509Certificate[] chain, List<X509Certificate> authorities)
-      throws IOException, GeneralSecurityException {
-    X509TrustManager peers = Tls.trustManager(authorities);
+  static void checkAsPeer(X509Certificate[] chain, X509TrustManager trust)
+      throws CertificateException {
+    String algorithm = chain[0].getPublicKey().getAlgorithm();
+    trust.checkServerTrusted(chain, algorithm.equals("RSA") ? "ECDHE_RSA" : "ECDHE_ECDSA");
+    trust.checkClientTrusted(chain, algorithm);
+  }
+
+  private void checkPeersWouldTrust(X509Certificate[] chain, X509TrustManager trust) {
     try {
-      peers.checkServerTrusted(
-          chain, key.getAlgorithm().equals("RSA") ? "ECDHE_RSA" : "ECDHE_ECDSA");
-      peers.checkClientTrusted(chain, key.getAlgorithm());
+      checkAsPeer(chain, trust);
     } catch (CertificateException e) {
       throw new SetupException(
           "peers would refuse this node's certificate, which must be signed by "

@@ -1,5 +1,6 @@
 package dev.escrow.server.security;
 
+import java.util.Arrays;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
@@ -171,10 +172,25 @@ public final class Tls {
     return own.alarm().or(nodes::alarm);
   }
 
-  /**
-   * Whether the other end of a finished handshake holds the key that is now listed for the peer.
-   */
+  /** Whether the other end of a finished handshake is the peer. The handshake admits anybody. */
   public boolean proves(SslHandler handler, ClusterFile file, NodeId peer) {
+    return holdsListedKey(handler, file, peer) && isCertified(handler);
+  }
+
+  /** Whether the other end's certificate is in force, and comes from this node's authorities. */
+  public boolean isCertified(SslHandler handler) {
+    try {
+      Certificate[] chain = handler.engine().getSession().getPeerCertificates();
+      OwnCertificate.checkAsPeer(
+          Arrays.copyOf(chain, chain.length, X509Certificate[].class), own.current().trust());
+      return true;
+    } catch (SSLPeerUnverifiedException | CertificateException e) {
+      return false;
+    }
+  }
+
+  /** Whether the other end holds the key that is now listed for the peer. */
+  public boolean holdsListedKey(SslHandler handler, ClusterFile file, NodeId peer) {
     try {
       Certificate certificate = handler.engine().getSession().getPeerCertificates()[0];
       return nodes.lists(uri(file, peer), certificate.getPublicKey());
@@ -193,7 +209,7 @@ public final class Tls {
     List<String> listed = file.sites().get(site).nodeNames();
     try {
       var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-      return uriIn(certificate)
+      return isCertified(handler) && uriIn(certificate)
           .filter(uri -> uri.startsWith(prefix) && !listed.contains(uri.substring(prefix.length())))
           .filter(
               uri ->
@@ -214,7 +230,7 @@ public final class Tls {
     NodeKeys.Listed listed = nodes.find(uri);
     try {
       var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-      return listed != null
+      return listed != null && isCertified(handler)
           && uriIn(certificate).equals(Optional.of(uri))
           && certificate.getNotBefore().toInstant().isAfter(listed.validFrom());
     } catch (SSLPeerUnverifiedException e) {

@@ -1,5 +1,6 @@
 package dev.escrow.server.peer;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.escrow.server.Clusters.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -448,6 +449,65 @@ class PeerNetworkTest {
     String notice = new String(Envelope.noticeOfFence(0, 1), UTF_8);
     assertThat(revoked.heard).containsOnly(new Heard(survivorId, Channel.SITES, notice));
     assertThat(survivor.heard).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aFencedSiteIsToldThoughTheAuthorityHasBeenReplaced(boolean itDials, boolean dismissed)
+      throws IOException {
+    NodeId fencedId = itDials ? FRA_3 : FRA_0;
+    NodeId survivorId = itDials ? IAD_0 : IAD_3;
+    Tls oldFiles = tls(fencedId);
+    if (dismissed) {
+      Authority.revoke(folder, file, fencedId);
+    }
+    deleteTheAuthority();
+    Peer survivor = new Peer(file, survivorId, tls(survivorId));
+    survivor.noteFenced("fra");
+
+    Peer fenced = new Peer(file, fencedId, oldFiles);
+
+    await("the notice", () -> !fenced.heard.isEmpty());
+    String notice = new String(Envelope.noticeOfFence(0, 1), UTF_8);
+    assertThat(fenced.heard).containsOnly(new Heard(survivorId, Channel.SITES, notice));
+    assertThat(survivor.heard).isEmpty();
+  }
+
+  @Test
+  void aListedKeyWithoutTheAuthoritysCertificateIsHeardAboutNothingElse() throws IOException {
+    Peer honest = new Peer(file, IAD_0, tls(IAD_0));
+    deleteTheAuthority();
+    Peer uncertified = new Peer(file, FRA_0, tls(FRA_0));
+
+    uncertified.send(IAD_0, Channel.SITES, "grant");
+    honest.send(FRA_0, Channel.SITES, "grant");
+
+    assertNeitherHears(honest, uncertified);
+    assertThat(honest.loop.call(honest.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
+  @Test
+  void aStrangersNewerCertificateStopsNobody(@TempDir Path forged) throws InterruptedException {
+    Authority.certify(folder, withIad(3));
+    Peer honest = new Peer(withIad(3), IAD_0, Tls.load(folder, withIad(3), IAD_0));
+    Thread.sleep(1_100); // Certificates are dated in seconds.
+    Authority.certify(forged, file);
+
+    new Peer(file, IAD_3, Tls.load(forged, file, IAD_3)).reportJoined(4);
+    Peer stranger = new Peer(file, FRA_0, Tls.load(forged, file, FRA_0));
+    stranger.noteFenced("iad");
+
+    assertNeitherHears(honest, stranger);
+    assertThat(honest.loop.call(honest.network::reportedSize)).isEqualTo(SiteSize.UNKNOWN);
+  }
+
+  /** The nodes keep their keys. */
+  private void deleteTheAuthority() throws IOException {
+    try (var files = Files.newDirectoryStream(folder, "{*.pem,ca.key}")) {
+      for (Path each : files) {
+        Files.delete(each);
+      }
+    }
   }
 
   @Test

@@ -1,19 +1,28 @@
 package dev.escrow.server.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Takes the report of sizes that a peer's first frame holds, and closes the connection. */
+/** Waits a little for one small frame from a peer that is refused, and closes the connection. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class SizesReader extends ByteToMessageDecoder {
-  private final Consumer<SiteSizes.Report> hearer;
+final class LastFrameReader extends ByteToMessageDecoder {
+  private final int roundTripMillis;
+  private final Consumer<Frames.Frame> hearer;
 
-  SizesReader(Consumer<SiteSizes.Report> hearer) {
+  LastFrameReader(int roundTripMillis, Consumer<Frames.Frame> hearer) {
+    this.roundTripMillis = roundTripMillis;
     this.hearer = hearer;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Runnable close = context.channel()::close;
+    context.executor().schedule(close, roundTripMillis + Dialer.CONNECT_MILLIS, MILLISECONDS);
   }
 
   @Override
@@ -21,10 +30,7 @@ final class SizesReader extends ByteToMessageDecoder {
     Frames.Frame frame = Frames.read(in, Hello.BYTES);
     if (frame != null) {
       in.skipBytes(in.readableBytes());
-      hearer.accept(
-          frame.type() == Frames.SIZES
-              ? SiteSizes.Report.read(ByteBuffer.wrap(frame.message()))
-              : Hello.decode(frame).sizes());
+      hearer.accept(frame);
       context.close();
     }
   }
