@@ -1,5 +1,6 @@
 package dev.escrow.server.config;
 
+import java.nio.file.Path;
 import static dev.escrow.server.config.JsonFiles.required;
 
 import java.util.List;
@@ -12,6 +13,17 @@ public record NodePositions(List<List<String>> sites) {
 
   public static NodePositions of(ClusterFile file) {
     return new NodePositions(file.sites().stream().map(ClusterFile.Site::nodeNames).toList());
+  }
+
+  /** For positions that were read from a record, with the remedy if that is the one at fault. */
+  public void checkKeptBy(ClusterFile next, Path record, String remedy) {
+    try {
+      checkKeptBy(next);
+    } catch (SetupException moved) {
+      throw new SetupException(
+          "in the cluster file, %s; put the nodes back in the order of %s, or %s if the other nodes have never had that order"
+              .formatted(moved.getMessage(), record, remedy));
+    }
   }
 
   public void checkKeptBy(ClusterFile next) {

@@ -156,13 +156,7 @@ public final class DataFolder implements AutoCloseable {
     bindTo(Owner.of(file, self), file.topology().founders());
     Path record = folder.resolve("positions.json");
     NodePositions known = positionsIn(record);
-    try {
-      known.checkKeptBy(file);
-    } catch (SetupException moved) {
-      throw new SetupException(
-          "in the cluster file, %s; put the nodes back in the order of %s, or delete that file if the other nodes have never had that order"
-              .formatted(moved.getMessage(), record));
-    }
+    known.checkKeptBy(file, record, "delete that file");
     if (!known.equals(NodePositions.of(file))) {
       JsonFiles.write(record, NodePositions.of(file));
     }

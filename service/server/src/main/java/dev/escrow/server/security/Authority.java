@@ -78,6 +78,9 @@ public final class Authority {
         found(folder);
       }
       Path list = folder.resolve(NODES_FILE);
+      if (Files.exists(list)) {
+        NodeKeys.checkPositions(list, file);
+      }
       Map<String, PublicKey> listed = Files.exists(list) ? NodeKeys.in(list) : Map.of();
       Map<String, PublicKey> derived =
           Files.exists(list) ? AgreementKeys.in(Files.readAllBytes(list)) : Map.of();

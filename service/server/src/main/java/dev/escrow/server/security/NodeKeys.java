@@ -1,5 +1,10 @@
 package dev.escrow.server.security;
 
+import dev.escrow.server.config.NodePositions;
+import dev.escrow.server.config.ClusterFile;
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.LinkedHashMap;
 import dev.escrow.server.config.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,11 +60,28 @@ final class NodeKeys {
   }
 
   static Map<String, X509Certificate> certificatesIn(Path path) {
-    Map<String, X509Certificate> certificates = new HashMap<>();
+    Map<String, X509Certificate> certificates = new LinkedHashMap<>();
     for (X509Certificate certificate : Pem.certificates(path)) {
       Tls.uriIn(certificate).ifPresent(uri -> certificates.put(uri, certificate));
     }
     return certificates;
+  }
+
+  /** Such a file has the nodes in the order of the cluster file that it was made for. */
+  static void checkPositions(Path path, ClusterFile file) {
+    Set<String> uris = certificatesIn(path).keySet();
+    List<List<String>> names =
+        IntStream.range(0, file.sites().size())
+            .mapToObj(site -> namesAfter(Tls.uriPrefix(file, site), uris))
+            .toList();
+    new NodePositions(names).checkKeptBy(file, path, "delete that file and run escrow init");
+  }
+
+  private static List<String> namesAfter(String prefix, Set<String> uris) {
+    return uris.stream()
+        .filter(uri -> uri.startsWith(prefix))
+        .map(uri -> uri.substring(prefix.length()))
+        .toList();
   }
 
   @Nullable Listed find(String uri) {

@@ -70,6 +70,7 @@ public final class Tls {
             .map(node -> uri(file, node))
             .toList();
     var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key, needed);
+    NodeKeys.checkPositions(folder.resolve(Authority.NODES_FILE), file);
     return new Tls(new OwnCertificate(folder, name, uri(file, self), key, nodes), nodes);
   }
 
@@ -238,7 +239,7 @@ public final class Tls {
     }
   }
 
-  private static String uriPrefix(ClusterFile file, int site) {
+  static String uriPrefix(ClusterFile file, int site) {
     return URI_PREFIX + file.sites().get(site).name() + "/";
   }
 
