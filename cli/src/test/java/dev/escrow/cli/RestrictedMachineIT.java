@@ -23,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RestrictedMachineIT {
   private static final String[] NODES = {"iad-0", "iad-1", "iad-2"};
 
+  private static final String TINY_HEAP = "-Xmx8m -Xms8m";
+
   /** Fills standard error, which is a pipe that nobody reads. */
   private static final String FILL_THE_PIPE =
       "dd if=/dev/zero of=/proc/$$/fd/2 bs=4096 oflag=nonblock 2>/dev/null";
@@ -69,6 +71,29 @@ class RestrictedMachineIT {
 
       assertThat(node.waitFor(60, SECONDS)).isTrue();
       assertThat(node.exitValue()).isNotZero();
+    }
+  }
+
+  @Test
+  void aNodeThatRunsOutOfMemoryExitsThoughItsLogIsBlocked() throws Exception {
+    try (var cluster = new Installation(dir, "iad-0")) {
+      Process node =
+          cluster.start(
+              "iad-0",
+              after(FILL_THE_PIPE, cluster.command("iad-0", TINY_HEAP))
+                  .redirectOutput(Redirect.PIPE));
+
+      assertThat(node.waitFor(60, SECONDS)).isTrue();
+      assertThat(node.exitValue()).as("the JVM's code for that").isEqualTo(3);
+    }
+  }
+
+  @Test
+  void itSaysWhyIfItsLogIsRead() throws Exception {
+    try (var cluster = new Installation(dir, "iad-0")) {
+      cluster.start("iad-0", cluster.command("iad-0", TINY_HEAP));
+
+      SharedDemo.await("the cause", () -> cluster.log("iad-0").contains("OutOfMemoryError"));
     }
   }
 
