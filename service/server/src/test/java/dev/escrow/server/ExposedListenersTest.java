@@ -12,10 +12,14 @@ import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
 import dev.escrow.server.security.Keyring;
 import dev.escrow.server.security.Role;
+import dev.escrow.server.security.Tls;
 import io.grpc.StatusRuntimeException;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -26,6 +30,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +60,47 @@ class ExposedListenersTest {
         assertThat(http.read().status()).isEqualTo(200);
       }
     }
+  }
+
+  @Test
+  void anAddressThatShowsNoTokenGetsOnlySoManyHandshakes() throws IOException {
+    try (var server = TestServer.secured(folder)) {
+      long startNanos = System.nanoTime();
+
+      int answered = abandonHandshakes(server, 1_500);
+
+      long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() + 1;
+      assertThat(answered).isLessThan((int) (300 + 200 * seconds));
+    }
+  }
+
+  @Test
+  void anAddressThatHasShownOneGetsThemAll() throws IOException {
+    try (var server = TestServer.secured(folder);
+        var http = server.http()) {
+      http.send(http.getting("/v1/accounts/acme"));
+      assertThat(http.read().status()).isEqualTo(200);
+
+      assertThat(abandonHandshakes(server, 1_500)).isEqualTo(1_500);
+    }
+  }
+
+  /** Sends one recorded first message again and again, and returns how often it was answered. */
+  private int abandonHandshakes(TestServer server, int times) throws IOException {
+    SSLEngine client = Tls.trusting(folder.resolve("tls/ca.pem")).createSSLEngine();
+    client.setUseClientMode(true);
+    var hello = ByteBuffer.allocate(client.getSession().getPacketBufferSize());
+    client.wrap(ByteBuffer.allocate(0), hello);
+    int answered = 0;
+    for (int i = 0; i < times; i++) {
+      try (var socket = new Socket(server.member.http().host(), server.member.http().port())) {
+        socket.getOutputStream().write(hello.array(), 0, hello.position());
+        answered += socket.getInputStream().read() < 0 ? 0 : 1;
+      } catch (SocketException reset) {
+        // It was closed unread.
+      }
+    }
+    return answered;
   }
 
   @Test

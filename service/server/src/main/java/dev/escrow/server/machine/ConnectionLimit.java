@@ -11,12 +11,15 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -45,6 +48,12 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private static final int MAX_STRANGERS = 2_048;
   private static final int MAX_KNOWN_ADDRESSES = 8_192;
 
+  /** All strangers together get 2,000 requests a second. */
+  private static final long TOKENLESS_REQUEST_NANOS = SECONDS.toNanos(1) / 2_000;
+
+  /** An address that has shown no token gets 200 handshakes a second. */
+  private static final long WASTED_HANDSHAKE_NANOS = SECONDS.toNanos(1) / 200;
+
   /** Time for a caller whose token has lapsed to hear so, and to show another. */
   private static final int GRACE_SECONDS = 5;
 
@@ -58,7 +67,8 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private final Pool<Place> strangers = new Pool<>(knownAddresses::contains);
   private final Pool<Place> callers = new Pool<>();
   private final Map<SocketAddress, Place> open = new HashMap<>();
-  private final StrangersPace pace = new StrangersPace(System.nanoTime());
+  private final StrangersPace pace = new StrangersPace(TOKENLESS_REQUEST_NANOS, System.nanoTime());
+  private final SequencedMap<Object, StrangersPace> wastedHandshakes = new LinkedHashMap<>();
   private final AtomicInteger sockets = new AtomicInteger();
 
   /** Callers with tokens leave some of the connections to strangers, as which all callers begin. */
@@ -88,7 +98,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var connection = (Channel) accepted;
-    if (sockets.get() - mostInPassing >= limit) {
+    if (sockets.get() - mostInPassing >= limit || wastesHandshakes(addressOf(connection))) {
       connection.unsafe().closeForcibly();
       return;
     }
@@ -103,6 +113,31 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       knownAddresses.addLast(address);
       if (knownAddresses.size() > MAX_KNOWN_ADDRESSES) {
         knownAddresses.removeFirst();
+      }
+    }
+  }
+
+  private static Object addressOf(Channel socket) {
+    return socket.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress()
+        : socket;
+  }
+
+  private synchronized boolean wastesHandshakes(Object address) {
+    StrangersPace wasted = wastedHandshakes.get(address);
+    return wasted != null
+        && wasted.isExceeded(System.nanoTime())
+        && !knownAddresses.contains(address);
+  }
+
+  private synchronized void noteEndOfTls(Object address) {
+    if (!knownAddresses.contains(address)) {
+      long nowNanos = System.nanoTime();
+      wastedHandshakes
+          .computeIfAbsent(address, _ -> new StrangersPace(WASTED_HANDSHAKE_NANOS, nowNanos))
+          .count(nowNanos);
+      if (wastedHandshakes.size() > MAX_KNOWN_ADDRESSES) {
+        wastedHandshakes.pollFirstEntry();
       }
     }
   }
@@ -127,6 +162,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private int lapsedSeconds;
     private long owedPauseNanos;
     private boolean paused;
+    private boolean spokeTls;
     private long lastReplyDueNanos = System.nanoTime();
 
     /** Null once the connection is exempt or on its way out. Guarded by the limit. */
@@ -135,7 +171,7 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private Place(Channel socket) {
       this.socket = socket;
       remote = socket.remoteAddress();
-      address = remote instanceof InetSocketAddress internet ? internet.getAddress() : this;
+      address = addressOf(socket);
     }
 
     public Channel socket() {
@@ -216,11 +252,16 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
               _ -> {
                 reviews.cancel(false);
                 forget();
+                if (spokeTls) {
+                  noteEndOfTls(address);
+                }
               });
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
+      spokeTls =
+          spokeTls || (tokenIsGood == null && context.pipeline().get(SslHandler.class) != null);
       context.fireChannelRead(bytes);
       weigh();
     }

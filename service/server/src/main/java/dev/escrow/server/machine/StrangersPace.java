@@ -1,23 +1,31 @@
 package dev.escrow.server.machine;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** Keeps a port's requests that lack a good token to about 2,000 a second, after a burst. */
+/** Tells when strangers do something more often than once in an interval, after a burst. */
 final class StrangersPace {
-  private static final long REQUEST_NANOS = MICROSECONDS.toNanos(500);
   private static final long BURST_NANOS = SECONDS.toNanos(1);
 
+  private final long intervalNanos;
   private long paidUntilNanos;
 
-  StrangersPace(long nowNanos) {
+  StrangersPace(long intervalNanos, long nowNanos) {
+    this.intervalNanos = intervalNanos;
     paidUntilNanos = nowNanos;
+  }
+
+  void count(long nowNanos) {
+    long debtNanos = Math.clamp(paidUntilNanos - nowNanos, 0, 2 * BURST_NANOS) + intervalNanos;
+    paidUntilNanos = nowNanos + debtNanos;
+  }
+
+  boolean isExceeded(long nowNanos) {
+    return paidUntilNanos - nowNanos > BURST_NANOS;
   }
 
   /** Counts a request, and returns how long its connection, one of so many, should go unread. */
   long pauseNanos(int connections, long nowNanos) {
-    long debtNanos = Math.clamp(paidUntilNanos - nowNanos, 0, 2 * BURST_NANOS) + REQUEST_NANOS;
-    paidUntilNanos = nowNanos + debtNanos;
-    return debtNanos > BURST_NANOS ? connections * REQUEST_NANOS : 0;
+    count(nowNanos);
+    return isExceeded(nowNanos) ? connections * intervalNanos : 0;
   }
 }
