@@ -1,8 +1,8 @@
 package dev.escrow.server.config;
 
-import java.nio.file.Path;
 import static dev.escrow.server.config.JsonFiles.required;
 
+import java.nio.file.Path;
 import java.util.List;
 
 /** The names of each site's nodes, in order. A node is known by its position, so none may move. */

@@ -1,6 +1,5 @@
 package dev.escrow.server.peer;
 
-import java.nio.ByteBuffer;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
@@ -18,6 +17,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -100,7 +100,11 @@ public final class PeerNetwork implements Network {
     this.incompatible = new IncompatiblePeers(loop::nanos);
     this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
     this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
-    this.fencedPeers = new FencedPeers(self.site(), this::isFenced, (from, notice) -> loop.runNow(() -> deliver(from, Channel.SITES, notice)));
+    this.fencedPeers =
+        new FencedPeers(
+            self.site(),
+            this::isFenced,
+            (from, notice) -> loop.runNow(() -> deliver(from, Channel.SITES, notice)));
     this.dialer =
         new Dialer(
             file,
@@ -431,7 +435,9 @@ public final class PeerNetwork implements Network {
       if (tls != null && !tls.isCertified(socket.pipeline().get(SslHandler.class))) {
         require(!unlisted && holdsListedKey(socket, from), Dialer.UNCERTIFIED);
         complaints.about("from " + socket.remoteAddress(), Dialer.UNCERTIFIED);
-        socket.pipeline().replace(this, null, fencedPeers.noticeReader(from, claim.roundTripMillis()));
+        socket
+            .pipeline()
+            .replace(this, null, fencedPeers.noticeReader(from, claim.roundTripMillis()));
         return;
       }
       if (!worksWith(claim.dialect())) {

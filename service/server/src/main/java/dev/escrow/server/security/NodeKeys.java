@@ -1,10 +1,7 @@
 package dev.escrow.server.security;
 
-import dev.escrow.server.config.NodePositions;
 import dev.escrow.server.config.ClusterFile;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.LinkedHashMap;
+import dev.escrow.server.config.NodePositions;
 import dev.escrow.server.config.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,9 +15,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import javax.crypto.KeyAgreement;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;

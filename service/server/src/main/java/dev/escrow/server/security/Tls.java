@@ -1,6 +1,5 @@
 package dev.escrow.server.security;
 
-import java.util.Arrays;
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.SetupException;
@@ -18,6 +17,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -210,13 +210,15 @@ public final class Tls {
     List<String> listed = file.sites().get(site).nodeNames();
     try {
       var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-      return isCertified(handler) && uriIn(certificate)
-          .filter(uri -> uri.startsWith(prefix) && !listed.contains(uri.substring(prefix.length())))
-          .filter(
-              uri ->
-                  nodes.lists(uri, certificate.getPublicKey())
-                      || nodes.allPrecede(certificate.getNotBefore().toInstant()))
-          .isPresent();
+      return isCertified(handler)
+          && uriIn(certificate)
+              .filter(
+                  uri -> uri.startsWith(prefix) && !listed.contains(uri.substring(prefix.length())))
+              .filter(
+                  uri ->
+                      nodes.lists(uri, certificate.getPublicKey())
+                          || nodes.allPrecede(certificate.getNotBefore().toInstant()))
+              .isPresent();
     } catch (SSLPeerUnverifiedException e) {
       return false;
     }
@@ -231,7 +233,8 @@ public final class Tls {
     NodeKeys.Listed listed = nodes.find(uri);
     try {
       var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-      return listed != null && isCertified(handler)
+      return listed != null
+          && isCertified(handler)
           && uriIn(certificate).equals(Optional.of(uri))
           && certificate.getNotBefore().toInstant().isAfter(listed.validFrom());
     } catch (SSLPeerUnverifiedException e) {
