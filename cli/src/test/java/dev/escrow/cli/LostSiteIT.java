@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator fences a site of a secured cluster, credits its losses and replaces it. */
 class LostSiteIT {
@@ -105,6 +107,31 @@ class LostSiteIT {
     launch("sin");
     SharedDemo.await(
         "sin stops", () -> Files.readString(dir.resolve("sin.log")).contains("has been fenced"));
+  }
+
+  /** See journal/bug-cancels-wait-for-a-fenced-site.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aClientThatStillListsItCancelsAnOwnId() throws Exception {
+    init("--site=iad=127.0.0.1", "--site=fra=127.0.0.1", "--site=sin=127.0.0.1");
+    start("iad", "fra", "sin");
+    assertThat(client("sin").purchase("acme", "order", BOUGHT)).isInstanceOf(Reply.Yes.class);
+    requireNonNull(nodes.get("sin")).destroyForcibly().onExit().join();
+    SharedDemo.await("the fence", () -> order("admin", "fence", "sin", "--for-ever").exit() == 0);
+    assertThat(client("iad").cancel("acme", "job")).isInstanceOf(Reply.Cancellation.class);
+
+    try (EscrowClient both =
+        EscrowClient.builder("iad", addressesOf("iad"))
+            .otherSite("sin", addressesOf("sin"))
+            .token(token("admin"))
+            .tls(dir.resolve("tls/ca.pem"))
+            .build()) {
+      Reply reply = both.cancel("acme", "job");
+
+      KnownBug.showsIf(
+          reply instanceof Reply.Problem no && no.code() == Code.UNAVAILABLE, "it waits for sin");
+      assertThat(reply).isInstanceOf(Reply.Cancellation.class);
+    }
   }
 
   @Test
@@ -245,9 +272,8 @@ class LostSiteIT {
     return clients.computeIfAbsent(
         site,
         _ -> {
-          String address = file().member(file().find(site + "-0")).grpc().toString();
           try {
-            return EscrowClient.builder(site, List.of(address))
+            return EscrowClient.builder(site, addressesOf(site))
                 .token(token("admin"))
                 .tls(dir.resolve("tls/ca.pem"))
                 .timeout(SharedDemo.PATIENCE)
@@ -256,6 +282,10 @@ class LostSiteIT {
             throw new AssertionError(e);
           }
         });
+  }
+
+  private List<String> addressesOf(String site) {
+    return List.of(file().member(file().find(site + "-0")).grpc().toString());
   }
 
   private String token(String role) throws IOException {

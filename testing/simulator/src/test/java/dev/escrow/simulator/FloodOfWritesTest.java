@@ -3,12 +3,15 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Hardware;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One token sends a slow site more writes than it can log, over many accounts. */
 class FloodOfWritesTest {
@@ -43,6 +46,30 @@ class FloodOfWritesTest {
 
     assertThat(flood.stream().anyMatch(call -> call.answer().equals("overloaded"))).isTrue();
     others.forEach(call -> call.gets("yes", 500));
+  }
+
+  /** See journal/bug-one-caller-crowds-out-others.md. The steward, at iad, has a slow disk. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void norAreThoseThatNeedTheStewardBehindAFloodOfEmptyAccounts() {
+    var far = new Story(1, "iad", "gru");
+    far.buy("iad", far.ownId(), 1).answer();
+    far.cluster.setSyncDelay(far.leader("iad"), 300_000_000L);
+    NodeRef door = far.leader("gru");
+    List<Story.Asked> others = new ArrayList<>();
+
+    for (int milli = 0; milli < 3_000; milli++) {
+      for (int i = 0; i < 20; i++) {
+        far.ask(door, Call.redeem("flood-" + (20 * milli + i) % ACCOUNTS, far.ownId(), 1));
+      }
+      if (milli % 200 == 0) {
+        others.add(far.askModestly(door, Call.redeem(Story.ACCOUNT, far.ownId(), 2)));
+      }
+      far.pass(1);
+    }
+
+    KnownBug.showsIf(
+        others.stream().anyMatch(call -> call.answer().equals("overloaded")), "some are");
   }
 
   private NodeRef node(boolean leader) {

@@ -14,6 +14,7 @@ import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -402,16 +403,26 @@ class WaitingInAPartitionTest {
   /** See journal/bug-long-waits-ended-early.md. */
   @Test
   void aPlainCallersLongWaitOutlastsLookupsOfOtherIds() {
-    assertThat(waitOverHttpForASlowHolder(1).answer()).isEqualTo("yes");
+    assertThat(waitOverHttpForASlowHolder(1, i -> "other" + i).answer()).isEqualTo("yes");
   }
 
   @Test
   void aPlainCallersLongWaitOutlastsAFloodOfOtherAccountsLookups() {
-    assertThat(waitOverHttpForASlowHolder(2400).answer()).isEqualTo("yes");
+    assertThat(waitOverHttpForASlowHolder(2400, i -> "other" + i).answer()).isEqualTo("yes");
+  }
+
+  /** See journal/bug-a-flood-ends-a-wait.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aPlainCallersLongWaitOutlastsAFloodOfItsOwnAccount() {
+    String answer = waitOverHttpForASlowHolder(2400, _ -> ACCOUNT).answer();
+
+    assertThat(KnownBug.showsAs("unavailable", answer)).isEqualTo("yes");
   }
 
   /** The holder of the units is up, but commits nothing for 50 s. */
-  private static Asked waitOverHttpForASlowHolder(int lookupsPer100Millis) {
+  private static Asked waitOverHttpForASlowHolder(
+      int lookupsPer100Millis, IntFunction<String> accounts) {
     var slow = new Story(1, "iad", "gru", "sin");
     slow.buy("sin", slow.mintedId("sin"), 100).answer();
     slow.pass(1000);
@@ -423,7 +434,7 @@ class WaitingInAPartitionTest {
     slow.cluster.setSyncDelay(slow.leader("sin"), 0);
     while (!asked.isAnswered()) {
       for (int i = 0; i < lookupsPer100Millis; i++) {
-        slow.ask(gru, Call.lookup("other" + i, slow.mintedId("gru")));
+        slow.ask(gru, Call.lookup(accounts.apply(i), slow.mintedId("gru")));
       }
       slow.pass(100);
     }
