@@ -421,6 +421,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A library's cancel spoils a paid ID](bug-cancel-spoils-a-paid-id.md) | Fixed |
 | Bug: [A new hold under a cancelled ID can never be captured](bug-hold-under-a-cancelled-id.md) | Fixed |
 | Bug: [The command for a whole refund is undecided in a cut](bug-refund-command-in-a-cut.md) | Open |
+| Bug: [A library's cancel waits for a fenced site](bug-cancels-wait-for-a-fenced-site.md) | Open |
+| Bug: [A flood of refusals ends a plain caller's wait on the same account](bug-a-flood-ends-a-wait.md) | Open |
 | Bug: [A waiting read of the feed gets only one attempt](bug-waiting-read-gets-one-attempt.md) | Fixed |
 | Bug: [The Java library kept a token that was forbidden](bug-java-library-kept-a-forbidden-token.md) | Fixed |
 | Bug: [A job that another site had charged was refused at home](bug-refused-after-a-failover.md) | Fixed within one client |
@@ -468,6 +470,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [One caller's flood got the others' calls turned away](bug-one-caller-crowds-out-others.md) | Fixed in part |
 | Bug: [Every pod could read its whole site's keys](bug-pods-share-keys.md) | Fixed |
 | Bug: [Callers trust a revoked node](bug-callers-trust-a-revoked-node.md) | Open |
+| Bug: [A fenced site was not told of its fence once the authority had been replaced](bug-fence-unheard-after-a-new-authority.md) | Fixed |
+| Bug: [A node that ran out of memory hung if its log was blocked](bug-out-of-memory-hangs.md) | Fixed |
 | Bug: [The documents contradicted each other](bug-documents-contradict.md) | Fixed |
 | Bug: [A new steward carried out calls that had had their 404](bug-new-steward-forgets-404s.md) | Fixed |
 | Bug: [With TLS, Python got no answer to a write from a far site](bug-python-and-a-far-site.md) | Fixed |

@@ -12,4 +12,4 @@
 
 ## What a tester found in those steps
 
-On real processes, a fenced site that came back after the authority had been replaced was not told of its fence, since the handshake failed first. It still said yes 25 s after the heal. That is open: a notice that is signed with a node's listed key, and needs no handshake, would cure it. An archiver also kept an open connection to a revoked node. The manual's steps now allow for both.
+On real processes, a fenced site that came back after the authority had been replaced was not told of its fence, since the handshake failed first. It still said yes 25 s after the heal. That is [fixed](bug-fence-unheard-after-a-new-authority.md). An archiver also kept an open connection to a revoked node, which the manual's steps now allow for.

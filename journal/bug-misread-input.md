@@ -21,6 +21,9 @@ At a running node, requiring `nodes.pem` to list every node of the cluster file 
 That is a file of its own, since release 1.0 must still read `owner.json`. A node also refuses to start unless `nodes.pem` lists every node of its cluster file that is not retired, so that list must be handed out first.
 The tests are `ServerTest.noNodeStartsWithAFileInWhichOthersHaveChangedPlaces` and `KeyFormsTest.noNodeStartsWithAListThatBreaksOffBetweenTwoCertificates`.
 
-**What remains.** A node on an empty folder, or on one of release 1.0, has no record, and takes any order. Only its peers could tell it, and their greeting has no room for that.
+**A node on an empty folder,** or on one of release 1.0, has no such record. But `nodes.pem` has always had the nodes in their order, so it serves as one. `init` refuses a cluster file that disagrees with it, and so does a node that starts. The first two cases of `ListedPositionsTest` failed before.
+
+**What remains.** Such a node takes any order if it runs without TLS, or if its `nodes.pem` was made afresh for the wrong file. Only its peers could tell it, and their greeting has no room for that. Two nodes that differ would also need a rule for which is right.
+`PeerNetworkTest.withoutTlsANodeLearnsFromAPeerThatOthersHaveChangedPlacesInItsFile` is expected to fail.
 
 **Cost.** Nothing changes on a call's path.

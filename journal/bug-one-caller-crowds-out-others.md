@@ -21,6 +21,16 @@
 
 **Timing.** Commit `5faf9e67` and release 1.0 ran `peak-on-sites` with TLS three times each. Release 1.0 had p50, p99 and p99.9 of 4.8/13.5/24.6, 5.1/17.5/46.0 and 4.6/11.2/17.6 ms, with 0, 2,078 and 197 late answers. The new build had 4.2/10.8/25.7 and 4.4/13.0/60.4 ms, with 123 and 0. Its third run collapsed, with 13.7 million late, and answered nothing 43 s after the load. That machine had waited five times as long for its host as in any other run, but a regression is not ruled out.
 
+## New connections
+
+Each handshake costs a door a signature, and nothing limited how many a stranger could begin. An address that has shown a port no token may now end 200 TLS connections a second there, after a burst of as many. Its further connections are closed as they are accepted.
+`ExposedListenersTest.anAddressThatShowsNoTokenGetsOnlySoManyHandshakes` failed before. It counts handshakes; the gain for other callers was not measured.
+
+Pausing every new connection in a flood was dropped on paper. Honest callers who timed out in that pause would count as the flood, and keep it going.
+
 ## What is left
 
-Two large tenants still share their fate. The ledger's room for waiting calls is shared by account, not by token. Handshakes, gRPC's health checks and a new connection's first read are not paced, and neither are forgeries on a connection that has shown a good token.
+Two large tenants still share their fate. The ledger's room for waiting calls is shared by account, not by token, so hundreds of empty accounts can fill a lane to a slow steward. A door cannot tell which calls will need the steward, so a cure must carry the door's mark into the log.
+`FloodOfWritesTest.norAreThoseThatNeedTheStewardBehindAFloodOfEmptyAccounts` is expected to fail.
+
+Handshakes are not limited at an address that has shown a token, such as a proxy's, nor over many addresses together. Neither are gRPC's health checks, a new connection's first read, or forgeries on a connection that has shown a good token.

@@ -6,6 +6,7 @@
 
 **Cause.** `RefundCommand.refundAll` begins with a lookup, which for an own ID needs every site.
 
-**Fix.** No fix has been tried yet. A fix must allow for a larger charge under the same ID at the site that is cut off.
+**Status.** It is open. An ID costs its largest charge, and the site that is cut off may have a larger one under the same ID. Refunding the charge that the called site knows, and exiting with 0, could thus leave a job costing units that the command had called refunded in full.
+Refunding that much and still exiting with 4 would be safe, but no call reads one site's charge alone. A cure needs a refund that names no total, which each site applies to its own charge. That is a new rule and a new call, and was not built.
 
 **Test.** `CommandBugsIT.aWholeChargeIsRefundedAtItsSiteWhileAnotherIsCutOff` is expected to fail.

@@ -9,7 +9,7 @@ We chose Logback's `AsyncAppender` with `neverBlock`, and configure it in code t
 
 **What failed.** For the JVM's own warnings we first chose `-Xlog:async`. With a full pipe and `-Xlog:safepoint`, the node served, but had not exited 60 s after SIGTERM. Nodes now run with `-Xlog:disable`.
 
-**What remains (argued).** `-XX:+ExitOnOutOfMemoryError` prints a line before it exits, and would block on a full pipe. The flag that silences it also hides why a JVM cannot start. If the loop is the thread that blocks, `/livez` fails after a minute.
+A node that ran out of memory also [waited for a full pipe](bug-out-of-memory-hangs.md).
 
 ## Name servers
 
