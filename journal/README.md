@@ -487,6 +487,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A pinned node went by the whole machine's load](bug-pinned-nodes-misjudge-their-load.md) | Fixed |
 | Bug: [The checkers excused more than the contract does](bug-checks-excused-too-much.md) | Fixed |
 | Bug: [A write-off fell, and no event told of that](bug-write-off-falls-unlisted.md) | Fixed in part |
+| Bug: [A refund that a lost site owes can have no event, or two](bug-refund-events-of-a-lost-site.md) | Open |
 | [Sightings of late answers on full cores](late-on-full-cores.md) | Open |
 | Bug: [In a cut, TypeScript kept sending local calls to a paused node](bug-libraries-return-to-a-paused-node.md) | Fixed |
 | Bug: [Python and TypeScript failed every call if a name's first address was paused](bug-name-with-a-paused-address.md) | Fixed |

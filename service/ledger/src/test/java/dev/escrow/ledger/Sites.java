@@ -563,11 +563,15 @@ public final class Sites {
 
   /** The units of the write-offs in these sites' feeds. */
   public LongStream writeOffEventsAt(int feeds) {
+    return eventsAt(feeds, EventType.WRITE_OFF);
+  }
+
+  LongStream eventsAt(int feeds, EventType type) {
     return IntStream.range(0, count())
         .filter(site -> (feeds >> site & 1) != 0)
         .boxed()
         .flatMap(site -> ledger(site).site.feed.eventsAfter(0).stream())
-        .filter(event -> event.type() == EventType.WRITE_OFF)
+        .filter(event -> event.type() == type)
         .mapToLong(StoredEvent::units);
   }
 

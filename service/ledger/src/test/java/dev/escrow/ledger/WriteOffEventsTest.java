@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.bugs.KnownBug;
+import dev.escrow.ledger.feed.EventType;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Lane;
@@ -123,6 +124,39 @@ class WriteOffEventsTest {
     refundDuringAMoveTo(newcomer);
 
     assertListed(44);
+  }
+
+  /** See journal/bug-refund-events-of-a-lost-site.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRefundThatItsPayerNeverGotHasAnEvent() {
+    sites.settle(LOST, new Request.Purchase(ACME, "acme", sites.minted("order", LOST), 50, LOST));
+    for (int site : List.of(LOST, WEST)) {
+      sites.settle(site, new Request.Redeem(ACME, Sites.own("job"), 50));
+    }
+    sites.send(WEST, new Request.Refund(ACME, Sites.own("job"), 4));
+    sites.deliver(WEST, STEWARD, Lane.BULK);
+
+    fence(LOST);
+
+    assertListed(4);
+    assertThat(KnownBug.showsAs(0L, sites.eventsAt(~0, EventType.REFUND).sum())).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRefundThatAMoveOvertakesHasOneEvent() {
+    sellAndLoseASite();
+    sites.settle(HEIR, new Request.Redeem(ACME, Sites.own("job"), 10));
+    sites.send(STEWARD, new Request.Refund(ACME, Sites.own("job"), 4));
+    sites.runUntilQuiet(List.of(Lane.URGENT));
+    assertListed(44);
+
+    assertThat(sites.send(STEWARD, new Request.Move(WEST)).isYes()).isTrue();
+    sites.runUntilSettled();
+
+    assertListed(44);
+    assertThat(KnownBug.showsAs(8L, sites.eventsAt(~0, EventType.REFUND).sum())).isEqualTo(4);
   }
 
   private void refundDuringAMoveTo(int site) {
