@@ -432,7 +432,9 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A waiting read of the feed outlived its token and its caller](bug-waiting-reads-of-the-feed.md) | Fixed |
 | Bug: [A statement after a gap was complete, with wrong balances](bug-complete-statement-after-a-gap.md) | Fixed |
 | Bug: [A retiring site delays expiry, and its removal can leave a false gap](bug-archive-amid-a-retirement.md) | Fixed |
-| Bug: [A leader whose disk stalls keeps the lead after a recent change of leader](bug-stalling-leader-keeps-the-lead.md) | Open |
+| Bug: [A leader whose disk stalls keeps the lead after a recent change of leader](bug-stalling-leader-keeps-the-lead.md) | Fixed |
+| Bug: [A machine that was restored with its memory lost a yes](bug-restored-with-its-memory.md) | Partly fixed |
+| Bug: [A restored site spent at once if its first leader changed](bug-successor-skips-the-wait.md) | Fixed |
 | Bug: [By default, every node could sign tokens](bug-every-node-could-sign-tokens.md) | Fixed |
 | Bug: [An ordinary identity provider's keys and tokens were refused](bug-identity-providers-refused.md) | Fixed |
 | Bug: [`init` took host names that no command could reach](bug-hosts-that-no-command-reaches.md) | Fixed |

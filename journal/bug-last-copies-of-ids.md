@@ -32,6 +32,7 @@ The mark of a filled replica first waited for the index's next commit, which mad
 A removal, and the readiness of an emptied node, now wait for the index to be copied. With a day of IDs at the peak that is half an hour or more, by computation. Such a node answers calls meanwhile, but a balancer sends it none.
 
 **What remains.** If every disk that had a lost site's ID is gone, a retry of that ID is still charged: a site that has the rights says yes without asking the index. The loss is now reported, and no refusal rests on it.
+`LastCopiesTest.aRetryIsNotChargedAgainThoughEveryCopyOfItsIdIsGone` shows that, and is expected to fail. No site can tell such a retry from a new ID, so `unavailable` would have to go to every own ID of those ranges, at every site, for a retention period. That needs a new message, would not reach a site in a cut, and is not built.
 The log's figure trails the disks by about a second, so a loss of only that last second's records raises no alarm.
 
 **Tests.** `LastCopiesTest` replaces, retires and empties nodes, both before and after the fence, and destroys all three copies of a slice. Ten of its eleven cases fail on release 1.0, and the other shows that a dead node holds nothing up.

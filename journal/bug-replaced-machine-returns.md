@@ -48,7 +48,7 @@ A review found that its replacement on an empty disk founded a second site, besi
 A replacement with a copy of the data cannot be kept from serving beside the first machine, by any design. Let the first be cut off as the copy starts. It sees just what it sees in any cut, so it must spend its rights.
 The copy, the other sites and the operator see just what they would if the machine had lost power and its disk had been moved, so the copy must start, at the latest on the operator's word. Both then spend the same rights.
 A lease would only stop the first, against the promise that a cut-off site serves. `OldImagesTest.aCopyOfASitesOnlyNodeDoesNotServeBesideIt` shows it, and is expected to fail.
-Other sites also vouch for a copy while they still hear the first machine. Refusing that would only put off the copy's start until the first is cut off or restarts, and is not built.
+Other sites also vouched for a copy while they still heard the first machine. We thought that refusing would only put off the copy's start until the first is cut off or restarts, which [was wrong](#a-copy-that-other-sites-can-tell).
 
 **An independent attempt to break it** only read the cure for an empty disk and the argument about a copy, and refuted neither.
 
@@ -56,3 +56,17 @@ Other sites also vouch for a copy while they still hear the first machine. Refus
 
 A second reader refuted the argument as it is worded. Such a site could hold no rights and forward every call, or seal its data to a key that cannot leave its machine. Neither is built.
 The argument stands for a whole clone of a site that must spend in a cut.
+
+## A copy that other sites can tell
+
+**How it showed.** In the simulator a copy of a site's only node started with no operator, since the other sites vouched for it while they were still hearing the first machine.
+
+**Fix.** From version 12, a site gives no word to a site of one node that it has heard serve in the last 140 ms. If that node then echoes a packet from after the question, another machine has served since the asker began, and the asker is told so (`Vouching.answerTo`).
+Its data is already old. So that process takes no later word, not even an operator's, and raises an alarm. This answers the objection above, that the copy would only start at the first machine's next silence.
+
+**Cost.** A site's only node that is back within 140 ms of a loss of power asks once more. The answers have a fourth kind.
+
+**Tests.** `CopiedMachinesTest.aCopyOfASitesOnlyNodeDoesNotStartWhileOtherSitesHearTheFirstMachine` and `.norDoesItStartLaterInTheFirstMachinesSilenceOrOnAnOperatorsWord` failed before.
+On real processes, a copy at another address served before the fix. After it the copy raised the alarm, did not start when the first was paused, and served once it was restarted in the dead one's place.
+
+**What is left.** A copy still serves if it starts while the first machine is silent to some site that can vouch, or if an operator confirms it before any site has answered. The first machine may then be serving in a cut, as it must.

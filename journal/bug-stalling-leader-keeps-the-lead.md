@@ -6,6 +6,8 @@
 
 **Cause.** By reading, writes to the log block the loop, so the stall counts as a lack of processor time and not as a slow disk. `Roles.isStarvedAlone` does not hand over for that within ten minutes of another node's lead.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The log times its writes. If those of over 50 ms keep holding up the loop, the leader hands over to a follower that is fit or merely cold, whoever has led lately (`Roles.isBlockedAlone`). Every node writes the same log, so the lead cannot be the cause, and a site whose disks all stall keeps its leader.
 
-**Test.** There is none yet. It needs a disk whose writes block the loop.
+**Cost.** One more reading of the clock for each frame.
+
+**Test.** `RolesTest.aLeaderWhoseWritesBlockHandsOverThoughAnotherHasJustLed` failed before in all three cases. The tester's scene was not rerun on real processes.

@@ -41,7 +41,7 @@ The second row is an ordinary procedure: stop the service, take a snapshot, upgr
 | Use the hypervisor's generation ID | Not every platform changes it, and a node cannot tell whether its own does |
 | Have A confirm B's last run and position | A missed exactly the moment in question |
 
-The third row is a limit of today's rule: a process that is restored with its memory does not know that it has restarted. Restart the node before such a machine rejoins the network.
+The third row is a limit of today's rule: a process that is restored with its memory does not know that it has restarted. Restart the node before such a machine rejoins the network. [One case has since been cured](bug-restored-with-its-memory.md).
 
 ## A second reader's cure for restored snapshots
 

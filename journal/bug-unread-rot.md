@@ -13,3 +13,7 @@ The image and the log are read only at a start, so they are superseded instead: 
 **An independent attempt to break it** found that the patrol could stop a serving site: it stopped a node while another of three was down, two damaged nodes at once, and a site's only node.
 The node now logs the damage and asks its leader for leave each second. The leader grants that only if it has a majority of healthy nodes that have not asked the same (`Followers.grantLeave`). The log gains two messages.
 Every case of `UnreadDamageTest` fails without that. Until it has leave, a node stays damaged, and a lookup that meets the damage still stops it at once. It was not run on real processes.
+
+**An attempt at that last case.** We let a lookup that meets damage never end, in place of stopping the node. A leader whose lookups are slow hands over, and `aNeededNodeServesOtherCallsThoughARetryHasReadTheDamage` passed.
+But `aDamagedNodeServesOnUntilTheNodeThatWasDownIsBack` failed, presumably since such a node must still stop once it can be spared. By reading, a site's only node would hang while it said that it was ready, and a merge of the file would stop a needed node all the same.
+A cure needs lookups and merges that can fail for one key. We left the attempt out.

@@ -1,6 +1,7 @@
 package dev.escrow.node;
 
 import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
@@ -58,6 +59,15 @@ final class Neighbours implements OtherSites {
   public boolean reachedWithin(int site, long nanos) {
     Leader leader = node.leader();
     return leader != null && (leader.links().sitesReachedWithin(nanos) >> site & 1) != 0;
+  }
+
+  @Override
+  public boolean hearsServingAlone(NodeId other) {
+    Leader leader = node.leader();
+    return leader != null
+        && node.ledger().activeVersion() >= ProtocolVersion.SECOND
+        && leader.links().hearsAsLeader(other)
+        && node.cluster().members().get(other.site()).size() == 1;
   }
 
   @Override

@@ -54,6 +54,7 @@ import dev.escrow.store.ids.ChargesObserver;
 import dev.escrow.store.lsm.WorkListener;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,10 @@ public final class Node {
   private Cluster cluster;
   private @Nullable Leader leader;
   private long ledNanos;
+
+  /** When this process first knew of a leader. Its whole site may just have been restored. */
+  private OptionalLong firstLedNanos = OptionalLong.empty();
+
   private Runnable onNewLeader = () -> {};
 
   /** Every node of a site must be given the same placement. The rest is each node's own affair. */
@@ -446,7 +451,7 @@ public final class Node {
       if (attempts.isEmpty() && cluster.topology().size() == 1) {
         pauseNanos = LONE_TICK_NANOS;
       }
-      ledNanos = now + pauseNanos - TICK_NANOS;
+      noteLeader(now, pauseNanos);
     } else {
       long silenceNanos = log.leaderSilenceNanos();
       if (hearsLeader(Timing.LEADER_DOUBTED_NANOS)) {
@@ -454,7 +459,7 @@ public final class Node {
           // There is nothing to do until the leader could be in doubt, or a call comes.
           pauseNanos = Math.max(TICK_NANOS, Timing.LEADER_DOUBTED_NANOS - silenceNanos);
         }
-        ledNanos = now + pauseNanos - TICK_NANOS;
+        noteLeader(now, pauseNanos);
       } else if (log.backed() && !ledger().stopped()) {
         keepalive.sayAlive(cluster, log.majorityOverdueNanos());
       } else if (serving()) {
@@ -463,6 +468,13 @@ public final class Node {
     }
     ticker.set(pauseNanos);
     router.expire(now);
+  }
+
+  private void noteLeader(long nowNanos, long pauseNanos) {
+    if (firstLedNanos.isEmpty()) {
+      firstLedNanos = OptionalLong.of(nowNanos);
+    }
+    ledNanos = nowNanos + pauseNanos - TICK_NANOS;
   }
 
   boolean hearsLeader(long withinNanos) {
@@ -531,7 +543,8 @@ public final class Node {
               couriers,
               indexes,
               lookups,
-              afterAbsence);
+              afterAbsence,
+              firstLedNanos.orElse(loop.nanos()));
       try {
         if (handoverState != null) {
           next.takeBriefing(handoverState);

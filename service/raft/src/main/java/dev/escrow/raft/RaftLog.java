@@ -150,6 +150,7 @@ public final class RaftLog implements ReplicatedLog {
   private Listing file = Listing.NONE;
 
   private long ticks;
+  private boolean joinedWorkingSite;
 
   /**
    * The founders are the members of a site whose log is still empty. Name every node that it has
@@ -347,6 +348,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public boolean ready() {
     return role.ready();
+  }
+
+  @Override
+  public boolean joinedWorkingSite() {
+    return joinedWorkingSite;
   }
 
   @Override
@@ -573,7 +579,7 @@ public final class RaftLog implements ReplicatedLog {
   private void tick() {
     host.loop().schedule(TICK_NANOS, this::tick);
     succession.tick();
-    ownMachine.tick(syncer.slownessNanos());
+    ownMachine.tick(syncer.slownessNanos(), syncer.takeLongestWriteNanos());
     if (ticks++ % CHECK_ROOM_EVERY_TICKS == 0) {
       syncer.checkRoom(checkpoints.marginBytes(), checkpoints.trimmableBytes());
     }
@@ -639,6 +645,7 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public void joinedWorkingSite() {
+      joinedWorkingSite = true;
       ownMachine.joinedWorkingSite();
     }
 

@@ -208,7 +208,18 @@ final class Reception {
         && consensus.isLeader()
         && response.term() == leadership.term()
         && (response.counts() || !rivals.hasRival(from, response.run()))) {
-      leadership.hear(from, response);
+      if (leadership.hasForgotten(response)) {
+        startOver(leadership);
+      } else {
+        leadership.hear(from, response);
+      }
     }
+  }
+
+  /** This machine has gone back in time with its memory, so it counts as one with an old disk. */
+  private void startOver(Leadership leadership) {
+    leadership.withdrawOpenEntries();
+    recovery.revoke();
+    consensus.rebuild();
   }
 }

@@ -32,6 +32,11 @@ final class NoOtherSites implements OtherSites {
   }
 
   @Override
+  public boolean hearsServingAlone(NodeId node) {
+    return false;
+  }
+
+  @Override
   public boolean wasFencedByAMinority(int site) {
     return false;
   }

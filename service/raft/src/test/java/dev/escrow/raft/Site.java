@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** One simulated site under steady load, with {@link History} watching. */
@@ -47,6 +48,9 @@ public final class Site {
 
   /** Whether an operator confirms the wanted nodes to every node that runs, all the time. */
   boolean attended = true;
+
+  /** Is told of each node that writes entries, from within that write. */
+  public IntConsumer onWrite = _ -> {};
 
   private final List<Machine> machines = new ArrayList<>();
   private final Map<Integer, Machine> twins = new TreeMap<>();
@@ -241,7 +245,9 @@ public final class Site {
     List<WatchedDisk> disk = new ArrayList<>();
     Machine machine =
         world.addMachine(new NodeId(0, node), host -> boot(node, host, disk.getFirst()));
-    disk.add(new WatchedDisk(machine.disk(), id -> history.synced(node % TWIN, id)));
+    disk.add(
+        new WatchedDisk(
+            machine.disk(), () -> onWrite.accept(node), id -> history.synced(node % TWIN, id)));
     return machine;
   }
 

@@ -11,10 +11,12 @@ import java.util.function.LongConsumer;
 /** Reports each of {@link History}'s entries once it has been written and then synced. */
 final class WatchedDisk implements Disk {
   private final Disk disk;
+  private final Runnable written;
   private final LongConsumer synced;
   private final Map<String, List<Long>> unsyncedByPath = new HashMap<>();
 
-  WatchedDisk(Disk disk, LongConsumer synced) {
+  WatchedDisk(Disk disk, Runnable written, LongConsumer synced) {
+    this.written = written;
     this.disk = disk;
     this.synced = synced;
   }
@@ -28,10 +30,14 @@ final class WatchedDisk implements Disk {
       public void write(long position, ByteBuffer from) {
         ByteBuffer bytes = from.duplicate();
         file.write(position, from);
+        int before = unsynced.size();
         for (int at = bytes.position(); at + 2 * Long.BYTES <= bytes.limit(); at++) {
           if (bytes.getLong(at) == History.MARK) {
             unsynced.add(bytes.getLong(at + Long.BYTES));
           }
+        }
+        if (unsynced.size() > before) {
+          written.run();
         }
       }
 

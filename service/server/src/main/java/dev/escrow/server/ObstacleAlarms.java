@@ -62,6 +62,9 @@ record ObstacleAlarms(
       case Obstacle.Outdated() ->
           "this node does not serve, because another site knows of a change of its site's nodes that its data lacks;"
               + " keep its data folder, give it the newest cluster file, and start the nodes that the file lists";
+      case Obstacle.Copied() ->
+          "this node does not serve, because another site has heard another machine serve as it, and that one has newer data;"
+              + " stop this one, and to move the node, stop the other before you copy its data folder";
       case Obstacle.Outgrown(List<Integer> founders) ->
           "this site does not take up the cluster file's list of nodes, since a minority of them"
               + " could found it again from old images; list fewer nodes, or also retire 1 of "

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
+import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.dedup.HomeNodes;
 import dev.escrow.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost site's own IDs are only in the steward's index, whose nodes are retired or emptied. */
 @Tag("long")
@@ -125,14 +129,7 @@ class LastCopiesTest {
 
   @Test
   void thatWaitEndsOnceTheIdsHaveExpired() {
-    loseOrd(9, true);
-    for (int node : List.of(0, 3, 6)) {
-      rig.machine(IAD, node).kill();
-      rig.machine(IAD, node).disk().wipe();
-      rig.machine(IAD, node).start();
-    }
-    rig.pass(15_000);
-    assertThat(alarms()).contains(LACKS);
+    loseEveryCopyOfASlice();
 
     rig.setRetention(16);
     rig.pass(25_000);
@@ -141,7 +138,76 @@ class LastCopiesTest {
     assertThat(alarms()).doesNotContain(LACKS);
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRetryIsNotChargedAgainThoughEveryCopyOfItsIdIsGone() {
+    loseEveryCopyOfASlice();
+    long before = held();
+
+    List<String> answers =
+        IntStream.range(0, 20)
+            .mapToObj(n -> rig.ask(IAD, rig.leader(IAD), Call.redeem(Story.ACCOUNT, "job-" + n, 1)))
+            .toList();
+
+    rig.pass(10_000);
+
+    assertThat(answers).isSubsetOf("yes", "replayed", "unavailable");
+    KnownBug.showsUpTo(answers.size(), before - held(), "jobs are charged again");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void refusalsFollowAFenceThoughTwoNodesOfASliceAreDown() {
+    loseOrd(9, false);
+    List.of(0, 3).forEach(node -> rig.machine(IAD, node).kill());
+    rig.pass(15_000);
+    fenceOrd();
+
+    refusesBeforeTheReturnOf(0);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void refusalsGoOnThoughAllThreeNodesOfASliceHaveJustDied() {
+    chargeJobsAtOrd(9);
+    holdBackRecords();
+    List.of(0, 3, 6).forEach(node -> rig.machine(IAD, node).kill());
+    rig.pass(2000);
+
+    refusesBeforeTheReturnOf(0);
+  }
+
+  private void refusesBeforeTheReturnOf(int node) {
+    List<String> answers = tooMuchOfEveryRange();
+    rig.machine(IAD, node).start();
+    rig.pass(15_000);
+
+    assertThat(tooMuchOfEveryRange()).containsOnly("insufficient");
+    assertThat(answers).isSubsetOf("insufficient", "unavailable");
+    KnownBug.showsIf(answers.contains("unavailable"), "refusals wait");
+  }
+
+  private void loseEveryCopyOfASlice() {
+    loseOrd(9, true);
+    for (int node : List.of(0, 3, 6)) {
+      rig.machine(IAD, node).kill();
+      rig.machine(IAD, node).disk().wipe();
+      rig.machine(IAD, node).start();
+    }
+    rig.pass(15_000);
+    assertThat(alarms()).contains(LACKS);
+  }
+
   private void loseOrd(int nodes, boolean fence) {
+    chargeJobsAtOrd(nodes);
+    rig.stopAll(ORD);
+    rig.pass(5000);
+    if (fence) {
+      fenceOrd();
+    }
+  }
+
+  private void chargeJobsAtOrd(int nodes) {
     rig = new Rig(1, List.of(nodes, 1), "iad", "ord");
     String order = MintedId.mint("ord", rig.world.wallMillis(), rig.world.splitRandom());
     assertThat(rig.ask(ORD, 0, Call.purchase(Story.ACCOUNT, order, 10 * JOBS))).isEqualTo("yes");
@@ -151,12 +217,7 @@ class LastCopiesTest {
       rig.pass(job % 100 == 0 ? 2 : 0);
     }
     rig.pass(4000);
-    rig.stopAll(ORD);
-    rig.pass(5000);
     rig.founding = false;
-    if (fence) {
-      fenceOrd();
-    }
   }
 
   private void fenceOrd() {
@@ -167,19 +228,21 @@ class LastCopiesTest {
     assertThat(rig.node(IAD, leader).status().fenced()).contains("ord");
   }
 
-  /**
-   * Stops the retired nodes as soon as they have left. No page of records arrives for 8 s, so that
-   * copying takes as long as with many more IDs. No node that stays may turn unready.
-   */
-  private void changeTo(int listed, List<Integer> goal) {
-    List<Integer> before = List.copyOf(members(rig.leader(IAD)));
-    List<Integer> retired = before.stream().filter(node -> !goal.contains(node)).toList();
+  /** No page of records arrives for 8 s, so that copying takes as long as with many more IDs. */
+  private void holdBackRecords() {
     long slowUntil = rig.world.nanos() + Duration.ofSeconds(8).toNanos();
     rig.world
         .wires()
         .filter(
             (_, _, channel, message) ->
                 channel == Channel.INDEX && message.length > 2000 && rig.world.nanos() < slowUntil);
+  }
+
+  /** Stops the retired nodes as soon as they have left. No node that stays may turn unready. */
+  private void changeTo(int listed, List<Integer> goal) {
+    List<Integer> before = List.copyOf(members(rig.leader(IAD)));
+    List<Integer> retired = before.stream().filter(node -> !goal.contains(node)).toList();
+    holdBackRecords();
     rig.edit(IAD, listed, goal);
     goal.stream().filter(node -> !before.contains(node)).forEach(n -> rig.machine(IAD, n).start());
     for (int step = 0; step < 6000 && !members(goal.getFirst()).equals(Set.copyOf(goal)); step++) {
@@ -220,6 +283,16 @@ class LastCopiesTest {
     return IntStream.range(0, 20)
         .mapToObj(n -> rig.ask(IAD, leader, Call.redeem(Story.ACCOUNT, "new-" + n, 20 * JOBS)))
         .toList();
+  }
+
+  private long held() {
+    List<Reply> replies = rig.send(IAD, rig.leader(IAD), Call.balance(Story.ACCOUNT));
+    rig.pass(2500);
+    Map<String, Long> held =
+        replies.getFirst() instanceof Reply.Balance balance
+            ? balance.held()
+            : ((Reply.PartialBalance) replies.getFirst()).held();
+    return held.getOrDefault("iad", 0L);
   }
 
   private String alarms() {

@@ -176,6 +176,13 @@ final class Incarnation implements Loop, Network {
     world.schedule(nanos, this::resume);
   }
 
+  void block(long nanos) {
+    pause();
+    setBack(-nanos); // The rest of the present task comes after the wait.
+    world.schedule(nanos, () -> setBack(nanos));
+    overwork(nanos);
+  }
+
   /** What another thread sends for a busy loop, so that it waits for no task. */
   private final class Pulse {
     private final Channel channel;

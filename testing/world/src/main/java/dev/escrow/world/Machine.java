@@ -101,6 +101,11 @@ public final class Machine {
     running().overwork(nanos);
   }
 
+  /** Has the present task wait so long for the kernel. It has a pulse, but uses no processor. */
+  public void block(long nanos) {
+    running().block(nanos);
+  }
+
   /** Whether there is a process, paused or not. */
   public boolean isUp() {
     return process != null;

@@ -113,6 +113,7 @@ public final class Leader {
 
   /**
    * @param afterAbsence whether the site has been without a leader for long
+   * @param firstLedNanos when this process first knew of any leader
    */
   public Leader(
       Host host,
@@ -127,7 +128,8 @@ public final class Leader {
       Couriers couriers,
       IndexHost indexes,
       IdLookups lookups,
-      boolean afterAbsence) {
+      boolean afterAbsence,
+      long firstLedNanos) {
     this.host = host;
     this.log = log;
     this.ledger = ledger;
@@ -193,7 +195,9 @@ public final class Leader {
     ledgerClockNanos = electedNanos;
     proposedNanos = electedNanos;
     // If the whole site has gone back in time, let the others say so before it spends anything.
-    holdUntilNanos = electedNanos + (afterAbsence ? Reachability.AWAY_NANOS : 0);
+    // That binds the first leader's successors too.
+    long holdNanos = afterAbsence || !log.joinedWorkingSite() ? Reachability.AWAY_NANOS : 0;
+    holdUntilNanos = (afterAbsence ? electedNanos : firstLedNanos) + holdNanos;
   }
 
   private View allSilent() {

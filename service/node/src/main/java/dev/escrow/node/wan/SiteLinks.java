@@ -143,6 +143,15 @@ public final class SiteLinks implements Pipes {
     return reachability.reachedAfter(Reachability.later(now - nanos, steadySinceNanos));
   }
 
+  /** Whether a packet has just come from that node as its site's leader. */
+  public boolean hearsAsLeader(NodeId node) {
+    long sinceNanos = host.loop().nanos() - Reachability.SILENT_AFTER_NANOS;
+    return links.stream()
+        .filter(link -> link.site == node.site() && link.leader.isKnown())
+        .map(link -> link.leader)
+        .anyMatch(far -> far.node() == node.number() && far.latestArrivedNanos() - sinceNanos > 0);
+  }
+
   private void watchClocks(long nowNanos) {
     long leadNanos = Millis.toNanos(host.loop().wallMillis()) - nowNanos;
     if (leadNanos - wallClockLeadNanos >= CLOCK_JUMP_NANOS) {

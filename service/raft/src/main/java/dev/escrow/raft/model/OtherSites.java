@@ -24,6 +24,9 @@ public interface OtherSites {
   /** Whether this node leads, and that site has heard from it as the leader within that time. */
   boolean reachedWithin(int site, long nanos);
 
+  /** Whether this node leads, and has just heard that one serve as its site's only node. */
+  boolean hearsServingAlone(NodeId node);
+
   /** Whether a minority has fenced the site, so that fenced sites may keep up its lease. */
   boolean wasFencedByAMinority(int site);
 

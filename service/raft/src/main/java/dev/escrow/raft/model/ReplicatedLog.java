@@ -82,6 +82,9 @@ public interface ReplicatedLog {
    */
   boolean ready();
 
+  /** Whether the site already had a leader when this process first heard from it. */
+  boolean joinedWorkingSite();
+
   /** Whether this node takes no entries for lack of space, and so counts for no commit. */
   boolean shortOfDisk();
 
@@ -178,6 +181,9 @@ public interface ReplicatedLog {
 
     /** Another site knows of a change of members that is in none of the answering nodes' logs. */
     record Outdated() implements Obstacle {}
+
+    /** Another site has heard another machine serve as this node, since this run began. */
+    record Copied() implements Obstacle {}
 
     /**
      * With empty disks, their first list of nodes and leave to do so, the founders could found the

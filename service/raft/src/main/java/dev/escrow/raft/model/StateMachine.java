@@ -59,7 +59,7 @@ public interface StateMachine {
 
   /**
    * Whether this leader has put a caller's request in its log. After an outage it first lets other
-   * sites object, which a successor would not.
+   * sites object.
    */
   default boolean hasTakenCalls() {
     return true;

@@ -76,7 +76,9 @@ final class MembersProof {
   void seek(Attendance attendance, boolean onlyOtherSites) {
     // No other site can tell that this one has never served, since it may have in a cut.
     boolean needsOperator = attendance.best().blank() || lacksMostDisks(attendance);
-    if (!onlyOtherSites && isShownHere(attendance, needsOperator)) {
+    if (vouching.knowsToBeACopy(attendance)) {
+      verdict = Vouching.Verdict.COPIED;
+    } else if (!onlyOtherSites && isShownHere(attendance, needsOperator)) {
       verdict = Vouching.Verdict.CURRENT;
     } else {
       verdict = needsOperator ? Vouching.Verdict.NONE : vouching.verdictOn(attendance);
@@ -106,9 +108,11 @@ final class MembersProof {
     if (lacksMostDisks(recent)) {
       return new Obstacle.Emptied(recent.bereft().nodes());
     }
-    return verdict == Vouching.Verdict.OUTDATED
-        ? new Obstacle.Outdated()
-        : new Obstacle.Unconfirmed();
+    return switch (verdict) {
+      case OUTDATED -> new Obstacle.Outdated();
+      case COPIED -> new Obstacle.Copied();
+      case NONE, CURRENT -> new Obstacle.Unconfirmed();
+    };
   }
 
   /** A founding that was interrupted before its first commit leaves most disks empty too. */

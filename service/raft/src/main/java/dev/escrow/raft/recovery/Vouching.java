@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ import org.slf4j.LoggerFactory;
  * only for a site that it has itself reached in the last hour, and such a fence is outwaited for
  * that long.
  *
+ * <p>A site of one node has no peers to keep a copy of that node from serving beside it. So it gets
+ * no word while it is heard to serve. If it proves to have served since its question came, the
+ * asker is a copy whose data is already old, and is told so.
+ *
  * <p>A question that stays unanswered is also sent by {@link Detours}.
  */
 public final class Vouching {
@@ -69,7 +74,8 @@ public final class Vouching {
   enum Verdict {
     NONE,
     CURRENT,
-    OUTDATED
+    OUTDATED,
+    COPIED
   }
 
   public enum Kind {
@@ -77,7 +83,9 @@ public final class Vouching {
     /** The site knows of nothing beyond that position, and would have been told. */
     WORD,
     /** The site knows of that position, but may have been fenced, and so have missed later ones. */
-    DOUBT
+    DOUBT,
+    /** The asker's node has served since it asked. Only version 12 and later say this. */
+    SERVING
   }
 
   /** A question or its answer, which goes back by the way that the question came. */
@@ -103,6 +111,8 @@ public final class Vouching {
 
   private record Question(Note note, NodeId courier) {}
 
+  private record FirstAnswer(long number, long nanos) {}
+
   private final Host host;
   private final Replica replica;
   private final OtherSites others;
@@ -123,12 +133,14 @@ public final class Vouching {
 
   private long number;
   private boolean answered;
+  private boolean copied;
   private long ticks;
   private long nextAskTick;
   private long asks;
 
   private final Map<NodeId, Question> waiting = new LinkedHashMap<>();
   private final List<Question> beingLogged = new ArrayList<>();
+  private final Map<NodeId, FirstAnswer> firstAnswers = new HashMap<>();
   private Position loggedAt = Position.ORIGIN;
 
   public Vouching(Host host, Replica replica, OtherSites others) {
@@ -155,12 +167,11 @@ public final class Vouching {
    * machine may have been restored after an earlier one was answered.
    */
   Verdict verdictOn(Attendance attendance) {
-    Map<Integer, Long> runs = new HashMap<>();
-    attendance.answers().forEach((node, answer) -> runs.put(node, answer.run()));
-    if (!askedFor.entrySet().containsAll(runs.entrySet())) {
-      askedFor.putAll(runs);
+    if (!hasAskedFor(attendance)) {
+      attendance.answers().forEach((node, answer) -> askedFor.put(node, answer.run()));
       number = host.loop().random().nextLong();
       answered = false;
+      copied = false;
       nextAskTick = ticks;
       asks = 0;
     }
@@ -171,6 +182,16 @@ public final class Vouching {
       ask(others.sites(), Position.ORIGIN);
     }
     return answered ? Verdict.CURRENT : Verdict.NONE;
+  }
+
+  /** Whether another machine has served in the place of those that answer, since they began. */
+  boolean knowsToBeACopy(Attendance attendance) {
+    return copied && hasAskedFor(attendance);
+  }
+
+  private boolean hasAskedFor(Attendance attendance) {
+    return attendance.answers().entrySet().stream()
+        .allMatch(each -> Objects.equals(askedFor.get(each.getKey()), each.getValue().run()));
   }
 
   /**
@@ -231,6 +252,7 @@ public final class Vouching {
     if (note.isAnswer()) {
       toldBySite.merge(from.site(), note.position(), Position::furthest);
       answered |= note.kind() == Kind.WORD && note.number() == number;
+      copied |= note.kind() == Kind.SERVING && note.number() == number;
     } else if (leader == host.self().number()) {
       waiting.put(from, new Question(note, from));
     } else if (leader != ReplicatedLog.NOBODY) {
@@ -282,11 +304,24 @@ public final class Vouching {
     Note note = question.note();
     Position known =
         replica.committedMembership().heard().getOrDefault(note.asker().site(), Position.ORIGIN);
+    send(question.courier(), new Note(answerTo(note), note.asker(), note.number(), known));
+  }
+
+  private Kind answerTo(Note note) {
+    if (note.position().equals(Position.ORIGIN) && others.hearsServingAlone(note.asker())) {
+      long now = host.loop().nanos();
+      FirstAnswer first =
+          firstAnswers.merge(
+              note.asker(),
+              new FirstAnswer(note.number(), now),
+              (earlier, next) -> earlier.number() == next.number() ? earlier : next);
+      boolean hasServedSince = others.reachedWithin(note.asker().site(), now - first.nanos());
+      return hasServedSince ? Kind.SERVING : Kind.DOUBT;
+    }
     boolean isSure =
         others.reachedMostWithin(LEASE_NANOS)
             && others.reachedWithin(note.asker().site(), ABSENCE_NANOS);
-    Kind kind = isSure ? Kind.WORD : Kind.DOUBT;
-    send(question.courier(), new Note(kind, note.asker(), note.number(), known));
+    return isSure ? Kind.WORD : Kind.DOUBT;
   }
 
   private void send(NodeId to, Note note) {

@@ -251,6 +251,22 @@ public final class Leadership {
     }
   }
 
+  /** Whether a follower has more of this term, or knows of more commits in it, than its leader. */
+  public boolean hasForgotten(AppendResponse response) {
+    return response.counts()
+        && (response.syncedIndex() > replica.lastIndex()
+            || response.commitIndex() > Math.max(consensus.commitIndex(), opening.index()));
+  }
+
+  /**
+   * A leader that has forgotten may have used these entries' positions before, for others that no
+   * log could tell from them. No commit that it remembers rests on its own copy of them.
+   */
+  public void withdrawOpenEntries() {
+    LOG.warn("Giving up the lead of term {}, since a follower remembers more of it", term());
+    replica.truncateFrom(Math.max(consensus.commitIndex(), opening.index()) + 1);
+  }
+
   public void tellRuns(int node) {
     peers.send(node, new Message.Known(term(), replica.runs()));
   }
@@ -319,6 +335,8 @@ public final class Leadership {
       urgeSuccessor();
     } else if (syncer.congested() || slowDiskTicks >= PROMPT_TICKS) {
       tryHandOver("this node's disk is slow or full");
+    } else if (followers.now() >= nextHandOverTick && roles.isBlockedAlone()) {
+      tryHandOver("this node's writes keep stalling");
     } else if (followers.now() >= nextHandOverTick && roles.isStarvedAlone()) {
       tryHandOver("this node is kept from its processor");
     } else if (established()

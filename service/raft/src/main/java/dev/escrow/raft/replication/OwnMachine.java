@@ -37,6 +37,7 @@ public final class OwnMachine {
 
   private final Strain processor = new Strain();
   private final Strain disk = new Strain();
+  private final Strain writes = new Strain();
   private final Loop loop;
   private final Replica replica;
   private final StateMachine stateMachine;
@@ -60,7 +61,7 @@ public final class OwnMachine {
    * A late tick counts against the machine only as far as the process was not running. Lateness
    * that comes from the node's own work would follow its role to any other machine.
    */
-  public void tick(long syncNanos) {
+  public void tick(long syncNanos, long writeNanos) {
     long spanNanos = Math.max(1, loop.nanos() - tickedNanos);
     long usedNanos = loop.processorNanos() - processorNanos;
     tickedNanos += spanNanos;
@@ -70,14 +71,20 @@ public final class OwnMachine {
     // An idle node's last sync may be long past, and a process's first one is always slow.
     boolean awaitsDisk = replica.syncedIndex() < replica.lastIndex();
     disk.note(spanNanos, awaitsDisk && syncNanos >= SLOW_SYNC_NANOS ? SLOW_SYNC_SHARE : 0);
+    writes.note(spanNanos, writeNanos >= SLOW_SYNC_NANOS ? (double) writeNanos / spanNanos : 0);
     condition = judge();
+  }
+
+  /** Whether writes to the log keep holding up the loop, which otherwise looks like starvation. */
+  boolean hasBlockingWrites() {
+    return writes.isSet();
   }
 
   private Condition judge() {
     if (processor.isSet()) {
       return Condition.STARVED;
     }
-    if (disk.isSet()) {
+    if (disk.isSet() || writes.isSet()) {
       return Condition.SLOW_DISK;
     }
     boolean cold = tickedNanos - joinedNanos < WARM_UP_NANOS || stateMachine.isCold();

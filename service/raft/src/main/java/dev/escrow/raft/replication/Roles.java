@@ -243,9 +243,17 @@ final class Roles {
    * machines.
    */
   boolean isStarvedAlone() {
-    if (own.report().condition() != Condition.STARVED || anotherLedLately()) {
-      return false;
-    }
+    return own.report().condition() == Condition.STARVED
+        && !anotherLedLately()
+        && hasSoundSuccessor();
+  }
+
+  /** The same for writes that block. Every node writes the same log, so the lead is no cause. */
+  boolean isBlockedAlone() {
+    return own.hasBlockingWrites() && hasSoundSuccessor();
+  }
+
+  private boolean hasSoundSuccessor() {
     int follower = followers.successor(replica.membership().goal());
     return follower != NOBODY && followers.condition(follower).compareTo(Condition.COLD) <= 0;
   }

@@ -93,6 +93,13 @@ public final class Replay {
       replica.cast(frame.hardState());
     }
     replica.learn(frame.runs());
+    EntryBatch news = frame.batch().after(replica.committed().index());
+    if (!news.isEmpty()
+        && news.previous().index() < replica.lastIndex()
+        && replica.holds(news.previous())) {
+      // Whatever was there had been dropped, even if it was of the same term.
+      replica.truncateFrom(news.previous().index() + 1);
+    }
     EntryBatch added = replica.merge(frame.batch());
     if (!added.isEmpty()) {
       segments.note(added.previous().index() + 1, added.last().index(), offset);

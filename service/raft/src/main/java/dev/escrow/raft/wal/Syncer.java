@@ -29,6 +29,7 @@ public final class Syncer {
   private final List<Runnable> awaitingNext = new ArrayList<>();
   private long begunNanos;
   private long tookNanos;
+  private long longestWriteNanos;
   private long marginBytes = 1;
   private long spareBytes = Long.MAX_VALUE;
   private long creditBytes;
@@ -57,6 +58,7 @@ public final class Syncer {
     if (syncing || writeFailed || !replica.changed()) {
       return;
     }
+    long calledNanos = host.loop().nanos();
     try {
       segments.write(replica.nextFrame(), finish);
     } catch (UncheckedIOException e) {
@@ -69,6 +71,7 @@ public final class Syncer {
     replica.frameWritten();
     syncing = true;
     begunNanos = host.loop().nanos();
+    longestWriteNanos = Math.max(longestWriteNanos, begunNanos - calledNanos);
     if (!awaitingNext.isEmpty()) {
       awaitingThis = new ArrayList<>(awaitingNext);
       awaitingNext.clear();
@@ -96,6 +99,13 @@ public final class Syncer {
   /** How long a sync takes now, going by the last and by any that is under way. */
   public long slownessNanos() {
     return Math.max(tookNanos, syncing ? host.loop().nanos() - begunNanos : 0);
+  }
+
+  /** The longest that a write has held up the loop, since this was last called. */
+  public long takeLongestWriteNanos() {
+    long nanos = longestWriteNanos;
+    longestWriteNanos = 0;
+    return nanos;
   }
 
   /** Whether the node should take no more entries for now. */

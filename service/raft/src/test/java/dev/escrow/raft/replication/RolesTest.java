@@ -174,6 +174,39 @@ class RolesTest {
     assertThat(site.log(site.leader()).term()).isEqualTo(term + 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 80", "3, 300", "20, 300"})
+  void aLeaderWhoseWritesBlockHandsOverThoughAnotherHasJustLed(int size, long millis) {
+    Site site = Site.running(1, size);
+    int first = site.leader();
+    site.machine(first).execute(() -> site.log(first).handOver(() -> {}));
+    site.runMillis(2_000);
+    int slow = site.leader();
+
+    blockWrites(site, Set.of(slow), millis);
+    site.runMillis(4_000);
+
+    assertThat(site.leader()).isNotIn(slow, -1);
+  }
+
+  @Test
+  void aSiteWhoseWritesAllBlockKeepsItsLeader() {
+    Site site = Site.running(1, 3);
+    blockWrites(site, site.wanted(), 80);
+    site.runMillis(3_000);
+
+    assertThat(leadersDuring(site, 40)).hasSize(1);
+  }
+
+  private static void blockWrites(Site site, Set<Integer> nodes, long millis) {
+    site.onWrite =
+        node -> {
+          if (nodes.contains(node)) {
+            site.machine(node).block(millis * 1_000_000);
+          }
+        };
+  }
+
   @Test
   void aLeaderThatIsLateThroughItsOwnWorkKeepsTheLead() {
     Site site = Site.running(1, 3);
