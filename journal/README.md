@@ -500,6 +500,10 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [The example scheduler ran a redelivered job unpaid](bug-redelivered-job-outlasts-its-hold.md) | Fixed |
 | Bug: [The Java library wastes its first attempt at a far site](bug-java-far-site.md) | Open |
 | Bug: [A credit paid for a grant that a steward had spent in a cut](bug-grant-spent-in-an-heirs-cut.md) | Fixed |
+| Bug: [Events are archived twice after a site gets its newest disks back](bug-newest-disks-archived-twice.md) | Open |
+| Bug: [A job that is retried at a second site can raise a false alert](bug-duplicate-raises-an-alert.md) | Open |
+| Bug: [A fence and a credit make expiring units last](bug-credit-undoes-expiry.md) | Open |
+| Bug: [A hold that a library has moved can stay open after its release got a 404](bug-moved-hold-outlives-its-404.md) | Open |
 | Bug: [A token function that hung held Python's calls past their timeout](bug-python-token-function-hangs.md) | Fixed |
 | Bug: [Python's events did not tell a capture from a redemption](bug-events-lack-capture.md) | Fixed |
 | Bug: [A stopped example scheduler left a finished job unpaid](bug-stopped-scheduler-drops-its-charge.md) | Fixed |

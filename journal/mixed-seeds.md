@@ -36,3 +36,8 @@ Two bugs of the service: [rights that never rested after a drain](bug-rights-rec
 - The operator waited for two things that rightly take longer than a run. After a fence by a minority, a large change of members waits for an hour. And a drained site that inherits a lost steward's accounts cannot leave for the 30 days in which it blocks a payment. We first blamed the guard on the last copies of IDs for the former.
 
 Later seeds found [a write-off that falls](bug-write-off-falls-unlisted.md), and one more mistake of the checks. They held a site that had joined since a freeze to that freeze, though the contract binds only the sites that its answer lists.
+
+## 10,000 fresh seeds
+
+Seeds 92000001 to 92010000 ran on `fb6697bd`, and 58 failed. Fifty had only late answers. Three showed the falling write-off, and pass with its fix. Three show [wrong events for a lost site's refund](bug-refund-events-of-a-lost-site.md).
+In 92001458 the simulated operator waited for a retired site to return, which it no longer does. In 92003649 a unit was refused while a refund was open. We read that as allowed, but left the check as it is, so that seed still fails.
