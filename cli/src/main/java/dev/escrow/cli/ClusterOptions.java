@@ -95,7 +95,7 @@ final class ClusterOptions {
         sites.put(
             listed.name(),
             listed.members().stream()
-                .map(node -> listed.nodes().get(node).grpc().toString())
+                .map(node -> listed.nodeList().holderOf(node).grpc().toString())
                 .toList());
       }
     }

@@ -1,5 +1,7 @@
 package dev.escrow.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.StewardChoice;
 import dev.escrow.local.Layout;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -259,7 +262,11 @@ final class InitCommand implements Callable<Void> {
     nodes.forEach(node -> Authority.revoke(dir.resolve("tls"), file, node));
     Path keys = dir.resolve("token-keys.json");
     Keyring keyring = Keyring.read(keys).afterExposure();
-    String names = String.join(", ", nodes.stream().map(node -> file.member(node).name()).toList());
+    String names =
+        Stream.concat(
+                nodes.stream().map(node -> file.member(node).name()),
+                dismissed.stream().filter(file::hasPassedOn))
+            .collect(joining(", "));
     if (keyring.exposedIds().isEmpty()) {
       System.out.printf(
           """
@@ -301,8 +308,11 @@ final class InitCommand implements Callable<Void> {
         .forEach(id -> System.out.printf("     ./escrow token retire %s %s%n", keys, id));
   }
 
-  /** The node of that name, or all of the site's, retired ones included. */
+  /** The node of that name, or all of the site's, if they still have positions and so keys. */
   private static List<NodeId> named(String name, ClusterFile file) {
+    if (file.hasPassedOn(name)) {
+      return List.of();
+    }
     List<NodeId> ofSite =
         file.nodeIds().stream()
             .filter(node -> file.sites().get(node.site()).name().equals(name))
@@ -381,7 +391,7 @@ final class InitCommand implements Callable<Void> {
     var nodesByHost = new HashMap<String, Integer>();
     earlier.forEach(
         site ->
-            site.nodes().forEach(node -> nodesByHost.merge(node.peer().host(), 1, Integer::sum)));
+            site.holders().forEach(node -> nodesByHost.merge(node.peer().host(), 1, Integer::sum)));
     for (var site : hostsBySite.entrySet()) {
       var nodes = new ArrayList<ClusterFile.Member>();
       for (String host : site.getValue().strip().split("\\s*,\\s*", -1)) {

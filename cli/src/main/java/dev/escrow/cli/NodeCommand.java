@@ -187,7 +187,7 @@ final class NodeCommand implements Callable<Void> {
     }
     reportCapacity(file, file.find(name).site());
     Editions.warnOfRisks(file);
-    var editions = new Editions(config, file, file.find(name));
+    var editions = new Editions(config, file, file.find(name), server::checkUsable);
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));
       editions.next().ifPresent(server::reconfigure);

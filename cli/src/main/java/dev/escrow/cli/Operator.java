@@ -133,7 +133,7 @@ final class Operator {
       String scheme = authorities == null ? "http://" : "https://";
       for (ClusterFile.Site site : clusterFile().sites()) {
         List<URI> listed =
-            site.nodes().stream().map(node -> URI.create(scheme + node.http())).toList();
+            site.holders().stream().map(node -> URI.create(scheme + node.http())).toList();
         nodesBySite.put(site.name(), site.members().stream().map(listed::get).toList());
         IntStream.range(0, listed.size())
             .filter(number -> !site.members().contains(number))

@@ -106,10 +106,28 @@ final class Lab implements AutoCloseable {
   /** Copies the data and cluster files of stopped nodes. */
   void takeImages(int... numbers) throws IOException {
     for (int node : numbers) {
-      try (Stream<Path> paths = Files.walk(home(node))) {
-        for (Path path : paths.toList()) {
-          Files.copy(path, image(node).resolve(home(node).relativize(path)));
-        }
+      copy(home(node), image(node));
+    }
+  }
+
+  /** Adds their machines' memory to those images. */
+  void copyMemory(int... numbers) throws IOException {
+    for (int node : numbers) {
+      copy(runtime(node), folder.resolve("memory-" + node));
+    }
+  }
+
+  void restoreImagesWithMemory(int... numbers) throws IOException {
+    restoreImages(numbers);
+    for (int node : numbers) {
+      copy(folder.resolve("memory-" + node), runtime(node));
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
       }
     }
   }

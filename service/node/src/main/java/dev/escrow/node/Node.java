@@ -316,8 +316,9 @@ public final class Node {
   static void wantMembers(SiteLog log, Cluster cluster, int site) {
     log.wantMembers(
         new LinkedHashSet<>(cluster.members().get(site)),
-        cluster.listedCounts().get(site),
-        cluster.returned().get(site));
+        cluster.listedCounts().get(site) + cluster.passedOn(site).size(),
+        cluster.returned().get(site),
+        cluster.passedOn(site));
   }
 
   /** The site's log, unless parts share it. Their {@link SiteMember} then steers it. */

@@ -54,7 +54,7 @@ final class Obstacles {
   /** What keeps a ready node's site from moving to the members that its file lists. */
   Optional<Obstacle> toChange(Listing file, @Nullable Leadership leadership) {
     Membership membership = replica.membership();
-    if (membership.isOutgrownBy(file.wanted())) {
+    if (membership.isOutgrownBy(file)) {
       return Optional.of(new Obstacle.Outgrown(membership.founders().nodes()));
     }
     Members unrecorded = membership.unrecordedReturns(file);

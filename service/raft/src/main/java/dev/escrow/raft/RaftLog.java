@@ -412,8 +412,9 @@ public final class RaftLog implements SiteLog {
    * old disk may name only some of them.
    */
   @Override
-  public void wantMembers(Set<Integer> members, int listed, List<Integer> returned) {
-    file = new Listing(Members.of(members), listed, List.copyOf(returned));
+  public void wantMembers(
+      Set<Integer> members, int listed, List<Integer> returned, List<Integer> passedOn) {
+    file = new Listing(Members.of(members), listed, List.copyOf(returned), List.copyOf(passedOn));
     recovery.want(file);
   }
 
@@ -465,7 +466,10 @@ public final class RaftLog implements SiteLog {
 
   @Override
   public int highestMember() {
-    return replica.members().and(replica.committedMembers()).nodes().getLast();
+    int listed = replica.membership().listed();
+    return listed > Listing.POSITIONS
+        ? listed - 1
+        : replica.members().and(replica.committedMembers()).nodes().getLast();
   }
 
   @Override

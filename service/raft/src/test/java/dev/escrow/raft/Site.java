@@ -89,6 +89,8 @@ public final class Site {
   /** Every node that was ever wanted stays listed, so that no list counts as stale. */
   private int listed;
 
+  private final List<Integer> passedOn = new ArrayList<>();
+
   private final List<Integer> returned = new ArrayList<>();
 
   /** A site whose machines are all switched off. */
@@ -252,10 +254,17 @@ public final class Site {
     wantWithoutRecord(members);
   }
 
+  /** Lists a new node at a position whose node has left. The first 64 are then all given out. */
+  public void passOn(int position, Set<Integer> members) {
+    passedOn.add(position);
+    listed = Long.SIZE + passedOn.size();
+    wantWithoutRecord(members);
+  }
+
   public void wantWithoutRecord(Set<Integer> members) {
     wanted = members;
     members.forEach(node -> listed = Math.max(listed, node + 1));
-    logs.values().forEach(log -> log.wantMembers(members, listed, returned));
+    logs.values().forEach(log -> log.wantMembers(members, listed, returned, passedOn));
     dividedNodes.forEach((node, divided) -> machine(node).execute(() -> divided.want(members)));
   }
 
@@ -457,7 +466,7 @@ public final class Site {
     var tally = new Tally(host, newLog, Site::votersOf, own, stateBytes, bulk);
     tally.isAwaited = !appliesInBursts;
     byPart.put(0, tally);
-    log(node).wantMembers(wanted, listed, returned);
+    log(node).wantMembers(wanted, listed, returned, passedOn);
     confirmTo(node);
     log(node).start();
   }
@@ -484,7 +493,7 @@ public final class Site {
             });
     dividedNodes.put(node, divided);
     logs.put(node, divided.log());
-    log(node).wantMembers(wanted, listed, returned);
+    log(node).wantMembers(wanted, listed, returned, passedOn);
     confirmTo(node);
     divided.want(wanted);
     divided.start();

@@ -8,6 +8,7 @@ import dev.escrow.host.NodeId;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.NodeList;
 import dev.escrow.server.grpc.GrpcListener;
 import dev.escrow.server.grpc.ListenerRehearsal;
 import dev.escrow.server.http.HttpListener;
@@ -37,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -155,6 +157,19 @@ public final class Server {
     return watch.view().counters().getOrDefault(NodeStatus.APPLIED_CALLS, 0L);
   }
 
+  /** Refuses a file that passes a position on too soon. A node that is not ready cannot tell. */
+  public void checkUsable(ClusterFile edited) {
+    View view = watch.view();
+    if (view.ready()) {
+      PassedPositions.check(
+          edited,
+          settings.self().site(),
+          loop.call(folder::version),
+          view.status().progress(),
+          loop.call(node::highestMember));
+    }
+  }
+
   /** Takes up a file that has passed {@link ClusterFile#checkSuccessor}. */
   public void reconfigure(ClusterFile edited) {
     loop.execute(
@@ -262,12 +277,14 @@ public final class Server {
     loop.schedule(StaleFileCheck.TICK_NANOS, this::checkFile);
     View view = watch.view();
     ReplicatedLog.Progress progress = view.status().progress();
+    NodeList listed = file.sites().get(settings.self().site()).nodeList();
+    int highest = node.highestMember();
     if (!progress.isBlank()) {
-      network.reportJoined(Collections.max(progress.voters()) + 1);
+      Set<Integer> voters = progress.voters();
+      network.reportJoined(
+          Math.max(Collections.max(voters), listed.lastPlaceAmong(voters, highest)) + 1);
     }
-    int listed = file.sites().get(settings.self().site()).nodes().size();
-    fileCheck.tick(
-        new SiteSize(listed, node.highestMember() + 1), network.reportedSize(), view.ready());
+    fileCheck.tick(new SiteSize(listed.size(), highest + 1), network.reportedSize(), view.ready());
     node.restrict(fileCheck.restriction());
   }
 

@@ -239,7 +239,7 @@ class ExposedListenersTest {
   void aClusterFileThatIsMendedWithoutANewTimeIsTakenUp() throws IOException {
     Path path = folder.resolve("cluster.json");
     ClusterFile file = Clusters.of(1);
-    var editions = new Editions(path, file, new NodeId(0, 0));
+    var editions = new Editions(path, file, new NodeId(0, 0), _ -> {});
     Files.writeString(path, "");
     FileTime time = Files.getLastModifiedTime(path);
     assertThat(editions.next()).isEmpty();

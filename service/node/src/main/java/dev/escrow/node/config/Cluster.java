@@ -5,18 +5,20 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.Topology;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
  * The whole service, without its addresses.
  *
  * @param secret keys the fingerprints of accounts and request IDs, and can never change
- * @param listedCounts how many nodes each site has ever been given, retired ones included
+ * @param listedCounts how many positions each site has given out, those of retired nodes included
  * @param members the numbers of the nodes that each site is meant to have, in order
  * @param returned for each site, the numbers of the nodes that it has taken back, once for each
  *     time
  * @param feedBytes how much of its feed each site keeps, if its disks have room
  * @param parts into how many parts the accounts are divided, which is 1 if they are not
+ * @param passedOn by site, the positions that new nodes have taken from retired ones, in order
  */
 public record Cluster(
     Topology topology,
@@ -25,7 +27,8 @@ public record Cluster(
     List<List<Integer>> members,
     List<List<Integer>> returned,
     long feedBytes,
-    int parts) {
+    int parts,
+    Map<Integer, List<Integer>> passedOn) {
   public static final int MAX_NODES_PER_SITE = 64;
   public static final int PART_TAG_BYTES = 1;
   public static final long DEFAULT_FEED_BYTES = 8L << 30;
@@ -38,7 +41,7 @@ public record Cluster(
       List<List<Integer>> members,
       List<List<Integer>> returned,
       long feedBytes) {
-    this(topology, secret, listedCounts, members, returned, feedBytes, 1);
+    this(topology, secret, listedCounts, members, returned, feedBytes, 1, Map.of());
   }
 
   /** A cluster whose feeds have the default size. */
@@ -68,7 +71,16 @@ public record Cluster(
   }
 
   public Cluster withParts(int count) {
-    return new Cluster(topology, secret, listedCounts, members, returned, feedBytes, count);
+    return new Cluster(
+        topology, secret, listedCounts, members, returned, feedBytes, count, passedOn);
+  }
+
+  public Cluster withPassedOn(Map<Integer, List<Integer>> bySite) {
+    return new Cluster(topology, secret, listedCounts, members, returned, feedBytes, parts, bySite);
+  }
+
+  public List<Integer> passedOn(int site) {
+    return passedOn.getOrDefault(site, List.of());
   }
 
   public long feedBytesOfAPart() {

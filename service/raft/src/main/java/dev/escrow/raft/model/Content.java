@@ -55,7 +55,7 @@ public sealed interface Content {
       case 2 -> new Rejoin(CrashVector.read(in));
       case 3 -> new Change(Members.read(in));
       case 4 -> {
-        int listed = Members.readNode(in);
+        int listed = in.below(Integer.MAX_VALUE);
         int returns = in.below(Integer.MAX_VALUE);
         yield new Goal(Members.read(in), listed, returns);
       }

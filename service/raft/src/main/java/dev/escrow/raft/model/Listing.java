@@ -5,12 +5,24 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a node's cluster file says of its site: see {@link SiteLog#wantMembers}. */
-public record Listing(Members wanted, int listed, List<Integer> returned) {
-  public static final Listing NONE = new Listing(Members.NONE, 0, List.of());
+public record Listing(Members wanted, int listed, List<Integer> returned, List<Integer> passedOn) {
+  /** A site's first so many nodes each have a position that is new. */
+  public static final int POSITIONS = Long.SIZE;
+
+  public static final Listing NONE = new Listing(Members.NONE, 0, List.of(), List.of());
 
   /** The nodes that may have joined since a log took up so many nodes and so many returns. */
   public Members unknownTo(int knownNodes, int knownReturns) {
-    Stream<Integer> added = IntStream.range(knownNodes, listed).boxed();
+    Stream<Integer> added = IntStream.range(knownNodes, listed).mapToObj(this::positionAt);
     return Members.of(Stream.concat(added, returned.stream().skip(knownReturns)).toList());
+  }
+
+  /** The wanted nodes that are the first to have their positions. */
+  Members firstHolders() {
+    return wanted.where(node -> !passedOn.contains(node));
+  }
+
+  private int positionAt(int place) {
+    return place < POSITIONS ? place : passedOn.get(place - POSITIONS);
   }
 }

@@ -119,9 +119,9 @@ public record Membership(
    * Whether the founders would be a minority of the wanted nodes. With their first cluster file and
    * empty disks they would found the site again, if their start-up scripts allow that.
    */
-  public boolean isOutgrownBy(Members wanted) {
-    return wanted.nodes().containsAll(founders.nodes())
-        && founders.size() <= wanted.largestMinority();
+  public boolean isOutgrownBy(Listing file) {
+    return founders.size() <= file.wanted().largestMinority()
+        && file.firstHolders().nodes().containsAll(founders.nodes());
   }
 
   /** The wanted nodes that have left, and whose return the file does not record. */
@@ -133,7 +133,9 @@ public record Membership(
 
   /** Whether the file lacks some node or some return of the goal. */
   public boolean isNewerThan(Listing file) {
-    return goal.nodes().getLast() >= file.listed() || returns > file.returned().size();
+    return goal.nodes().getLast() >= file.listed()
+        || listed > Math.max(file.listed(), Listing.POSITIONS)
+        || returns > file.returned().size();
   }
 
   /**
@@ -163,7 +165,7 @@ public record Membership(
         Members.read(in),
         Members.read(in),
         Members.read(in),
-        Members.readNode(in),
+        in.below(Integer.MAX_VALUE),
         in.below(Integer.MAX_VALUE),
         Members.read(in),
         in.all(() -> readRoll(in)),

@@ -131,7 +131,10 @@ public interface ReplicatedLog {
   /** The other members that have answered lately, or none unless this node leads. */
   List<Integer> followersInTouch();
 
-  /** The highest number of a member in this node's log, committed or not. */
+  /**
+   * The highest number of a member in this node's log, committed or not. Once the site passes
+   * positions on, it is the last place in the cluster file's list that the log has taken up.
+   */
   int highestMember();
 
   /** What keeps this node from voting or from its leader, or its site from the wanted members. */

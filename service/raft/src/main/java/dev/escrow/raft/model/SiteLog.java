@@ -14,8 +14,11 @@ public interface SiteLog extends ReplicatedLog {
    *     whose log aims at a later node ignores the list as stale
    * @param returned each node that has been taken back after it had left, once for each time and in
    *     that order. Without it, the list could be the very one that old images have
+   * @param passedOn the position of each node past the list's 64th, which it has from a node that
+   *     has left. To the log it is that node, back on an empty disk
    */
-  void wantMembers(Set<Integer> members, int listed, List<Integer> returned);
+  void wantMembers(
+      Set<Integer> members, int listed, List<Integer> returned, List<Integer> passedOn);
 
   /**
    * Lets this node's roll call do without a node whose disk an operator has given up. The node

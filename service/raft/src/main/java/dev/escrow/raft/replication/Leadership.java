@@ -585,7 +585,7 @@ public final class Leadership {
         && !wanted.equals(membership.goal())
         && !membership.isNewerThan(file)
         && membership.unrecordedReturns(file).size() == 0
-        && !membership.isOutgrownBy(wanted);
+        && !membership.isOutgrownBy(file);
   }
 
   private boolean tryChangeTo(Members next) {

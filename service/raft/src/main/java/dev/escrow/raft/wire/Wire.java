@@ -202,7 +202,7 @@ public final class Wire {
               Members.read(in),
               Members.read(in),
               Members.read(in),
-              Members.readNode(in),
+              in.below(Integer.MAX_VALUE),
               in.below(Integer.MAX_VALUE),
               Members.read(in),
               in.flag(),

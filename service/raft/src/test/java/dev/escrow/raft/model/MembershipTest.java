@@ -63,7 +63,7 @@ class MembershipTest {
     site.start(Site.range(3, 5));
     site.awaitRecovery();
 
-    site.log(site.leader()).wantMembers(site.founders, 3, List.of());
+    site.log(site.leader()).wantMembers(site.founders, 3, List.of(), List.of());
     site.awaitEntries(400);
 
     assertThat(site.log(site.leader()).progress().members()).hasSize(5);
@@ -77,11 +77,39 @@ class MembershipTest {
     site.want(site.founders);
     site.awaitRecovery();
 
-    site.log(site.leader()).wantMembers(Site.range(0, 4), 5, List.of());
+    site.log(site.leader()).wantMembers(Site.range(0, 4), 5, List.of(), List.of());
     site.awaitEntries(400);
 
     assertThat(site.log(site.leader()).progress().members()).hasSize(5);
     assertThat(site.log(site.leader()).obstacle()).contains(new UnrecordedReturns(List.of()));
+  }
+
+  @Test
+  void aLeaderWithAListFromBeforeAPositionPassedOnDoesNotRemoveItsHolder() {
+    Site site = Site.running(6, 5);
+    site.want(Site.range(0, 4));
+    site.awaitRecovery();
+    site.passOn(4, site.founders);
+    site.awaitRecovery();
+
+    site.log(site.leader()).wantMembers(Site.range(0, 4), 64, List.of(), List.of());
+    site.awaitEntries(400);
+
+    assertThat(site.log(site.leader()).progress().members()).hasSize(5);
+    assertThat(site.log(site.leader()).highestMember()).isEqualTo(64);
+  }
+
+  @Test
+  void aSiteThatHasOutgrownItsFoundersCanUseARetiredFoundersPosition() {
+    Site site = Site.running(6, 3);
+    site.want(Site.range(1, 8));
+    site.start(Site.range(3, 8));
+    site.awaitRecovery();
+
+    site.passOn(0, Site.range(0, 8));
+    site.awaitRecovery();
+
+    assertThat(site.log(site.leader()).progress().members()).hasSize(8);
   }
 
   /** An earlier return does not count for a later one. */

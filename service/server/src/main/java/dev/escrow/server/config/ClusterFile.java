@@ -1,6 +1,5 @@
 package dev.escrow.server.config;
 
-import static dev.escrow.node.config.Cluster.MAX_NODES_PER_SITE;
 import static dev.escrow.server.config.JsonFiles.required;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -15,9 +14,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,8 +49,8 @@ public record ClusterFile(
   /**
    * A site. Its name is part of minted IDs.
    *
-   * @param retired names of nodes that are to leave; they stay listed, since a node is known by its
-   *     position
+   * @param retired names of nodes that are to leave; they stay listed, and {@linkplain NodeList
+   *     pass their positions on} in this order
    * @param returned names of nodes that have been taken back, once for each time. It only grows
    * @param sharedNames host names by which callers reach any of its nodes. Every node's certificate
    *     has them
@@ -64,10 +65,8 @@ public record ClusterFile(
       require(
           required(name, "name").matches("[a-z][a-z0-9_-]{0,31}"),
           "a site's name is a-z, then up to 31 of a-z, 0-9, '_' and '-', unlike '" + name + "'");
-      nodes = List.copyOf(required(nodes, "nodes"));
-      require(
-          !nodes.isEmpty() && nodes.size() <= MAX_NODES_PER_SITE,
-          "a site has 1 to " + MAX_NODES_PER_SITE + " nodes, retired ones included");
+      nodes = new NodeList(required(nodes, "nodes"), requireNonNullElse(retired, List.of()));
+      require(!nodes.isEmpty(), "a site has at least one node");
       List<String> names = nodes.stream().map(Member::name).toList();
       require(returned == null || names.containsAll(returned), "returned names a site's own nodes");
       require(
@@ -107,9 +106,23 @@ public record ClusterFile(
       return new Site(name, nodes, retired, returned, all);
     }
 
+    public NodeList nodeList() {
+      return (NodeList) nodes;
+    }
+
+    /** The nodes that have positions, by their numbers. */
+    public List<Member> holders() {
+      return IntStream.range(0, nodeList().positions()).mapToObj(nodeList()::holderOf).toList();
+    }
+
     /** The name of each node, by its number. */
     public List<String> nodeNames() {
-      return nodes.stream().map(Member::name).toList();
+      return holders().stream().map(Member::name).toList();
+    }
+
+    /** Whether the site lists this node, even if its position has passed on. */
+    public boolean lists(String node) {
+      return nodeList().positionOf(node) >= 0;
     }
 
     /**
@@ -125,13 +138,14 @@ public record ClusterFile(
     }
 
     List<Integer> returns() {
-      return returned == null ? List.of() : returned.stream().map(nodeNames()::indexOf).toList();
+      return returned == null ? List.of() : returned.stream().map(nodeList()::positionOf).toList();
     }
 
     /** The numbers of the nodes that are not retired. */
     public List<Integer> members() {
-      return IntStream.range(0, nodes.size())
-          .filter(number -> retired == null || !retired.contains(nodes.get(number).name()))
+      return IntStream.range(0, nodeList().positions())
+          .filter(
+              number -> retired == null || !retired.contains(nodeList().holderOf(number).name()))
           .boxed()
           .toList();
     }
@@ -197,7 +211,9 @@ public record ClusterFile(
     List<Member> members = sites.stream().flatMap(site -> site.nodes().stream()).toList();
     requireDistinct(names, "site");
     requireDistinct(members.stream().map(Member::name).toList(), "node");
-    requireDistinct(members.stream().map(Member::peer).toList(), "peer address");
+    requireDistinct(
+        sites.stream().flatMap(site -> site.holders().stream()).map(Member::peer).toList(),
+        "peer address");
     require(
         retentionS == null || (retentionS >= 1 && retentionS <= MAX_RETENTION_SECONDS),
         "retention_s is from 1 to " + MAX_RETENTION_SECONDS);
@@ -258,7 +274,12 @@ public record ClusterFile(
   }
 
   public Cluster cluster() {
-    List<Integer> listedCounts = sites.stream().map(site -> site.nodes().size()).toList();
+    List<Integer> listedCounts = sites.stream().map(site -> site.nodeList().positions()).toList();
+    Map<Integer, List<Integer>> passedOn = new HashMap<>();
+    for (int site = 0; site < sites.size(); site++) {
+      passedOn.put(site, sites.get(site).nodeList().passedOn());
+    }
+    passedOn.values().removeIf(List::isEmpty);
     return new Cluster(
             topology(),
             secret,
@@ -266,7 +287,8 @@ public record ClusterFile(
             sites.stream().map(Site::members).toList(),
             sites.stream().map(Site::returns).toList(),
             requireNonNullElse(feedBytes, Cluster.DEFAULT_FEED_BYTES))
-        .withParts(partCount());
+        .withParts(partCount())
+        .withPassedOn(Map.copyOf(passedOn));
   }
 
   public Topology topology() {
@@ -284,7 +306,7 @@ public record ClusterFile(
   public List<NodeId> nodeIds() {
     var ids = new ArrayList<NodeId>();
     for (int site = 0; site < sites.size(); site++) {
-      for (int number = 0; number < sites.get(site).nodes().size(); number++) {
+      for (int number = 0; number < sites.get(site).nodeList().positions(); number++) {
         ids.add(new NodeId(site, number));
       }
     }
@@ -292,10 +314,24 @@ public record ClusterFile(
   }
 
   public Member member(NodeId id) {
-    return sites.get(id.site()).nodes().get(id.number());
+    return sites.get(id.site()).nodeList().holderOf(id.number());
+  }
+
+  /** The node's index in its site's list, which tells it from other holders of its position. */
+  public int placeOf(NodeId id) {
+    return sites.get(id.site()).nodeList().placeOf(id.number());
+  }
+
+  /** Whether the node is listed, but a later one has its position. */
+  public boolean hasPassedOn(String nodeName) {
+    return sites.stream()
+        .anyMatch(site -> site.lists(nodeName) && !site.nodeNames().contains(nodeName));
   }
 
   public NodeId find(String nodeName) {
+    require(
+        !hasPassedOn(nodeName),
+        nodeName + " is retired for good, since a later node has its position; erase its data");
     return nodeIds().stream()
         .filter(id -> member(id).name().equals(nodeName))
         .findFirst()
@@ -311,9 +347,11 @@ public record ClusterFile(
     require(
         next.sites.size() == sites.size() || next.topology().founders() == topology().founders(),
         "a file that adds a site must set founders to the number of sites that the cluster began with");
-    require(
-        next.nodeIds().containsAll(nodeIds()),
-        "a node that leaves stays listed, and is named in retired");
+    for (int site = 0; site < sites.size(); site++) {
+      require(
+          next.sites.get(site).nodes().size() >= sites.get(site).nodes().size(),
+          "a node that leaves stays listed, and is named in retired");
+    }
     NodePositions.of(this).checkKeptBy(next);
     for (int site = 0; site < sites.size(); site++) {
       List<Integer> earlier = sites.get(site).returns();

@@ -4,6 +4,7 @@ import dev.escrow.host.NodeId;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,11 +17,16 @@ public final class Editions {
 
   private final Path path;
   private final NodeId self;
+  private final Consumer<ClusterFile> check;
   private ClusterFile current;
   private byte[] seenContent = {};
   private String lastComplaint = "";
 
-  public Editions(Path path, ClusterFile current, NodeId self) {
+  /**
+   * @param check throws a {@link SetupException} at a file that the node cannot use yet
+   */
+  public Editions(Path path, ClusterFile current, NodeId self, Consumer<ClusterFile> check) {
+    this.check = check;
     this.path = path;
     this.current = current;
     this.self = self;
@@ -39,6 +45,7 @@ public final class Editions {
       }
       ClusterFile edited = JsonFiles.parse(content, ClusterFile.class, path);
       current.checkSuccessor(edited, self);
+      check.accept(edited);
       warnOfRisks(edited);
       current = edited;
       seenContent = content;

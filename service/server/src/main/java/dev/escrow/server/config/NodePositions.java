@@ -44,7 +44,8 @@ public record NodePositions(List<List<String>> sites) {
     for (ClusterFile.Site site : file.sites()) {
       Pattern numbered = Pattern.compile(Pattern.quote(site.name()) + "-([0-9]{1,9})");
       int last = -1;
-      for (String name : site.nodeNames()) {
+      for (ClusterFile.Member node : site.nodes()) {
+        String name = node.name();
         Matcher match = numbered.matcher(name);
         if (match.matches()) {
           int number = Integer.parseInt(match.group(1));

@@ -87,7 +87,7 @@ final class Console {
       return "*";
     }
     return ingress.view().file().sites().stream()
-            .flatMap(site -> site.nodes().stream())
+            .flatMap(site -> site.holders().stream())
             .anyMatch(node -> origin.endsWith("://" + node.http()))
         ? origin
         : null;

@@ -275,9 +275,9 @@ public final class Responses {
             out.writeArrayFieldStart("nodes");
             for (int member : site.members()) {
               out.writeStartObject();
-              out.writeStringField("name", site.nodes().get(member).name());
+              out.writeStringField("name", site.nodeList().holderOf(member).name());
               out.writeNumberField("number", member);
-              out.writeStringField("http", site.nodes().get(member).http().toString());
+              out.writeStringField("http", site.nodeList().holderOf(member).http().toString());
               out.writeEndObject();
             }
             out.writeEndArray();

@@ -79,7 +79,7 @@ final class Dialer {
 
   /** How many nodes may be dialling this peer without cease. Of another site, only leaders do. */
   int diallersOf(NodeId peer) {
-    return peer.site() == self.site() ? file.sites().get(self.site()).nodes().size() : 1;
+    return peer.site() == self.site() ? file.sites().get(self.site()).nodeList().positions() : 1;
   }
 
   long wanSentBytes() {
@@ -88,11 +88,45 @@ final class Dialer {
 
   /** Starts an attempt. If it fails, the socket closes; if not, it is passed on in a later task. */
   Channel dial(NodeId to, Consumer<Channel> connected) {
+    return dial(file.member(to).peer(), connected);
+  }
+
+  /** Only says who we are, and so how large the site is, to a position's earlier holder. */
+  void knock(NodeId position, Address address) {
+    dial(
+        address,
+        socket -> {
+          if (!socket.isActive()) {
+            return;
+          }
+          listen(socket, new LastFrameReader(0, _ -> {}));
+          Runnable greet =
+              () -> {
+                greet(socket, position, /* bulk= */ false, 0);
+                socket.flush();
+              };
+          if (tls == null) {
+            greet.run();
+            return;
+          }
+          SslHandler handler = tls.toPeer(socket.alloc());
+          socket.pipeline().addFirst(handler);
+          handler
+              .handshakeFuture()
+              .addListener(
+                  handshake -> {
+                    if (handshake.isSuccess() && tls.isCertified(handler)) {
+                      greet.run();
+                    }
+                  });
+        });
+  }
+
+  private Channel dial(Address address, Consumer<Channel> connected) {
     Channel socket = Sockets.connecting();
     socket.config().setConnectTimeoutMillis(CONNECT_MILLIS);
     socket.pipeline().addLast(new Deaf());
     loop.thread().register(socket);
-    Address address = file.member(to).peer();
     ChannelFutureListener outcome =
         attempt -> {
           if (attempt.isSuccess()) {
@@ -157,7 +191,9 @@ final class Dialer {
     }
     if (listed) {
       listen(socket, fenced.noticeReader(to, roundTripMillis));
-    } else if (!bulk && tls.provesNewerKey(handler, file, to)) {
+    } else if (!bulk
+        && (tls.provesNewerKey(handler, file, to)
+            || tls.provesUnlisted(handler, file, to.site()))) {
       listen(
           socket,
           new LastFrameReader(roundTripMillis, frame -> sizesHearer.accept(to, sizesIn(frame))));

@@ -8,7 +8,7 @@ import java.util.HexFormat;
 /**
  * The first frame of a connection. Messages follow it at once. The other node answers with its own,
  * for the sake of the datagram number. Every release must write it in the same way, so that any two
- * can tell whether they work together.
+ * can tell whether they work together. Only a site that has listed over 64 nodes adds a tail.
  *
  * @param cluster the sender's {@code ClusterFile.identityUpTo}
  * @param bulk whether this is the sender's second connection, for catching up
@@ -32,9 +32,11 @@ record Hello(
   private static final int CLUSTER_BYTES = 16;
   static final int BYTES =
       CLUSTER_BYTES + 5 + SiteSizes.Report.BYTES + 3 * Long.BYTES + Short.BYTES + Dialect.BYTES;
+  static final int MOST_BYTES = BYTES + SiteSizes.Report.TAIL_BYTES;
 
   byte[] encode() {
-    return ByteBuffer.allocate(BYTES)
+    byte[] tail = sizes.tail();
+    return ByteBuffer.allocate(BYTES + tail.length)
         .put(HexFormat.of().parseHex(cluster))
         .put((byte) from.site())
         .put((byte) from.number())
@@ -44,15 +46,16 @@ record Hello(
         .putLong(run)
         .putLong(serial)
         .putShort((short) Math.min(roundTripMillis, Dialer.CONNECT_MILLIS))
-        .put(sizes.encode())
+        .put(sizes.head())
         .putLong(datagramNumber)
         .put(dialect.encode())
+        .put(tail)
         .array();
   }
 
   static Hello decode(Frames.Frame frame) {
     byte[] bytes = frame.message();
-    if (frame.type() != Frames.HELLO || bytes.length != BYTES) {
+    if (frame.type() != Frames.HELLO || (bytes.length != BYTES && bytes.length != MOST_BYTES)) {
       throw new CorruptedFrameException("it did not say who it is");
     }
     var in = ByteBuffer.wrap(bytes).position(CLUSTER_BYTES);
@@ -64,7 +67,7 @@ record Hello(
         in.getLong(),
         in.getLong(),
         Math.clamp(in.getShort(), 0, Dialer.CONNECT_MILLIS),
-        SiteSizes.Report.read(in),
+        SiteSizes.Report.readHead(in).withTail(ByteBuffer.wrap(bytes).position(BYTES)),
         in.getLong(),
         Dialect.read(in));
   }

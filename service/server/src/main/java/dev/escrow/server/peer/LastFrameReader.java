@@ -27,7 +27,7 @@ final class LastFrameReader extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    Frames.Frame frame = Frames.read(in, Hello.BYTES);
+    Frames.Frame frame = Frames.read(in, Hello.MOST_BYTES);
     if (frame != null) {
       in.skipBytes(in.readableBytes());
       hearer.accept(frame);

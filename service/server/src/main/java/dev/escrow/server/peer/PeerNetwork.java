@@ -68,6 +68,7 @@ public final class PeerNetwork implements Network {
   private final AddressBook addresses;
   private final FencedPeers fencedPeers;
   private final Dialer dialer;
+  private final FormerHolders formerHolders;
   private final SecretKey secretWithoutTls;
   private final PairKeys keys;
   private final Seals seals;
@@ -97,7 +98,7 @@ public final class PeerNetwork implements Network {
     this.secretWithoutTls = new SecretKeySpec(file.identityUpTo(0).getBytes(UTF_8), "Generic");
     this.keys = new PairKeys(self, this::secretSharedWith);
     this.seals = new Seals(self, keys, Instant.now());
-    this.sizes = new SiteSizes(self.site());
+    this.sizes = new SiteSizes(self);
     this.incompatible = new IncompatiblePeers(loop::nanos);
     this.limit = DescriptorBudget.ofThisProcess(file).limitFor(DescriptorBudget.Port.PEER, _ -> 0);
     this.addresses = new AddressBook(loop, Address::resolve, this::dialNow);
@@ -119,6 +120,7 @@ public final class PeerNetwork implements Network {
             complaints,
             this::hearSizes,
             fencedPeers);
+    this.formerHolders = new FormerHolders(self.site(), loop, dialer);
     this.datagrams = new Datagrams(loop, seals, addresses, this::deliverDatagram);
   }
 
@@ -141,9 +143,18 @@ public final class PeerNetwork implements Network {
 
   /** Takes up new peers and addresses. On the loop. */
   public void reconfigure(ClusterFile changed) {
+    ClusterFile earlier = file;
     file = changed;
+    Map.copyOf(connectedPeers)
+        .forEach(
+            (socket, peer) -> {
+              if (earlier.placeOf(peer) != changed.placeOf(peer)) {
+                socket.close();
+              }
+            });
     members = Set.copyOf(file.nodeIds());
     dialer.reconfigure(file);
+    formerHolders.reconfigure(file);
     addresses.list(members.stream().map(peer -> file.member(peer).peer()).toList());
     Cluster layout = file.cluster();
     for (int site = 0; site < file.sites().size(); site++) {
@@ -254,7 +265,13 @@ public final class PeerNetwork implements Network {
 
   /** A report can stop this node, so that of a retired or fenced node is ignored. */
   private void hearSizes(NodeId from, SiteSizes.Report report) {
-    if (!isRetired(from) && !isFenced(from) && sizes.hear(from, report)) {
+    if (!isRetired(from)) {
+      believeSizes(from, report);
+    }
+  }
+
+  private void believeSizes(NodeId from, SiteSizes.Report report) {
+    if (!isFenced(from) && sizes.hear(from, report)) {
       reportSizes(peer -> peer.site() == from.site());
     }
   }
@@ -291,7 +308,20 @@ public final class PeerNetwork implements Network {
     if (!members.contains(peer)) {
       return null;
     }
-    return tls == null ? secretWithoutTls : tls.secretSharedWith(file, peer);
+    return tls == null ? secretWithoutTls(peer) : tls.secretSharedWith(file, peer);
+  }
+
+  /** It differs for each holder of a position, as the secrets from certificates do. */
+  private SecretKey secretWithoutTls(NodeId peer) {
+    int own = SiteSizes.successionOf(self, file);
+    int theirs = SiteSizes.successionOf(peer, file);
+    if (own == 0 && theirs == 0) {
+      return secretWithoutTls;
+    }
+    byte[] common = secretWithoutTls.getEncoded();
+    var secret = ByteBuffer.allocate(common.length + 2 * Integer.BYTES).put(common);
+    secret.putInt(comesEarlier(peer) ? theirs : own).putInt(comesEarlier(peer) ? own : theirs);
+    return new SecretKeySpec(secret.array(), "Generic");
   }
 
   private boolean holdsListedKey(io.netty.channel.Channel socket, NodeId peer) {
@@ -392,7 +422,7 @@ public final class PeerNetwork implements Network {
         in.skipBytes(in.readableBytes());
         return;
       }
-      Frames.Frame frame = Frames.read(in, lane == null ? Hello.BYTES : MAX_MESSAGE_BYTES);
+      Frames.Frame frame = Frames.read(in, lane == null ? Hello.MOST_BYTES : MAX_MESSAGE_BYTES);
       if (frame == null) {
         return;
       }
@@ -408,6 +438,7 @@ public final class PeerNetwork implements Network {
           noteIncompatible(from, hello.dialect());
           throw new CorruptedFrameException(OTHER_RELEASE);
         }
+        checkHolder(from, hello);
         incompatible.remove(from);
         hearSizes(from, hello.sizes());
         seals.learn(from, hello.run(), hello.datagramNumber());
@@ -451,16 +482,14 @@ public final class PeerNetwork implements Network {
         }
         throw new CorruptedFrameException(OTHER_RELEASE);
       }
-      if (unlisted && isNewerNodeOfThisSite()) {
+      if (unlisted && isNewerNodeOf(self.site())) {
         hearSizes(from, claim.sizes());
       }
       require(!unlisted, "it is not in our cluster file");
+      checkHolder(from, claim);
       boolean proven = holdsListedKey(socket, from);
       if ((isRetired(from) || !proven) && !claim.bulk()) {
-        // It may have been restored from an image, and must hear this even if it is refused.
-        ByteBuf report = socket.alloc().ioBuffer();
-        Frames.write(report, Frames.SIZES, sizes.reportFor(from, file).encode());
-        socket.writeAndFlush(report);
+        tellSizes(from);
       }
       if (!proven
           && tls != null
@@ -515,9 +544,28 @@ public final class PeerNetwork implements Network {
       }
     }
 
-    private boolean isNewerNodeOfThisSite() {
-      return tls == null
-          || tls.provesUnlisted(socket.pipeline().get(SslHandler.class), file, self.site());
+    /** Of two nodes that claim one position, the later is believed about the sites' sizes. */
+    private void checkHolder(NodeId from, Hello claim) {
+      int ahead = Integer.compare(claim.sizes().succession(), SiteSizes.successionOf(from, file));
+      if (ahead > 0 && isNewerNodeOf(from.site())) {
+        believeSizes(from, claim.sizes());
+      }
+      if (ahead != 0 && !claim.bulk()) {
+        tellSizes(from);
+      }
+      require(ahead <= 0, "it is not in our cluster file");
+      require(ahead == 0, "its position has passed to " + file.member(from).name());
+    }
+
+    /** The peer may have been restored from an image, and must hear this even if it is refused. */
+    private void tellSizes(NodeId peer) {
+      ByteBuf report = socket.alloc().ioBuffer();
+      Frames.write(report, Frames.SIZES, sizes.reportFor(peer, file).encode());
+      socket.writeAndFlush(report);
+    }
+
+    private boolean isNewerNodeOf(int site) {
+      return tls == null || tls.provesUnlisted(socket.pipeline().get(SslHandler.class), file, site);
     }
 
     private void require(boolean holds, String complaint) {

@@ -5,7 +5,8 @@ package dev.escrow.server.peer;
  * the larger is the newer.
  *
  * @param listed how many nodes its cluster file lists for the site, retired ones included
- * @param joined one more than the highest number of a node that it knows to have become a member
+ * @param joined one more than the last place in that list of a node that it knows to have become a
+ *     member
  */
 public record SiteSize(int listed, int joined) {
   public static final SiteSize UNKNOWN = new SiteSize(0, 0);

@@ -1,5 +1,7 @@
 package dev.escrow.server.peer;
 
+import static dev.escrow.node.config.Cluster.MAX_NODES_PER_SITE;
+
 import dev.escrow.host.NodeId;
 import dev.escrow.server.config.ClusterFile;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -17,28 +19,74 @@ import java.util.Map;
  * report ends when the nodes that heard it are restarted.
  */
 final class SiteSizes {
-  /** Of the receiver's site: how many are listed, how many have joined. Then the sender's site. */
-  record Report(int listed, int joined, int joinedAtSender) {
+  /**
+   * Of the receiver's site: how many are listed, how many have joined. Then the sender's site.
+   *
+   * @param succession 0 if the sender is its position's first holder, and otherwise its place
+   */
+  record Report(int listed, int joined, int joinedAtSender, int succession) {
     static final int BYTES = 3;
+    static final int TAIL_BYTES = 4 * Integer.BYTES;
+
+    Report(int listed, int joined, int joinedAtSender) {
+      this(listed, joined, joinedAtSender, 0);
+    }
 
     byte[] encode() {
-      return new byte[] {(byte) listed, (byte) joined, (byte) joinedAtSender};
+      byte[] tail = tail();
+      return ByteBuffer.allocate(BYTES + tail.length).put(head()).put(tail).array();
+    }
+
+    byte[] head() {
+      return new byte[] {small(listed), small(joined), small(joinedAtSender)};
+    }
+
+    /** The whole figures. It is empty until one of the two sites has passed a position on. */
+    byte[] tail() {
+      if (succession == 0
+          && Math.max(listed, Math.max(joined, joinedAtSender)) <= MAX_NODES_PER_SITE) {
+        return new byte[0];
+      }
+      var out = ByteBuffer.allocate(TAIL_BYTES);
+      return out.putInt(listed).putInt(joined).putInt(joinedAtSender).putInt(succession).array();
+    }
+
+    private static byte small(int count) {
+      return (byte) Math.min(count, Byte.MAX_VALUE);
     }
 
     static Report read(ByteBuffer in) {
       if (in.remaining() < BYTES) {
         throw new CorruptedFrameException("its report of the sites' sizes is too short");
       }
+      return readHead(in).withTail(in);
+    }
+
+    static Report readHead(ByteBuffer in) {
       return new Report(in.get(), in.get(), in.get());
+    }
+
+    Report withTail(ByteBuffer in) {
+      return in.remaining() < TAIL_BYTES
+          ? this
+          : new Report(in.getInt(), in.getInt(), in.getInt(), in.getInt());
     }
   }
 
+  private final NodeId self;
   private final int ownSite;
   private final Map<Integer, Integer> joinedBySite = new HashMap<>();
   private SiteSize reported = SiteSize.UNKNOWN;
 
-  SiteSizes(int ownSite) {
-    this.ownSite = ownSite;
+  SiteSizes(NodeId self) {
+    this.self = self;
+    ownSite = self.site();
+  }
+
+  /** See {@link Report#succession}. */
+  static int successionOf(NodeId node, ClusterFile file) {
+    int place = file.placeOf(node);
+    return place == node.number() ? 0 : place;
   }
 
   /** The most that any peer has said of this node's site. */
@@ -48,7 +96,10 @@ final class SiteSizes {
 
   Report reportFor(NodeId peer, ClusterFile file) {
     return new Report(
-        file.sites().get(peer.site()).nodes().size(), joinedAt(peer.site()), joinedAt(ownSite));
+        file.sites().get(peer.site()).nodes().size(),
+        joinedAt(peer.site()),
+        joinedAt(ownSite),
+        successionOf(self, file));
   }
 
   /** Returns whether it has news for the nodes of the sender's site. */

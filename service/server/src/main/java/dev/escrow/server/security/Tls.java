@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
 import javax.net.ssl.SSLContext;
@@ -63,15 +64,18 @@ public final class Tls {
           "%s.key is an %s key; issue an ECDSA P-256 or an RSA key"
               .formatted(folder.resolve(name), key.getAlgorithm()));
     }
-    // The list may already have given a retired node's position to a new one.
-    List<String> needed =
-        file.nodeIds().stream()
-            .filter(node -> file.sites().get(node.site()).members().contains(node.number()))
-            .map(node -> uri(file, node))
-            .toList();
-    var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key, needed);
+    var nodes = new NodeKeys(folder.resolve(Authority.NODES_FILE), key, needed(file));
     NodeKeys.checkPositions(folder.resolve(Authority.NODES_FILE), file);
     return new Tls(new OwnCertificate(folder, name, uri(file, self), key, nodes), nodes);
+  }
+
+  /** The list may already have given a retired node's position to a new one. */
+  private static List<String> needed(ClusterFile file) {
+    return IntStream.range(0, file.sites().size())
+        .boxed()
+        .flatMap(site -> file.sites().get(site).members().stream().map(n -> new NodeId(site, n)))
+        .map(node -> uri(file, node))
+        .toList();
   }
 
   /** For the JDK's own clients: trusts the authorities in a PEM file, and no others. */
@@ -165,7 +169,7 @@ public final class Tls {
 
   /** Takes up a new list of the nodes, a renewed certificate and new authorities. It may block. */
   public void reload(ClusterFile file) {
-    nodes.reload(file.nodeIds().stream().map(node -> uri(file, node)).toList());
+    nodes.reload(needed(file));
     own.reload();
   }
 
@@ -207,13 +211,13 @@ public final class Tls {
    */
   public boolean provesUnlisted(SslHandler handler, ClusterFile file, int site) {
     String prefix = uriPrefix(file, site);
-    List<String> listed = file.sites().get(site).nodeNames();
+    ClusterFile.Site listed = file.sites().get(site);
     try {
       var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
       return isCertified(handler)
           && uriIn(certificate)
               .filter(
-                  uri -> uri.startsWith(prefix) && !listed.contains(uri.substring(prefix.length())))
+                  uri -> uri.startsWith(prefix) && !listed.lists(uri.substring(prefix.length())))
               .filter(
                   uri ->
                       nodes.lists(uri, certificate.getPublicKey())

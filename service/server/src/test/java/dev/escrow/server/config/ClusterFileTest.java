@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterFileTest {
   private static final String VALID =
@@ -123,7 +121,7 @@ class ClusterFileTest {
   void anEditIsTakenUpThoughTheFileKeepsItsTime() throws Exception {
     FileTime deployed = FileTime.fromMillis(1_000);
     Files.setLastModifiedTime(Files.writeString(path, VALID), deployed);
-    var editions = new Editions(path, ClusterFile.read(path), new NodeId(0, 0));
+    var editions = new Editions(path, ClusterFile.read(path), new NodeId(0, 0), _ -> {});
     var _ = editions.next();
     assertThat(editions.next()).isEmpty();
 
@@ -136,7 +134,8 @@ class ClusterFileTest {
   @Test
   void anEditThatMovesAnotherNodeIsIgnoredWithAnAlarmUntilItIsMended() throws Exception {
     var editions =
-        new Editions(path, ClusterFile.read(Files.writeString(path, VALID)), new NodeId(0, 0));
+        new Editions(
+            path, ClusterFile.read(Files.writeString(path, VALID)), new NodeId(0, 0), _ -> {});
     String inserted =
         """
         "fra-1", "peer": "c:1", "http": "c:2", "grpc": "c:3"}, {"name": "fra-0"
@@ -152,26 +151,57 @@ class ClusterFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "retired nodes keep their positions: see journal/bug-positions-for-life.md",
-      withExceptions = KnownBug.class)
   void aSiteOfSixtyCanReplaceAFifthNode() {
+    assertThat(listing(65, 0, 1, 2, 3, 4).sites().getFirst().members()).hasSize(60);
+  }
+
+  @Test
+  void aSiteOfSixtyReplacesAThousandNodesAndNoneChangesItsPosition() {
+    ClusterFile file = listing(60);
+    for (int gone = 1; gone <= 1000; gone++) {
+      ClusterFile next = listing(60 + gone, IntStream.range(0, gone).toArray());
+      file.checkSuccessor(next, file.find("iad-" + (58 + gone)));
+      assertThat(next.cluster().members().getFirst()).hasSize(60).allMatch(node -> node < 64);
+      file = next;
+    }
+    file.write(path);
+
+    ClusterFile last = ClusterFile.read(path);
+
+    assertThat(last.find("iad-1059")).isEqualTo(new NodeId(0, 1059 % 64));
+    assertThat(last.cluster().passedOn(0)).hasSize(1060 - 64);
+    assertThatThrownBy(() -> last.find("iad-7")).hasMessageContaining("retired for good");
+  }
+
+  @Test
+  void aNodeIsRefusedIfNoPositionIsFree() {
+    assertThatThrownBy(() -> listing(65)).hasMessageContaining("none is free for iad-64");
+    assertThatThrownBy(() -> listing(65, 64)).hasMessageContaining("none is free for iad-64");
+    assertThatThrownBy(() -> listing(66, 3, 3)).hasMessageContaining("none is free for iad-65");
+  }
+
+  @Test
+  void noEditMovesANodeToAnotherRetiredOnesPosition() {
+    ClusterFile file = listing(65, 3, 5);
+
+    assertThatThrownBy(() -> file.checkSuccessor(listing(65, 5), new NodeId(0, 0)))
+        .hasMessageContaining("iad-64 has moved");
+    assertThatThrownBy(() -> file.checkSuccessor(listing(64, 3, 5), new NodeId(0, 0)))
+        .hasMessageContaining("stays listed");
+  }
+
+  private static ClusterFile listing(int count, int... retired) {
     List<ClusterFile.Member> nodes =
-        IntStream.range(0, 65)
+        IntStream.range(0, count)
             .mapToObj(number -> "iad-" + number)
             .map(
                 name ->
                     new ClusterFile.Member(
                         name, new Address(name, 1), new Address(name, 2), new Address(name, 3)))
             .toList();
-    List<String> retired = nodes.stream().limit(5).map(ClusterFile.Member::name).toList();
-
-    try {
-      assertThat(new ClusterFile.Site("iad", nodes, retired).members()).hasSize(60);
-    } catch (SetupException refusal) {
-      KnownBug.showsIf(refusal.toString().contains("1 to 64 nodes"), "the 65th name is refused");
-      throw refusal;
-    }
+    List<String> names = IntStream.of(retired).mapToObj(number -> "iad-" + number).toList();
+    return new ClusterFile(
+        "secret", null, null, null, List.of(new ClusterFile.Site("iad", nodes, names)));
   }
 
   /** The file would then be the one that old images have. */

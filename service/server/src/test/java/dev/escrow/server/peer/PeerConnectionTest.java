@@ -35,7 +35,7 @@ class PeerConnectionTest {
               null,
               new AddressBook(loop, Address::resolve, _ -> {}),
               seals,
-              new SiteSizes(0),
+              new SiteSizes(new NodeId(0, 0)),
               loop,
               new Complaints(),
               (_, _) -> {},

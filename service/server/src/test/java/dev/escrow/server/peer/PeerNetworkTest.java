@@ -413,6 +413,60 @@ class PeerNetworkTest {
     restored.awaitReport(new SiteSize(4, 4));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPositionsEarlierHolderIsNotHeardAndLearnsOfItsSitesSize(boolean secured) {
+    Tls earlierKeys = secured ? tls(IAD_1) : null;
+    ClusterFile later = withPositionsPassedOn(200, "iad-1");
+    Peer receiver = new Peer(later, IAD_0, secured ? tls(later, IAD_0) : null);
+    Peer holder = new Peer(later, IAD_1, secured ? tls(later, IAD_1) : null);
+    Peer earlier = new Peer(file, IAD_1, earlierKeys);
+
+    earlier.awaitReport(new SiteSize(200, 0));
+    for (Channel channel : List.of(Channel.LOG, Channel.BEACON)) {
+      earlier.send(IAD_0, channel, "from the earlier one");
+      holder.sendUntilHeard(receiver, channel);
+    }
+
+    await("refusals", () -> receiver.counter("escrow_peer_refused_connections_total") >= 2);
+    assertThat(receiver.heard).extracting(Heard::text).containsOnly("ping");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierHolderThatKnowsNoLiveAddressHearsOfItsSitesSize(boolean secured) {
+    Peer earlier = new Peer(file, IAD_1, secured ? tls(IAD_1) : null);
+    ClusterFile later = withPositionsPassedOn(66, "iad-0", "iad-1");
+
+    new Peer(later, IAD_0, secured ? tls(later, IAD_0) : null).reportJoined(66);
+
+    earlier.awaitReport(new SiteSize(66, 66));
+    assertThat(earlier.heard).isEmpty();
+  }
+
+  /** These are retired first, and then as many later nodes as need be. */
+  private ClusterFile withPositionsPassedOn(int listed, String... first) {
+    var nodes = new ArrayList<>(file.sites().getFirst().nodes());
+    var retired = new ArrayList<>(List.of(first));
+    List<ClusterFile.Member> spare =
+        Clusters.of(34).sites().stream().flatMap(site -> site.nodes().stream()).toList();
+    for (int place = nodes.size(); place < listed; place++) {
+      boolean isLive = place >= 64 && place < 64 + first.length;
+      // A later node has the addresses of the one whose position it takes.
+      ClusterFile.Member at =
+          place < spare.size() ? spare.get(place) : nodes.get(placeOf(retired.get(place - 64)));
+      nodes.add(new ClusterFile.Member("iad-" + place, at.peer(), at.http(), at.grpc()));
+      if (!isLive) {
+        retired.add("iad-" + place);
+      }
+    }
+    return withIad(nodes, retired);
+  }
+
+  private static int placeOf(String name) {
+    return Integer.parseInt(name.substring("iad-".length()));
+  }
+
   @Test
   void aRetiredNodeIsNotBelievedAboutTheSizeOfItsSite() {
     Peer receiver = new Peer(withIad(2, "iad-1"), IAD_0, null);
@@ -864,8 +918,12 @@ class PeerNetworkTest {
   }
 
   private Tls tls(NodeId node) {
-    Authority.certify(folder, file);
-    return Tls.load(folder, file, node);
+    return tls(file, node);
+  }
+
+  private Tls tls(ClusterFile edition, NodeId node) {
+    Authority.certify(folder, edition);
+    return Tls.load(folder, edition, node);
   }
 
   private Hello hello(NodeId from, NodeId to) {
