@@ -182,9 +182,11 @@ final class Operator {
     return status.path("ready").asBoolean() && speaksForEveryPart(status);
   }
 
-  /** The status of a node that runs only some parts cannot show that an order is done in all. */
+  /**
+   * The status of a node that has no news of some part cannot show that an order is done in all.
+   */
   private static boolean speaksForEveryPart(JsonNode answer) {
-    return !answer.has("runs") || answer.path("runs").size() == answer.path("parts").asInt();
+    return answer.path("unheard").isEmpty();
   }
 
   private Optional<JsonNode> statusOfRetired(String site) throws InterruptedException {

@@ -1,71 +1,13 @@
 package dev.escrow.node;
 
-import dev.escrow.api.Acknowledgement;
-import dev.escrow.api.EventQuery;
-import dev.escrow.api.FeedReply;
-import dev.escrow.api.FeedSums;
-import dev.escrow.api.Reply;
-import dev.escrow.ledger.model.Loss;
-import java.util.List;
+import dev.escrow.node.parts.PartOrders;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What an operator or a billing system may ask of a node, on its loop. Any of it can be repeated.
- */
-public interface AdminApi {
-  /**
-   * One page of the accounts that the node's site stewards.
-   *
-   * @param heir who would take over from the site in question, if that is a steward
-   * @param lostBooks the first stewards whose accounts this site took over without their books
-   * @param suspended those whose accounts take no new own-ID purchase until they are reopened here
-   * @param fenced the sites whose fences this site has heard of
-   * @param counting whether it has yet to work out what was lost with them
-   */
-  record Survey(
-      Loss.Page page,
-      @Nullable String heir,
-      List<String> lostBooks,
-      List<String> suspended,
-      List<String> fenced,
-      boolean counting) {}
-
-  /** Gives up on a site for ever. It must be cut off from this one, and most sites must not be. */
-  void fence(String site, boolean asMinority, Consumer<Reply> done);
-
-  /** Gives the accounts that this site stewards to another member. */
-  void moveTo(String site, Consumer<Reply> done);
-
-  /** Has this site take no new work, and hand back all that it has. It cannot be undone. */
-  void retire(Consumer<Reply> done);
-
-  /** Takes this site out of the cluster, once it has finished retiring. */
-  void leave(Consumer<Reply> done);
-
-  /** Gives back units that were written off, until so many have been in all. */
-  void credit(String account, long totalUnits, Consumer<Reply> done);
-
-  /**
-   * Replies yes if a purchase was credited under this own ID, {@code expired} if the ID is blocked,
-   * and otherwise {@code not_found}.
-   *
-   * @param block whether to block the ID unless it was credited; the account must be suspended
-   */
-  void reconcile(String account, String id, boolean block, Consumer<Reply> done);
-
-  /** Ends the suspension of a first steward's accounts, which this site must have taken over. */
-  void reopen(String firstSteward, Consumer<Reply> done);
-
-  /**
-   * Has the site accept the next version of the protocol, which the other sites then do too. Only
-   * the leader takes this order, and only if every member knows the version.
-   */
-  void acceptVersion(int version, Consumer<Reply> done);
-
+/** The same as {@link PartOrders}, and what only a node that runs the part can be asked. */
+public interface AdminApi extends PartOrders {
   /**
    * Lets this node start its site without another of the site's nodes. It needs no leader. A
    * divided cluster takes this and the next order only through {@link SiteMember}.
@@ -90,28 +32,19 @@ public interface AdminApi {
 
   Survey writtenOff(long from);
 
-  /**
-   * Reads the site's feed, and waits for events only while the read is awaited. That question and
-   * the reply may come on any thread.
-   */
-  void events(EventQuery query, BooleanSupplier isAwaited, Consumer<FeedReply> done);
-
-  default void events(EventQuery query, Consumer<FeedReply> done) {
-    events(query, () -> true, done);
-  }
-
-  /** Lists the accounts that the site has heard of. The reply may come on any thread. */
-  void accounts(long from, Consumer<FeedReply> done);
-
-  /** Tells the site's parts of these accounts, unless this node may be behind its site. */
-  void sums(List<String> accounts, Consumer<Optional<FeedSums>> done);
-
-  /** Registers an archiver, and has the site keep its later events for it. */
-  void acknowledge(Acknowledgement word, Consumer<Reply> done);
-
-  /** Has all sites keep no more events for an archiver. */
-  void releaseArchiver(String archiver, Consumer<Reply> done);
-
   /** About what a fence of that site would write off, or null if it is no member. */
   @Nullable Survey lastHeldAt(String site, long from);
+
+  @Override
+  default void survey(@Nullable String site, long from, Consumer<Surveyed> done) {
+    catchUp(
+        isCurrent -> {
+          if (isCurrent) {
+            done.accept(
+                new Surveyed(true, site == null ? writtenOff(from) : lastHeldAt(site, from)));
+          } else {
+            done.accept(Surveyed.BEHIND);
+          }
+        });
+  }
 }

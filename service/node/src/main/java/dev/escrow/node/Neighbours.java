@@ -7,6 +7,7 @@ import dev.escrow.raft.model.OtherSites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Tells the log of the other sites, by the ledger's roster and the cluster file. */
 final class Neighbours implements OtherSites {
@@ -79,6 +80,13 @@ final class Neighbours implements OtherSites {
   @Override
   public boolean refuses(NodeId sender) {
     return refused.test(sender);
+  }
+
+  @Override
+  public List<Long> departed() {
+    return IntStream.range(0, node.ledger().topology().size())
+        .mapToObj(site -> site == ownSite ? 0L : node.ledger().departedFrom(site))
+        .toList();
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.escrow.ledger.placement.Layered;
 import dev.escrow.ledger.steward.Placement;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.StandIns;
 import dev.escrow.node.config.Timing;
 import dev.escrow.node.dedup.IndexHost;
 import dev.escrow.node.detector.LinkStateTable;
@@ -42,6 +43,7 @@ import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
 import dev.escrow.node.status.Counters;
 import dev.escrow.node.status.NodeStatus;
+import dev.escrow.node.status.PartNews;
 import dev.escrow.node.status.Ticker;
 import dev.escrow.node.wan.Couriers;
 import dev.escrow.node.wan.ElectionKeepalive;
@@ -146,10 +148,17 @@ public final class Node {
   }
 
   public Node(Cluster cluster, Host host, Settings settings, Observer observer) {
-    this(cluster, 0, host, settings, observer, RaftLog::new);
+    this(cluster, 0, new StandIns(), host, settings, observer, RaftLog::new);
   }
 
-  Node(Cluster cluster, int part, Host host, Settings settings, Observer observer, LogMaker logs) {
+  Node(
+      Cluster cluster,
+      int part,
+      StandIns standIns,
+      Host host,
+      Settings settings,
+      Observer observer,
+      LogMaker logs) {
     this.part = part;
     this.cluster = cluster;
     this.host = host;
@@ -204,7 +213,8 @@ public final class Node {
             this::admit,
             this::leader);
     linkStates = new LinkStateTable(cluster.topology(), site, loop.random(), loop.nanos());
-    couriers = new Couriers(host, this::cluster, part, other -> ledger().departedFrom(other));
+    couriers =
+        new Couriers(host, this::cluster, part, standIns, other -> ledger().departedFrom(other));
     keepalive = new ElectionKeepalive(host, linkStates, couriers, log::members);
     interregnum = new Interregnum(loop);
     ticker = new Ticker(loop, counters, this::tick);
@@ -394,9 +404,11 @@ public final class Node {
   public long newestEntryMillis() {
     return log.ready()
         ? ledger().wallMillis()
-        : log.newestUnapplied()
-            .map(bytes -> Entry.decode(new Decoder(bytes)).wallMillis())
-            .orElse(ledger().wallMillis());
+        : log.newestUnapplied().map(Node::wallMillisOf).orElse(ledger().wallMillis());
+  }
+
+  static long wallMillisOf(byte[] entry) {
+    return Entry.decode(new Decoder(entry)).wallMillis();
   }
 
   /** For looking at only. */
@@ -406,6 +418,11 @@ public final class Node {
 
   public NodeStatus status() {
     return reporter.status();
+  }
+
+  /** What that {@link #status} of this node says of its part. */
+  public PartNews news(NodeStatus status) {
+    return PartNews.of(status, newestEntryMillis(), ledger().lookupHorizonSeconds());
   }
 
   /** Whether this node has led, or has heard from a leader, so lately. */
@@ -496,6 +513,9 @@ public final class Node {
     packetRouter.tick(now);
     indexes.tick();
     keepalive.standBy(cluster.topology().size(), serving());
+    if (!serving() && siteHasMajority()) {
+      linkStates.beginLooking(now); // Its site's herald speaks for the part meanwhile.
+    }
     if (log.leads() && !log.backed()) {
       keepalive.joinBusyNodes(log.followersInTouch());
     }
@@ -522,7 +542,7 @@ public final class Node {
         noteLeader(now, pauseNanos);
       } else if (log.backed() && !ledger().stopped()) {
         keepalive.sayAlive(cluster, log.majorityOverdueNanos());
-      } else if (maySpeakForSite()) {
+      } else if (serving()) {
         keepalive.keepVigil(cluster, now - ledNanos, log.siteSilenceNanos());
       }
     }
@@ -546,15 +566,10 @@ public final class Node {
   /** Another node's first question may come before this one has quite as much reason to doubt. */
   boolean missesLeader() {
     long doubtNanos = Timing.LEADER_DOUBTED_NANOS / 2;
-    return maySpeakForSite()
+    return serving()
         && (leader == null
             ? !hearsLeader(doubtNanos)
             : cluster.parts() > 1 && log.siteSilenceNanos() >= doubtNanos);
-  }
-
-  /** Whether this node may tell other sites that its own is there while it has no leader. */
-  private boolean maySpeakForSite() {
-    return serving() || siteHasMajority();
   }
 
   /** A part without a backed primary is silent, but not cut off, while its site's log goes on. */

@@ -50,7 +50,7 @@ final class DividedNode {
     this.parts = parts;
     this.opener = opener;
     Host site = new Host(host.self(), host.loop(), host.disk(), host.bootMemory(), new Lane(parts));
-    shared = new SharedLog(site, founders, parts, settings, new Gateways());
+    shared = new SharedLog(site, founders, parts, settings, new Gateways(), this::team);
   }
 
   static String folderOf(int part) {
@@ -79,6 +79,7 @@ final class DividedNode {
 
   void start() {
     shared.start();
+    openLogged();
   }
 
   void handOver(Runnable done) {
@@ -87,23 +88,33 @@ final class DividedNode {
 
   /** A node goes on with a part that it has once run. */
   void want(Set<Integer> members) {
-    long[] teams = new long[parts];
-    Arrays.fill(teams, -1);
-    long spared = 0;
-    List<Integer> nodes = List.copyOf(new TreeSet<>(members));
-    for (int at = 2; nodes.size() >= 5 && at < nodes.size(); at += 3) {
-      spared |= 1L << nodes.get(at);
-      for (int part = 0; part < parts; part++) {
-        teams[part] &= part == at / 3 % parts ? -1 : ~(1L << nodes.get(at));
-      }
-    }
-    shared.setTeams(teams, spared);
     for (int part = 0; part < parts; part++) {
-      boolean runs = (teams[part] >> host.self().number() & 1) != 0;
-      if (!loops.containsKey(part) && (runs || !host.disk().list(folderOf(part)).isEmpty())) {
+      long team = team(part, List.copyOf(new TreeSet<>(members)));
+      if (!loops.containsKey(part) && (isIn(team) || !host.disk().list(folderOf(part)).isEmpty())) {
         open(part);
       }
     }
+  }
+
+  private void openLogged() {
+    host.loop().schedule(100_000_000, this::openLogged);
+    for (int part = 0; part < parts; part++) {
+      if (!loops.containsKey(part) && isIn(shared.team(part)) && log().ready()) {
+        open(part);
+      }
+    }
+  }
+
+  private boolean isIn(long team) {
+    return (team >> host.self().number() & 1) != 0;
+  }
+
+  private long team(int part, List<Integer> nodes) {
+    long team = -1;
+    for (int at = 2; nodes.size() >= 5 && at < nodes.size(); at += 3) {
+      team &= part == at / 3 % parts ? -1 : ~(1L << nodes.get(at));
+    }
+    return team;
   }
 
   private void open(int part) {

@@ -6,15 +6,15 @@ import dev.escrow.api.Behind;
 import dev.escrow.host.Disk;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
-import dev.escrow.host.NodeId;
-import dev.escrow.node.AdminApi;
 import dev.escrow.node.Node;
 import dev.escrow.node.SiteMember;
 import dev.escrow.node.config.Cluster;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
 import dev.escrow.node.request.SiteMoment;
 import dev.escrow.node.status.NodeStatus;
+import dev.escrow.node.status.PartNews;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.shared.SharedLog;
 import dev.escrow.server.ingress.Backend;
@@ -22,6 +22,7 @@ import dev.escrow.server.ingress.Engine;
 import dev.escrow.server.ingress.Part;
 import dev.escrow.server.machine.FileDisk;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -43,10 +44,10 @@ public final class RealEngine implements Engine {
   private volatile IntConsumer onVersion = _ -> {};
 
   /** What a part's loop has said of its node. */
-  private record Sample(NodeStatus status, long newestMillis, long horizonSeconds) {
+  private record Sample(NodeStatus status, PartNews news) {
     static Sample of(Node node) {
-      return new Sample(
-          node.status(), node.newestEntryMillis(), node.ledger().lookupHorizonSeconds());
+      NodeStatus status = node.status();
+      return new Sample(status, node.news(status));
     }
   }
 
@@ -83,33 +84,51 @@ public final class RealEngine implements Engine {
 
   @Override
   public Report report() {
-    SortedMap<Integer, Sample> samples = new TreeMap<>();
-    doors.forEach(door -> door.sample().ifPresent(sample -> samples.put(door.part, sample)));
-    SortedMap<Integer, NodeStatus> statuses = new TreeMap<>();
-    samples.forEach((part, sample) -> statuses.put(part, sample.status));
-    List<Integer> runs = doors.stream().filter(Door::isRunHere).map(door -> door.part).toList();
-    var whole = new WholeStatus(member.siteLog(), statuses, runs.size());
-    NodeStatus status = doors.size() == 1 ? statuses.firstEntry().getValue() : whole.status();
-    long newestMillis = samples.values().stream().mapToLong(Sample::newestMillis).max().orElse(0);
+    SortedMap<Integer, NodeStatus> own = new TreeMap<>();
+    SortedMap<Integer, PartNews> news = new TreeMap<>();
+    List<Integer> runs = new ArrayList<>();
+    for (Door door : doors) {
+      if (member.runs(door.part)) {
+        runs.add(door.part);
+        door.sample()
+            .ifPresent(
+                sample -> {
+                  own.put(door.part, sample.status);
+                  news.put(door.part, sample.news);
+                });
+      } else {
+        door.forget();
+        member.news(door.part).ifPresent(told -> news.put(door.part, told));
+      }
+    }
+    SharedLog shared = member.sharedLog().orElse(null);
+    NodeStatus status =
+        shared == null
+            ? own.firstEntry().getValue()
+            : new WholeStatus(shared, doors.size(), own, runs.size(), news).status();
+    long newestMillis =
+        own.isEmpty()
+            ? member.newestRecordMillis()
+            : news.values().stream().mapToLong(PartNews::newestMillis).max().orElse(0);
+    List<Integer> all = doors.stream().map(door -> door.part).toList();
     return new Report(
         status,
-        doors.stream()
-            .map(door -> statuses.computeIfAbsent(door.part, part -> ofAbsentPart(part, status)))
+        all.stream()
+            .map(part -> own.computeIfAbsent(part, _ -> ofAbsentPart(part, status, news.get(part))))
             .toList(),
         runs,
-        member.sharedLog().map(log -> namesOf(log.fenced())).orElse(status.fenced()),
+        all.stream().filter(part -> !news.containsKey(part)).toList(),
+        shared == null ? status.fenced() : namesOf(shared.fenced()),
         member.siteLog().leads(),
         newestMillis == 0 ? null : Instant.ofEpochSecond(MILLISECONDS.toSeconds(newestMillis)),
-        samples.values().stream().mapToLong(Sample::horizonSeconds).min().orElse(0),
+        news.values().stream().mapToLong(PartNews::horizonSeconds).min().orElse(0),
         doors.stream().mapToLong(Door::stalledNanos).max().orElseThrow());
   }
 
-  private NodeStatus ofAbsentPart(int part, NodeStatus whole) {
+  private NodeStatus ofAbsentPart(int part, NodeStatus whole, @Nullable PartNews news) {
     SharedLog log = member.sharedLog().orElseThrow();
-    int primary = log.primary(part);
-    // If it names this node, it names an earlier process.
-    int leader = primary == host.self().number() ? ReplicatedLog.NOBODY : primary;
-    return WholeStatus.ofAbsentPart(whole, leader, log.fronts(part));
+    int primary = log.isLed(part) ? log.primary(part) : ReplicatedLog.NOBODY;
+    return WholeStatus.ofAbsentPart(whole, news, primary, log.fronts(part));
   }
 
   private List<String> namesOf(long sites) {
@@ -191,9 +210,8 @@ public final class RealEngine implements Engine {
       sharesLoop = loop.equals(host.loop());
     }
 
-    boolean isRunHere() {
-      NodeId self = host.self();
-      return member.node(part) != null || cluster.teams(self.site()).runs(self.number(), part);
+    void forget() {
+      latest = null;
     }
 
     /** On the site's loop, which never waits for another. So it gets the last answer. */
@@ -250,14 +268,14 @@ public final class RealEngine implements Engine {
     }
 
     @Override
-    public Optional<AdminApi> orders() {
-      return Optional.ofNullable(member.node(part)).map(Node::orders);
+    public PartOrders orders() {
+      return member.orders(part);
     }
 
     @Override
     public Behind behind() {
       Node node = member.node(part);
-      return node == null ? Behind.NONE : node.behind();
+      return node == null || !member.runs(part) ? Behind.NONE : node.behind();
     }
   }
 }

@@ -339,6 +339,7 @@ public final class Server {
         status,
         report.parts(),
         report.runs(),
+        report.unheard(),
         alarms,
         counters,
         newestEntry,

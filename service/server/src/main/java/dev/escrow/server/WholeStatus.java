@@ -1,6 +1,7 @@
 package dev.escrow.server;
 
 import static java.util.Comparator.naturalOrder;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.model.ProtocolVersion;
@@ -8,8 +9,11 @@ import dev.escrow.ledger.model.Reach;
 import dev.escrow.ledger.model.SiteVersions;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.node.status.NodeStatus.Duties;
+import dev.escrow.node.status.PartNews;
 import dev.escrow.node.status.Readiness;
+import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.raft.shared.SharedLog;
 import dev.escrow.store.Store;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,18 +25,35 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One status for the parts that a node runs. A change shows as done only once it is done in all of
- * them, and a trouble shows if any has it. So whoever waits on a status waits for every part.
+ * One status for all of a site's parts. A change shows as done only once it is done in all of them,
+ * and a trouble shows if any has it. So whoever waits on a status waits for every part.
  *
- * @param parts by number, without those that have yet to report
+ * @param parts how many the cluster has
+ * @param own those that the node runs, by number, without those that have yet to report
  * @param expected how many parts the node runs
+ * @param news of those, and of the others as far as they have been heard
  */
-record WholeStatus(ReplicatedLog siteLog, SortedMap<Integer, NodeStatus> parts, int expected) {
+record WholeStatus(
+    SharedLog shared,
+    int parts,
+    SortedMap<Integer, NodeStatus> own,
+    int expected,
+    SortedMap<Integer, PartNews> news) {
+  /** The slowest failover takes less. */
+  private static final long UNLED_NANOS = SECONDS.toNanos(4);
+
+  private static final Duties NO_DUTIES =
+      new Duties(
+          List.of(), List.of(), Retirement.Stage.NOT_RETIRING, List.of(), 0, Map.of(), Map.of());
+
   NodeStatus status() {
-    List<String> fenced = inAll(NodeStatus::fenced);
+    ReplicatedLog siteLog = shared.log();
+    List<String> fenced = inAll(all().toList(), PartNews::fenced);
     return new NodeStatus(
         readiness(),
         siteLog.leader(),
@@ -41,21 +62,22 @@ record WholeStatus(ReplicatedLog siteLog, SortedMap<Integer, NodeStatus> parts, 
         siteLog.term(),
         siteLog.progress(),
         reach(),
-        inAny(NodeStatus::relayed),
-        inAny(NodeStatus::reachedLately),
-        all().mapToLong(NodeStatus::addedDelayNanos).max().orElse(0),
+        inAny(PartNews::relayed),
+        inAny(PartNews::reachedLately),
+        all().mapToLong(PartNews::addedDelayNanos).max().orElse(0),
         fenced,
         all().anyMatch(part -> part.counting() || part.fenced().size() > fenced.size()),
         new SiteVersions(least(SiteVersions::active), least(SiteVersions::accepted)),
         duties(),
-        siteLog.obstacle().or(() -> all().flatMap(part -> part.obstacle().stream()).findFirst()),
+        siteLog.obstacle().or(() -> here().flatMap(part -> part.obstacle().stream()).findFirst()),
         alarms(),
-        all().map(NodeStatus::store).reduce(WholeStatus::sum).orElse(Store.Usage.NONE),
+        here().map(NodeStatus::store).reduce(WholeStatus::sum).orElse(Store.Usage.NONE),
         counters());
   }
 
   /** For the callers of a part that the node only passes on, who are told where else to go. */
-  static NodeStatus ofAbsentPart(NodeStatus whole, int primary, long fronts) {
+  static NodeStatus ofAbsentPart(
+      NodeStatus whole, @Nullable PartNews news, int primary, long fronts) {
     return new NodeStatus(
         whole.readiness(),
         primary,
@@ -63,27 +85,45 @@ record WholeStatus(ReplicatedLog siteLog, SortedMap<Integer, NodeStatus> parts, 
         0,
         0,
         whole.progress(),
-        whole.reach(),
+        news == null ? whole.reach() : news.reach(),
         List.of(),
         List.of(),
         whole.addedDelayNanos(),
-        List.of(),
+        news == null ? List.of() : news.fenced(),
         false,
         whole.versions(),
-        new Duties(
-            List.of(), List.of(), Retirement.Stage.NOT_RETIRING, List.of(), 0, Map.of(), Map.of()),
+        news == null ? NO_DUTIES : news.duties(),
         Optional.empty(),
         List.of(),
         Store.Usage.NONE,
         Map.of());
   }
 
+  /** Another part's trouble makes this node unready only if the whole site has stopped in it. */
   private Readiness readiness() {
-    return all()
-        .map(NodeStatus::readiness)
+    return Stream.concat(
+            here().map(NodeStatus::readiness),
+            all().filter(PartNews::hasStopped).map(PartNews::readiness))
         .filter(readiness -> readiness != Readiness.READY)
         .min(naturalOrder())
-        .orElse(parts.size() < expected ? Readiness.CATCHING_UP : Readiness.READY);
+        .orElseGet(this::readinessOfTheLog);
+  }
+
+  private Readiness readinessOfTheLog() {
+    ReplicatedLog log = shared.log();
+    if (expected > 0) {
+      return own.size() < expected ? Readiness.CATCHING_UP : Readiness.READY;
+    }
+    if (log.shortOfDisk()) {
+      return Readiness.DISK_FULL;
+    }
+    if (log.ready() && shared.silenceNanos() < UNLED_NANOS && !news.isEmpty()) {
+      return Readiness.READY;
+    }
+    if (log.obstacle().isPresent()) {
+      return Readiness.OBSTRUCTED;
+    }
+    return log.leader() < 0 ? Readiness.NO_LEADER : Readiness.CATCHING_UP;
   }
 
   private Map<String, Reach> reach() {
@@ -97,12 +137,12 @@ record WholeStatus(ReplicatedLog siteLog, SortedMap<Integer, NodeStatus> parts, 
   }
 
   private int least(ToIntFunction<SiteVersions> version) {
-    return all().map(NodeStatus::versions).mapToInt(version).min().orElse(ProtocolVersion.THIRD);
+    return all().map(PartNews::versions).mapToInt(version).min().orElse(ProtocolVersion.THIRD);
   }
 
   /** While a move has reached only some parts, the stewards of each are listed in turn. */
   private Duties duties() {
-    List<Duties> each = all().map(NodeStatus::duties).toList();
+    List<Duties> each = all().map(PartNews::duties).toList();
     Map<String, Long> acknowledged = new TreeMap<>();
     for (String archiver : inAny(part -> part.duties().archivers().keySet())) {
       acknowledged.put(
@@ -118,27 +158,37 @@ record WholeStatus(ReplicatedLog siteLog, SortedMap<Integer, NodeStatus> parts, 
             .map(Duties::retirement)
             .min(naturalOrder())
             .orElse(Retirement.Stage.NOT_RETIRING),
-        inAll(part -> part.duties().retired()),
+        inAll(each, Duties::retired),
         each.stream().mapToLong(Duties::lastSeq).sum(),
         acknowledged,
         Map.of());
   }
 
   private List<String> alarms() {
-    List<String> common = inAll(NodeStatus::alarms);
+    List<String> common = inAll(own.values(), NodeStatus::alarms);
     List<String> alarms = new ArrayList<>(common);
-    parts.forEach(
+    own.forEach(
         (number, part) ->
             part.alarms().stream()
                 .filter(alarm -> !common.contains(alarm))
                 .forEach(alarm -> alarms.add("in part " + number + ", " + alarm)));
+    if (own.isEmpty() && shared.log().progress().ownSpace() != DiskSpace.AMPLE) {
+      alarms.add("this node's disk is nearly full; give it more space");
+    }
+    IntStream.range(0, parts)
+        .filter(part -> shared.vacantNanos(part) >= UNLED_NANOS)
+        .mapToObj(
+            part ->
+                "part %d has no working node, so its accounts are unavailable at this site while other nodes take it up; bring back any of its own"
+                    .formatted(part))
+        .forEach(alarms::add);
     return alarms;
   }
 
   /** Parts that share a loop count the same stalls. */
   private Map<String, Long> counters() {
     Map<String, Long> totals = new TreeMap<>();
-    all()
+    here()
         .flatMap(part -> part.counters().entrySet().stream())
         .forEach(
             counter ->
@@ -166,17 +216,24 @@ record WholeStatus(ReplicatedLog siteLog, SortedMap<Integer, NodeStatus> parts, 
         a.readsOnLoop() + b.readsOnLoop());
   }
 
-  private Stream<NodeStatus> all() {
-    return parts.values().stream();
+  private Stream<NodeStatus> here() {
+    return own.values().stream();
   }
 
-  private List<String> inAny(Function<NodeStatus, Collection<String>> names) {
+  private Stream<PartNews> all() {
+    return news.values().stream();
+  }
+
+  private List<String> inAny(Function<PartNews, Collection<String>> names) {
     return all().map(names).flatMap(Collection::stream).distinct().toList();
   }
 
-  private List<String> inAll(Function<NodeStatus, Collection<String>> names) {
-    return inAny(names).stream()
-        .filter(name -> all().allMatch(part -> names.apply(part).contains(name)))
+  private static <T> List<String> inAll(Collection<T> each, Function<T, List<String>> names) {
+    return each.stream()
+        .map(names)
+        .flatMap(List::stream)
+        .distinct()
+        .filter(name -> each.stream().allMatch(part -> names.apply(part).contains(name)))
         .toList();
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.escrow.api.Code;
 import dev.escrow.api.Parts;
 import dev.escrow.api.Reply;
-import dev.escrow.node.AdminApi;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.Metrics;
 import dev.escrow.server.ingress.Orders;
@@ -54,13 +54,6 @@ class OrdersToPartsTest {
   }
 
   @Test
-  void aNodeThatLacksAPartNeverSaysThatAnOrderIsDone() throws Exception {
-    second.hasLedger = false;
-
-    assertThat(retire()).isEqualTo(Orders.ELSEWHERE);
-  }
-
-  @Test
   void aCreditGoesToItsAccountsPartAlone() throws Exception {
     assertThat(Parts.of("feed-6", 2)).isOne();
 
@@ -90,11 +83,11 @@ class OrdersToPartsTest {
   }
 
   private Reply retire() throws Exception {
-    return ask((orders, done) -> orders.toEveryPart(AdminApi::retire, done));
+    return ask((orders, done) -> orders.toEveryPart(PartOrders::retire, done));
   }
 
-  private AdminApi.Survey losses(long from) throws Exception {
-    return ask((orders, done) -> orders.survey(from, AdminApi::writtenOff, done, () -> {}));
+  private PartOrders.Survey losses(long from) throws Exception {
+    return ask((orders, done) -> orders.survey(from, null, done, () -> {}));
   }
 
   private <T> T ask(BiConsumer<Orders, Consumer<T>> errand) throws Exception {

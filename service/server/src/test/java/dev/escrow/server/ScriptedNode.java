@@ -69,7 +69,6 @@ public final class ScriptedNode implements Engine, Backend, AdminApi {
   /** The cluster's further parts. */
   final List<Part> otherParts = new ArrayList<>();
 
-  volatile boolean hasLedger = true;
   volatile List<String> fenced = List.of("sin");
 
   private final Loop loop;
@@ -209,8 +208,8 @@ public final class ScriptedNode implements Engine, Backend, AdminApi {
   }
 
   @Override
-  public Optional<AdminApi> orders() {
-    return hasLedger ? Optional.of(this) : Optional.empty();
+  public AdminApi orders() {
+    return this;
   }
 
   @Override
@@ -388,7 +387,15 @@ public final class ScriptedNode implements Engine, Backend, AdminApi {
   public Report report() {
     NodeStatus status = status();
     return new Report(
-        status, List.of(status), List.of(0), List.of(), leader == 0, newestEntry, 86_400, 0);
+        status,
+        List.of(status),
+        List.of(0),
+        List.of(),
+        List.of(),
+        leader == 0,
+        newestEntry,
+        86_400,
+        0);
   }
 
   @Override

@@ -35,6 +35,7 @@ class WatchTest {
             List.of(status),
             List.of(0),
             List.of(),
+            List.of(),
             new TreeMap<>(),
             null,
             60);

@@ -10,8 +10,8 @@ import dev.escrow.api.Reply;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.membership.Retirement.Stage;
 import dev.escrow.ledger.model.Topology;
-import dev.escrow.node.AdminApi;
 import dev.escrow.node.config.Cluster;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.node.request.Translator;
 import dev.escrow.simulator.Operation.AddSite;
 import dev.escrow.simulator.Operation.ChangeMembers;
@@ -384,7 +384,7 @@ final class Operator {
     }
   }
 
-  private void fence(Histories part, AdminApi orders, String name, Consumer<Reply> done) {
+  private void fence(Histories part, PartOrders orders, String name, Consumer<Reply> done) {
     int gone = Long.bitCount(part.fencedSites() | 1L << lostSite);
     boolean asMinority = scenario.topology().founders() - gone == 1;
     hasFencedAsMinority |= asMinority;
@@ -480,7 +480,7 @@ final class Operator {
         .toList();
   }
 
-  private void order(int site, Histories part, Consumer<AdminApi> order) {
+  private void order(int site, Histories part, Consumer<PartOrders> order) {
     cluster.order(site, part.part(), dice, order);
   }
 

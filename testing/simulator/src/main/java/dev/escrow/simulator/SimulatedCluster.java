@@ -1,9 +1,9 @@
 package dev.escrow.simulator;
 
 import dev.escrow.host.NodeId;
-import dev.escrow.node.AdminApi;
 import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.workload.faults.Injector;
 import dev.escrow.workload.faults.Link;
 import dev.escrow.workload.faults.NodeRef;
@@ -104,7 +104,7 @@ final class SimulatedCluster implements Injector {
   }
 
   /** Gives an order to a random node of the site. It is lost if that node is not running. */
-  void order(int site, int part, Dice dice, Consumer<AdminApi> order) {
+  void order(int site, int part, Dice dice, Consumer<PartOrders> order) {
     SimulatedNode.Running running = dice.oneOf(site(site)).running();
     if (running != null) running.loop().execute(() -> order.accept(running.member().orders(part)));
   }

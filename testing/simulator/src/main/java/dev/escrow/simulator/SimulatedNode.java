@@ -98,9 +98,16 @@ final class SimulatedNode {
     if (running == null) return false;
     for (int part = 0; part < cluster.parts(); part++) {
       Node node = running.member().node(part);
-      if (node == null ? cluster.runs(machine.id(), part) : !node.serving()) return false;
+      boolean isInTeam = isInTeam(running, part);
+      if (node == null ? isInTeam : (isInTeam || running.member().runs(part)) && !node.serving())
+        return false;
     }
-    return true;
+    return running.nodes().findAny().isPresent() || running.member().siteLog().ready();
+  }
+
+  private boolean isInTeam(Running life, int part) {
+    long team = life.member().sharedLog().map(log -> log.team(part)).orElse(-1L);
+    return (team >>> machine.id().number() & 1) != 0;
   }
 
   /** The term in which it believes that it leads the site's log, or -1. */

@@ -7,16 +7,20 @@ import static dev.escrow.simulator.DividedStory.accountOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.base.Decoder;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.parts.PartNetworks;
+import dev.escrow.node.parts.Passing;
 import dev.escrow.node.request.SiteMoment;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +37,13 @@ class PassedCallsTest {
 
   private final DividedStory divided = new DividedStory(12);
   private final Story story = divided.story;
+
+  /** A node keeps in touch with a deputy only while it has calls to pass on. */
+  @BeforeEach
+  void passACallOn() {
+    divided.redeem(SPARED, 0, "first", UNITS + 1).gets("insufficient", 500);
+    story.pass(1000);
+  }
 
   @Test
   void everyKindOfReplyComesBack() {
@@ -157,8 +168,14 @@ class PassedCallsTest {
                 from.equals(spared)
                     && channel == Channel.CALLS
                     && PartNetworks.partOf(message, PARTS) == PARTS
+                    && isAboutCalls(message)
                     && sent.add(new Sent(to, message))
                     && drops);
+  }
+
+  private static boolean isAboutCalls(byte[] message) {
+    Decoder in = new Decoder(Arrays.copyOf(message, message.length - 1));
+    return in.count() == 0 && !(Passing.decode(in) instanceof Passing.WantNews);
   }
 
   private void deliver(List<Sent> held) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The whole service, without its addresses.
@@ -100,15 +101,14 @@ public record Cluster(
     return teams(node.site()).runs(node.number(), part);
   }
 
-  /** Whether the node runs only one part of several. */
-  public boolean isSpared(NodeId node) {
-    return teams(node.site()).isSpared(node.number());
-  }
-
-  /** The site's members that run the part, in order. Its gateways are always among them. */
-  public List<Integer> team(int site, int part) {
-    Teams teams = teams(site);
-    return members.get(site).stream().filter(node -> teams.runs(node, part)).toList();
+  /** The site's members that run the part, in order, and before them any of those stand-ins. */
+  public List<Integer> team(int site, int part, long standIns) {
+    long regulars = teams(site).team(part) & ~standIns;
+    List<Integer> nodes = members.get(site);
+    return Stream.concat(
+            nodes.stream().filter(node -> (standIns >>> node & 1) != 0),
+            nodes.stream().filter(node -> (regulars >>> node & 1) != 0))
+        .toList();
   }
 
   /** Every node that may hold some of the site's data. */
@@ -128,7 +128,25 @@ public record Cluster(
 
   /** The nodes of a site to which every node keeps a connection. */
   public List<Integer> gateways(int site) {
-    List<Integer> nodes = members.get(site);
+    return firstFew(members.get(site));
+  }
+
+  /** The same for the nodes that run one part. */
+  public List<Integer> gateways(int site, int part, long standIns) {
+    return parts == 1 ? gateways(site) : firstFew(team(site, part, standIns));
+  }
+
+  /** The gateways of another site, and those of each part that this node runs. */
+  public List<Integer> gatewaysFor(NodeId node, int site) {
+    Stream<Integer> ofParts =
+        IntStream.range(0, parts)
+            .filter(part -> runs(node, part))
+            .boxed()
+            .flatMap(part -> gateways(site, part, 0).stream());
+    return Stream.concat(gateways(site).stream(), ofParts).distinct().toList();
+  }
+
+  private static List<Integer> firstFew(List<Integer> nodes) {
     return nodes.subList(0, Math.min(nodes.size(), Network.GATEWAYS));
   }
 }

@@ -189,6 +189,11 @@ public final class LinkStateTable {
             && waysOut.get(site).wereAllBroken(later(fromNanos, returnedNanos), byNanos, nowNanos));
   }
 
+  /** Until now other sites may not have known to send their beacons here. */
+  public void beginLooking(long nowNanos) {
+    startedNanos = nowNanos;
+  }
+
   public void siteReturned(long nowNanos) {
     returnedNanos = nowNanos;
   }

@@ -3,6 +3,8 @@ package dev.escrow.node.parts;
 import dev.escrow.api.Behind;
 import dev.escrow.api.Reply;
 import dev.escrow.api.ReplyBatches;
+import dev.escrow.base.Decoder;
+import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.host.Network.Channel;
@@ -12,15 +14,19 @@ import dev.escrow.node.parts.Passing.Dated;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
 import dev.escrow.node.request.SiteMoment;
+import dev.escrow.node.status.PartNews;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the calls that a spared node's {@link Passer} sends, as if their callers had come here. */
+/** Takes the calls and errands that other nodes pass on, as if their callers had come here. */
 public final class Deputy {
   /** A part that this process runs. For any thread. */
   public interface Part {
@@ -28,64 +34,109 @@ public final class Deputy {
 
     Intake intake(Caller caller);
 
-    SiteMoment moment();
-
-    /** On the part's loop. */
+    /** On the part's loop, like the two below. */
     boolean serving();
+
+    PartOrders orders();
+
+    /** Empty unless it is up to date. */
+    Optional<PartNews> news();
   }
 
   private record BatchName(int passer, long firstTag) {}
 
   private final Host host;
   private final String siteName;
-  private final int parts;
+
   private final IntFunction<@Nullable Part> running;
   private final long run;
   private final Map<BatchName, Batch> open = new HashMap<>();
   private final Map<Long, Consumer<Boolean>> questions = new HashMap<>();
+  private final Set<BatchName> awaitedErrands = ConcurrentHashMap.newKeySet();
   private long lastQuestion;
 
   /** It runs on the host's loop. */
-  public Deputy(Host host, String siteName, int parts, IntFunction<@Nullable Part> running) {
+  public Deputy(Host host, String siteName, IntFunction<@Nullable Part> running) {
     this.host = host;
     this.siteName = siteName;
-    this.parts = parts;
+
     this.running = running;
     run = host.loop().random().nextLong();
     lastQuestion = run >>> 2;
   }
 
-  public void hailedBy(NodeId passer) {
-    gatherMoments(passer, new ArrayList<>(), true);
-  }
-
-  /** Each part answers on its own loop, so a node with one that hangs is soon passed over. */
-  private void gatherMoments(NodeId passer, List<SiteMoment> moments, boolean allServe) {
-    Part next = moments.size() < parts ? running.apply(moments.size()) : null;
-    if (next == null) {
-      sendReading(passer, moments.size() == parts ? moments : List.of(), allServe);
+  /** A part answers on its own loop, so a node on which that hangs is soon passed over. */
+  public void hailedBy(NodeId passer, int number) {
+    Part part = running.apply(number);
+    if (part == null) {
+      sendReading(passer, number, false, false);
       return;
     }
-    next.loop()
+    part.loop()
         .execute(
             () -> {
-              moments.add(next.moment());
-              boolean serves = next.serving();
-              host.loop().execute(() -> gatherMoments(passer, moments, allServe && serves));
+              boolean serves = part.serving();
+              host.loop().execute(() -> sendReading(passer, number, true, serves));
             });
   }
 
-  private void sendReading(NodeId passer, List<SiteMoment> moments, boolean allServe) {
-    send(passer, new Passing.Reading(run, host.loop().nanos(), allServe, moments));
+  private void sendReading(NodeId passer, int part, boolean takesCalls, boolean serves) {
+    send(passer, part, new Passing.Reading(run, host.loop().nanos(), takesCalls, serves));
   }
 
-  public void take(NodeId passer, Calls calls) {
-    Part part = calls.part() < parts ? running.apply(calls.part()) : null;
-    if (part == null || calls.run() != run || calls.calls().isEmpty()) {
-      sendReading(passer, List.of(), false);
+  public void tellNews(NodeId asker, int number) {
+    Part part = running.apply(number);
+    if (part == null) {
+      send(asker, number, new Passing.News(new byte[0]));
       return;
     }
-    var batch = new Batch(passer, part, calls);
+    part.loop()
+        .execute(
+            () -> {
+              var news = new Passing.News(part.news().map(PartNews::encode).orElse(new byte[0]));
+              host.loop().execute(() -> send(asker, number, news));
+            });
+  }
+
+  public void run(NodeId asker, int number, Passing.Errand errand) {
+    var name = new BatchName(asker.number(), errand.tag());
+    Consumer<byte[]> answer =
+        bytes -> {
+          awaitedErrands.remove(name);
+          host.loop().execute(() -> send(asker, number, new Passing.Answer(errand.tag(), bytes)));
+        };
+    Part part = running.apply(number);
+    if (part == null) {
+      answer.accept(new byte[0]);
+      return;
+    }
+    awaitedErrands.add(name);
+    part.loop()
+        .execute(
+            () -> {
+              try {
+                PassedOrders.carryOut(
+                    new Decoder(errand.bytes()),
+                    part.orders(),
+                    () -> awaitedErrands.contains(name),
+                    answer);
+              } catch (MalformedException _) {
+                answer.accept(new byte[0]);
+              }
+            });
+  }
+
+  public void recall(NodeId asker, long tag) {
+    awaitedErrands.remove(new BatchName(asker.number(), tag));
+  }
+
+  public void take(NodeId passer, int number, Calls calls) {
+    Part part = running.apply(number);
+    if (part == null || calls.run() != run || calls.calls().isEmpty()) {
+      sendReading(passer, number, false, false);
+      return;
+    }
+    var batch = new Batch(passer, number, part, calls);
     open.put(batch.name, batch);
     part.loop().execute(() -> submit(calls, part.intake(batch)));
   }
@@ -120,13 +171,14 @@ public final class Deputy {
     }
   }
 
-  private void send(NodeId passer, Passing message) {
-    host.network().send(passer, Channel.CALLS, message.encode());
+  private void send(NodeId passer, int part, Passing message) {
+    host.network().send(passer, Channel.CALLS, message.encode(part));
   }
 
   /** It stands for the caller, on the part's loop. */
   private final class Batch implements Caller {
     private final NodeId passer;
+    private final int number;
     private final Part part;
     private final BatchName name;
     private final boolean answersQuestions;
@@ -139,7 +191,8 @@ public final class Deputy {
     private int unanswered;
     private volatile boolean waiting = true;
 
-    Batch(NodeId passer, Part part, Calls calls) {
+    Batch(NodeId passer, int number, Part part, Calls calls) {
+      this.number = number;
       this.passer = passer;
       this.part = part;
       name = new BatchName(passer.number(), calls.calls().getFirst().tag());
@@ -168,7 +221,7 @@ public final class Deputy {
       host.loop()
           .execute(
               () -> {
-                send(passer, taken);
+                send(passer, number, taken);
                 if (last) {
                   open.remove(name);
                   asked.forEach(questions::remove);
@@ -197,7 +250,7 @@ public final class Deputy {
               () -> {
                 asked.add(++lastQuestion);
                 questions.put(lastQuestion, yes -> part.loop().execute(() -> reply.accept(yes)));
-                send(passer, new Passing.Question(tag, lastQuestion));
+                send(passer, number, new Passing.Question(tag, lastQuestion));
               });
     }
   }

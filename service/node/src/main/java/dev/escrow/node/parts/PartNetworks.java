@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,6 @@ public final class PartNetworks {
   /** By part, and last the site's. */
   private final @Nullable Share[] shares;
 
-  private final List<Consumer<NodeId>> exitListeners = new ArrayList<>();
-
   /** On the host's loop, like all of this class's own methods. */
   public PartNetworks(Host host, int parts) {
     this.host = host;
@@ -38,7 +37,12 @@ public final class PartNetworks {
     for (Channel channel : Channel.values()) {
       host.network().listen(channel, (from, message) -> receive(from, channel, message));
     }
-    host.network().onPeerExit(peer -> exitListeners.forEach(listener -> listener.accept(peer)));
+    host.network()
+        .onPeerExit(
+            peer ->
+                Arrays.stream(shares)
+                    .filter(Objects::nonNull)
+                    .forEach(share -> share.onOwnLoop(() -> share.noteExit(peer))));
   }
 
   public Network ofSite() {
@@ -50,6 +54,25 @@ public final class PartNetworks {
     var share = new Share(part, loop);
     shares[part] = share;
     return share;
+  }
+
+  /** The part gets no more messages. */
+  public void close(int part) {
+    Share share = shares[part];
+    if (share != null) {
+      share.isClosed = true;
+      shares[part] = null;
+    }
+  }
+
+  /** Ends the beacons that would say that the part is busy, once it runs no more. */
+  public void silence(int part) {
+    host.network().beaconWhileBusy(part, List.of(), new byte[0]);
+  }
+
+  /** Sends a message in the name of a part, which this process need not run. */
+  public void send(int part, NodeId to, Channel channel, byte[] message) {
+    host.network().send(to, channel, tagged(message, part, parts));
   }
 
   /** The part whose message this is in a cluster of so many, or a number that is no part's. */
@@ -85,6 +108,8 @@ public final class PartNetworks {
     private final Loop loop;
     private final boolean sharesLoop;
     private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
+    private final List<Consumer<NodeId>> exitListeners = new ArrayList<>();
+    private volatile boolean isClosed;
 
     // A message for many nodes is copied once.
     private byte @Nullable [] lastMessage;
@@ -118,14 +143,20 @@ public final class PartNetworks {
 
     void deliver(NodeId from, Channel channel, byte[] message) {
       Receiver receiver = receivers.get(channel);
-      if (receiver != null) {
+      if (receiver != null && !isClosed) {
         receiver.receive(from, message);
       }
     }
 
     @Override
     public void onPeerExit(Consumer<NodeId> listener) {
-      onHostsLoop(() -> exitListeners.add(peer -> onOwnLoop(() -> listener.accept(peer))));
+      exitListeners.add(listener);
+    }
+
+    void noteExit(NodeId peer) {
+      if (!isClosed) {
+        exitListeners.forEach(listener -> listener.accept(peer));
+      }
     }
 
     /** A pulse names no part, so only the site's log has one. */

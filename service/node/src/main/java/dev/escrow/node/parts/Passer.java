@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the calls for parts that this node does not run to a {@link Deputy}, which runs them all.
+ * Passes the calls for a part that this node does not run to a {@link Deputy} in the part's team.
  *
  * <p>It is a client of that node. It dates each call by a lower bound on the deputy's clock, so
  * that a call which is held up on the way seems no newer than it is, and enters no log after its
@@ -41,6 +41,9 @@ public final class Passer {
 
   /** A deputy that works has answered by this long after a call's time is up. */
   private static final long GRACE_NANOS = Timing.ENTERED_PATIENCE_NANOS;
+
+  /** Most nodes never pass a call on, so one hails its deputy only for so long after a call. */
+  private static final long IDLE_NANOS = Millis.toNanos(30_000);
 
   private static final int MAX_OPEN = 100_000;
 
@@ -57,10 +60,11 @@ public final class Passer {
 
   private final Host host;
   private final Loop loop;
+  private final int part;
   private final Supplier<List<Integer>> deputies;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final List<Batch> unsent = new ArrayList<>();
-  private volatile List<SiteMoment> moments = List.of();
+  private long calledNanos;
   private @Nullable Clock clock;
   private int deputy = -1;
   private long chosenNanos;
@@ -68,15 +72,16 @@ public final class Passer {
   private long nextTag;
   private boolean ticking;
 
-  /** A deputy that does not serve every part is used meanwhile, since none may. */
+  /** A deputy that does not serve the part is used meanwhile, since none may. */
   private boolean seeksABetter;
 
   /**
    * It runs on the host's loop.
    *
-   * @param deputies the other members that run every part
+   * @param deputies the nodes that are best sent its calls
    */
-  public Passer(Host host, Supplier<List<Integer>> deputies) {
+  public Passer(Host host, int part, Supplier<List<Integer>> deputies) {
+    this.part = part;
     this.host = host;
     this.deputies = deputies;
     loop = host.loop();
@@ -84,8 +89,8 @@ public final class Passer {
     nextTag = loop.random().nextLong() >>> 2;
   }
 
-  /** From now on it keeps in touch with a deputy. */
-  public void start() {
+  private void wake() {
+    calledNanos = loop.nanos();
     if (!ticking) {
       ticking = true;
       chooseAnother();
@@ -94,19 +99,18 @@ public final class Passer {
   }
 
   /** For any thread. It is submitted on the caller's loop, where the replies come too. */
-  public Intake intake(int part, Loop callersLoop, Caller caller) {
-    return new Batch(part, new CallerElsewhere(caller, callersLoop, loop));
-  }
-
-  /** How far the part had got when the deputy last said so. For any thread. */
-  public SiteMoment moment(int part) {
-    List<SiteMoment> known = moments;
-    return part < known.size() ? known.get(part) : new SiteMoment(0, 0, 0);
+  public Intake intake(Loop callersLoop, Caller caller) {
+    return new Batch(new CallerElsewhere(caller, callersLoop, loop));
   }
 
   private void tick() {
-    loop.schedule(HAIL_EVERY_NANOS, this::tick);
     long now = loop.nanos();
+    ticking = now - calledNanos < IDLE_NANOS || !open.isEmpty() || !unsent.isEmpty();
+    if (!ticking) {
+      deputy = -1;
+      return;
+    }
+    loop.schedule(HAIL_EVERY_NANOS, this::tick);
     if (now - (clock == null ? chosenNanos : clock.heardNanos) >= SILENT_NANOS) {
       giveUp(call -> call.deputy == deputy);
       chooseAnother();
@@ -149,11 +153,11 @@ public final class Passer {
     if (last != null && last.run != reading.run()) {
       giveUp(call -> call.deputy == deputy);
     }
-    if (reading.moments().isEmpty()) {
+    if (!reading.takesCalls()) {
       chooseAnother();
       return;
     }
-    moments = reading.moments();
+
     if (last == null || last.run != reading.run()) {
       clock = new Clock(reading.run(), new NodeClock(reading.nanos(), now), now);
     } else if (last.bound.read(reading.nanos(), now)) {
@@ -162,7 +166,7 @@ public final class Passer {
     List<Batch> due = List.copyOf(unsent);
     unsent.clear();
     due.forEach(Batch::pass);
-    seeksABetter = !reading.allServe();
+    seeksABetter = !reading.serves();
   }
 
   public void receive(NodeId from, ReplyBatch batch) {
@@ -210,12 +214,11 @@ public final class Passer {
 
   private void send(int to, Passing message) {
     if (to >= 0) {
-      host.network().send(new NodeId(host.self().site(), to), Channel.CALLS, message.encode());
+      host.network().send(new NodeId(host.self().site(), to), Channel.CALLS, message.encode(part));
     }
   }
 
   private final class Batch implements Intake {
-    private final int part;
     private final Caller caller;
 
     /** By this node's clock, and with the caller's tags. */
@@ -225,8 +228,7 @@ public final class Passer {
     private boolean modest;
     private long submittedNanos;
 
-    Batch(int part, Caller caller) {
-      this.part = part;
+    Batch(Caller caller) {
       this.caller = caller;
     }
 
@@ -268,6 +270,7 @@ public final class Passer {
     }
 
     private void begin() {
+      wake();
       submittedNanos = loop.nanos();
       problems.forEach((tag, text) -> caller.reply(tag, new Reply.Problem(Code.INVALID, text)));
       if (!problems.isEmpty()) {
@@ -309,8 +312,7 @@ public final class Passer {
                   theirs.bound.atLeast(call.deadlineNanos()),
                   call.stamp()));
         }
-        send(
-            deputy, new Passing.Calls(theirs.run, part, modest, caller.answersQuestions(), passed));
+        send(deputy, new Passing.Calls(theirs.run, modest, caller.answersQuestions(), passed));
       }
     }
   }

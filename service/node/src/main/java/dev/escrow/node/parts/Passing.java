@@ -15,26 +15,32 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a spared node and its deputy say to each other. A <em>run</em> is a random number that names
- * one process of the deputy, outside which its clock means nothing.
+ * What a node says to its deputy for a part that it does not run, and back. A <em>run</em> is a
+ * random number that names one process of the deputy, outside which its clock means nothing.
  */
 public sealed interface Passing {
   Encoder encode(Encoder out);
 
-  default byte[] encode() {
-    return encode(new Encoder()).take();
+  /** The message begins with its part. */
+  default byte[] encode(int part) {
+    return encode(new Encoder().count(part)).take();
   }
 
   static Passing decode(Decoder in) {
     try {
       return switch (in.tag()) {
         case 0 -> new Hail();
-        case 1 -> new Reading(in.word(), in.word(), in.flag(), in.all(() -> decodeMoment(in)));
+        case 1 -> new Reading(in.word(), in.word(), in.flag(), in.flag());
         case 2 -> Calls.decode(in);
         case 3 -> Replies.of(ReplyBatch.parseFrom(in.blob()));
         case 4 -> new Question(in.count(), in.count());
         case 5 -> new Confirmation(in.count(), in.flag());
         case 6 -> new Gone(in.count());
+        case 7 -> new WantNews();
+        case 8 -> new News(in.blob());
+        case 9 -> new Errand(in.count(), in.blob());
+        case 10 -> new Answer(in.count(), in.blob());
+        case 11 -> new Recall(in.count());
         default -> throw new MalformedException("an unknown message about passed calls");
       };
     } catch (InvalidProtocolBufferException _) {
@@ -61,17 +67,12 @@ public sealed interface Passing {
   /**
    * The deputy's clock.
    *
-   * @param moments how far each part has got there, or none unless it runs them all
+   * @param takesCalls whether it runs the part, and has been sent the calls of this run
    */
-  record Reading(long run, long nanos, boolean allServe, List<SiteMoment> moments)
-      implements Passing {
+  record Reading(long run, long nanos, boolean takesCalls, boolean serves) implements Passing {
     @Override
     public Encoder encode(Encoder out) {
-      return out.tag(1)
-          .word(run)
-          .word(nanos)
-          .flag(allServe)
-          .all(moments, moment -> encodeMoment(moment, out));
+      return out.tag(1).word(run).word(nanos).flag(takesCalls).flag(serves);
     }
   }
 
@@ -80,13 +81,13 @@ public sealed interface Passing {
       long tag, Call call, long earliestNanos, long deadlineNanos, @Nullable SiteMoment stamp) {}
 
   /** Some calls of one caller, of which the first one's tag names them all. */
-  record Calls(long run, int part, boolean modest, boolean answersQuestions, List<Dated> calls)
+  record Calls(long run, boolean modest, boolean answersQuestions, List<Dated> calls)
       implements Passing {
     @Override
     public Encoder encode(Encoder out) {
       CallBatch.Builder batch = CallBatch.newBuilder();
       calls.forEach(dated -> batch.addCalls(CallBatches.toMessage(dated.tag, dated.call, 0)));
-      out.tag(2).word(run).count(part).flag(modest).flag(answersQuestions);
+      out.tag(2).word(run).flag(modest).flag(answersQuestions);
       out.blob(batch.build().toByteArray());
       for (Dated dated : calls) {
         out.word(dated.earliestNanos).word(dated.deadlineNanos).flag(dated.stamp != null);
@@ -98,8 +99,7 @@ public sealed interface Passing {
     }
 
     private static Calls decode(Decoder in) throws InvalidProtocolBufferException {
-      var passed =
-          new Calls(in.word(), in.below(Byte.MAX_VALUE), in.flag(), in.flag(), new ArrayList<>());
+      var passed = new Calls(in.word(), in.flag(), in.flag(), new ArrayList<>());
       CallBatches.read(
           CallBatch.parseFrom(in.blob()),
           0,
@@ -155,6 +155,46 @@ public sealed interface Passing {
     @Override
     public Encoder encode(Encoder out) {
       return out.tag(6).count(firstTag);
+    }
+  }
+
+  /** Asks for {@link News}. */
+  record WantNews() implements Passing {
+    @Override
+    public Encoder encode(Encoder out) {
+      return out.tag(7);
+    }
+  }
+
+  /** How the part stands, or no bytes if the deputy is not up to date with it. */
+  record News(byte[] bytes) implements Passing {
+    @Override
+    public Encoder encode(Encoder out) {
+      return out.tag(8).blob(bytes);
+    }
+  }
+
+  /** One of the {@link PassedOrders}. */
+  record Errand(long tag, byte[] bytes) implements Passing {
+    @Override
+    public Encoder encode(Encoder out) {
+      return out.tag(9).count(tag).blob(bytes);
+    }
+  }
+
+  /** It has no bytes if the deputy could not carry the errand out. */
+  record Answer(long tag, byte[] bytes) implements Passing {
+    @Override
+    public Encoder encode(Encoder out) {
+      return out.tag(10).count(tag).blob(bytes);
+    }
+  }
+
+  /** Nobody waits for that errand any longer. */
+  record Recall(long tag) implements Passing {
+    @Override
+    public Encoder encode(Encoder out) {
+      return out.tag(11).count(tag);
     }
   }
 }

@@ -4,7 +4,7 @@ import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.node.config.Cluster;
-import dev.escrow.node.config.Teams;
+import dev.escrow.node.config.StandIns;
 import dev.escrow.node.wire.Packet;
 import dev.escrow.node.wire.Parcel;
 import dev.escrow.node.wire.Path;
@@ -24,17 +24,27 @@ import java.util.function.Supplier;
  * dead nodes would defeat any fixed order.
  */
 public final class Couriers {
+  private record Gateways(Cluster file, long standIns, List<Integer> nodes) {}
+
   private final Host host;
   private final Supplier<Cluster> cluster;
   private final int part;
+  private final StandIns standIns;
   private final IntToLongFunction departedFrom;
   private final SplittableRandom random;
+  private final Map<Integer, Gateways> gateways = new HashMap<>();
   private final Map<Integer, NodeId> lastHeard = new HashMap<>();
 
   /**
    * @param departedFrom each site's {@link Packet#departed}, as far as the ledger knows
    */
-  public Couriers(Host host, Supplier<Cluster> cluster, int part, IntToLongFunction departedFrom) {
+  public Couriers(
+      Host host,
+      Supplier<Cluster> cluster,
+      int part,
+      StandIns standIns,
+      IntToLongFunction departedFrom) {
+    this.standIns = standIns;
     this.part = part;
     this.host = host;
     this.cluster = cluster;
@@ -49,6 +59,19 @@ public final class Couriers {
   /** The site's node that is likeliest to be up. Mostly it is the leader. */
   Optional<NodeId> lastHeardAt(int site) {
     return Optional.ofNullable(lastHeard.get(site));
+  }
+
+  /** The site's nodes to which this one is likeliest to have a connection for its part. */
+  @SuppressWarnings("ReferenceEquality")
+  List<Integer> gateways(int site) {
+    Cluster file = cluster.get();
+    long others = standIns.at(site);
+    Gateways known = gateways.get(site);
+    if (known == null || known.file != file || known.standIns != others) {
+      known = new Gateways(file, others, file.gateways(site, part, others));
+      gateways.put(site, known);
+    }
+    return known.nodes;
   }
 
   int anyEntrance(int site) {
@@ -70,9 +93,9 @@ public final class Couriers {
   private List<Integer> entrances(int site) {
     Cluster file = cluster.get();
     long departed = departedFrom.applyAsLong(site);
-    Teams teams = file.teams(site);
+    long team = file.teams(site).team(part) | standIns.at(site);
     return file.listed(site).stream()
-        .filter(node -> teams.runs(node, part))
+        .filter(node -> (team >>> node & 1) != 0)
         .filter(node -> (departed >>> node & 1) == 0 || !file.hasRetired(new NodeId(site, node)))
         .toList();
   }

@@ -307,7 +307,7 @@ public final class ElectionKeepalive {
       remindedNanos = now;
       for (int other = 0; other < cluster.topology().size(); other++) {
         if (roster.isFenced(other)) {
-          for (int gateway : cluster.gateways(other)) {
+          for (int gateway : couriers.gateways(other)) {
             sayFenced(new NodeId(other, gateway));
           }
         }
@@ -351,7 +351,7 @@ public final class ElectionKeepalive {
     List<NodeId> next = new ArrayList<>();
     for (int other = 0; other < cluster.topology().size(); other++) {
       if (other != site) {
-        List<Integer> gateways = cluster.gateways(other);
+        List<Integer> gateways = couriers.gateways(other);
         next.add(new NodeId(other, gateways.get(Math.floorMod(turn, gateways.size()))));
       }
     }

@@ -304,7 +304,7 @@ public final class FarLeader {
     heardNanos = heard ? nowNanos : heardNanos;
     unaidedNanos = heard && !pathOut.equals(Path.STRAIGHT) ? unaidedNanos : nowNanos;
     sendAside(pathOut, channel, packet);
-    List<Integer> gateways = cluster.gateways(site);
+    List<Integer> gateways = couriers.gateways(site);
     boolean needsNoIntroduction = isKnown() && (channel.isDatagram() || gateways.contains(node));
     boolean introduces = !met && wasNewAt(nowNanos) && !needsNoIntroduction;
     if (introduces) {
@@ -351,7 +351,7 @@ public final class FarLeader {
   }
 
   private int otherInTurn(long turn) {
-    List<Integer> gateways = cluster.gateways(site);
+    List<Integer> gateways = couriers.gateways(site);
     int other = turn % 2 == 0 ? inTurn(gateways, turn / 2) : couriers.anyEntrance(site);
     return other == node && isKnown() ? inTurn(gateways, gateways.indexOf(node) + 1) : other;
   }

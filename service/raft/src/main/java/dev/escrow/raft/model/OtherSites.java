@@ -33,6 +33,11 @@ public interface OtherSites extends Witness {
   /** Whether the node has been retired, so that nothing it says counts. */
   boolean refuses(NodeId sender);
 
+  /** By site, the nodes that are known to have left it, one bit each. Only a part is asked. */
+  default List<Long> departed() {
+    return List.of();
+  }
+
   /** Whether this site has been told that it is fenced, or that its data is old. */
   boolean hasStopped();
 }

@@ -53,7 +53,7 @@ final class Casting {
     List<Volunteer> all = new ArrayList<>();
     for (int node : membership.members().nodes()) {
       Holding holding = roll.volunteer(node, part, nowNanos);
-      if (holding != null) {
+      if (holding != null && teams.runs(node, part)) {
         all.add(new Volunteer(node, holding.run()));
       }
     }
@@ -69,14 +69,14 @@ final class Casting {
   }
 
   private Comparator<Integer> bySpeed(int part) {
-    return Comparator.comparing((Integer node) -> !teams.spares(node))
+    return Comparator.comparingInt(teams::load)
         .thenComparingLong(
             node ->
                 roll.speedNanos(node, part) == 0 ? Long.MAX_VALUE : roll.speedNanos(node, part));
   }
 
   private boolean stays(int node, int part) {
-    return membership.goal().contains(node) && teams.runs(node, part);
+    return membership.goal().contains(node) && teams.stays(node, part);
   }
 
   /** Whether the primary is to leave the team, and the heir is not. */
@@ -86,11 +86,11 @@ final class Casting {
 
   /** Whether a hand-over would spread the duties better, which no later one would undo. */
   boolean spreadsBetter(int part, int primary, int heir) {
-    boolean reachesSpared = teams.spares(heir) && !teams.spares(primary);
+    boolean runsFewer = teams.load(heir) < teams.load(primary);
     return stays(heir, part)
         && roll.isSteady(heir, nowNanos)
         && roll.condition(heir) == Condition.FIT
-        && duties[heir] + (reachesSpared ? 0 : 1) < duties[primary];
+        && duties[heir] + (runsFewer ? 0 : 1) < duties[primary];
   }
 
   /** Whether the heir has no more else to do than the primary, and seems the better machine. */
@@ -103,7 +103,7 @@ final class Casting {
     }
     long heirNanos = roll.speedNanos(heir, part);
     return roll.condition(heir) == Condition.FIT
-        && teams.spares(heir) == teams.spares(primary)
+        && teams.load(heir) <= teams.load(primary)
         && heirNanos > 0
         && LEAST_GAIN * heirNanos <= roll.speedNanos(primary, part);
   }
@@ -126,7 +126,7 @@ final class Casting {
     Comparator<Integer> bestFirst =
         byFitness(part)
             .thenComparingInt(node -> otherParts[node])
-            .thenComparing(node -> !teams.spares(node))
+            .thenComparingInt(teams::load)
             .thenComparing(node -> (frontsByPart[part] >> node & 1) == 0)
             .thenComparing(bySpeed(part))
             .thenComparing(Comparator.reverseOrder());

@@ -5,18 +5,26 @@ import dev.escrow.base.Encoder;
 import dev.escrow.raft.shared.Item.Appoint;
 import dev.escrow.raft.shared.Item.Floor;
 import dev.escrow.raft.shared.Item.Numbered;
+import dev.escrow.raft.shared.Item.PartRecord;
+import dev.escrow.raft.shared.Item.Team;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** What every node makes of the committed log, whichever parts it runs: a pure function of it. */
 final class Fold {
   private final PartState[] parts;
+  private final Team[] teams;
+  private final long[] records;
   private long floor;
 
   Fold(int parts) {
     this.parts = new PartState[parts];
     Arrays.setAll(this.parts, PartState::first);
+    teams = new Team[parts];
+    Arrays.setAll(teams, part -> new Team(part, 0, 0));
+    records = new long[parts];
   }
 
   /** Takes the next entry, and returns its items that count. A malformed one changes nothing. */
@@ -28,6 +36,7 @@ final class Fold {
             case Numbered it -> advance(it.part(), it);
             case Appoint it -> advance(it.part(), it);
             case Floor it -> raiseFloor(it.index());
+            case Team it -> enlist(it);
           };
       if (counts) {
         counted.add(item);
@@ -41,6 +50,12 @@ final class Fold {
       return false;
     }
     parts[part] = parts[part].after(item);
+    records[part] += item instanceof PartRecord ? 1 : 0;
+    return true;
+  }
+
+  private boolean enlist(Team team) {
+    teams[team.part()] = team;
     return true;
   }
 
@@ -54,6 +69,16 @@ final class Fold {
 
   PartState part(int part) {
     return parts[part];
+  }
+
+  /** Empty until the site's first sequencer has logged one. */
+  Optional<Team> team(int part) {
+    return teams[part].nodes() == 0 ? Optional.empty() : Optional.of(teams[part]);
+  }
+
+  /** How many records the part's machine has been given. */
+  long records(int part) {
+    return records[part];
   }
 
   /** The index beyond which no log may be trimmed. */
@@ -72,12 +97,16 @@ final class Fold {
   void write(Encoder out) {
     out.count(floor);
     Arrays.stream(parts).forEach(part -> part.write(out));
+    Arrays.stream(teams).forEach(team -> out.bits(team.nodes()).bits(team.staying()));
+    Arrays.stream(records).forEach(out::count);
   }
 
   static Fold read(Decoder in, int parts) {
     Fold fold = new Fold(parts);
     fold.floor = in.count();
     Arrays.setAll(fold.parts, part -> PartState.read(in, part));
+    Arrays.setAll(fold.teams, part -> new Team(part, in.bits(), in.bits()));
+    Arrays.setAll(fold.records, _ -> in.count());
     return fold;
   }
 }

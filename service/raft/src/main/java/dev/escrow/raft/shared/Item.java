@@ -57,6 +57,13 @@ sealed interface Item {
   /** Every part's checkpoints reach this entry, whatever minority is lost. */
   record Floor(long index) implements Item {}
 
+  /**
+   * Who runs a part from here on, with one bit for each node.
+   *
+   * @param staying those of them that are not about to give it up
+   */
+  record Team(int part, long nodes, long staying) implements Item {}
+
   /** About the room that it takes in an entry. */
   default int weight() {
     return 32 + (this instanceof PartRecord record ? record.bytes.length : 0);
@@ -66,7 +73,7 @@ sealed interface Item {
     return switch (this) {
       case Numbered it -> it.part() == part;
       case Appoint it -> it.part == part;
-      case Floor _ -> false;
+      case Floor _, Team _ -> false;
     };
   }
 
@@ -77,6 +84,7 @@ sealed interface Item {
       case Appoint it ->
           out.tag(2).count(it.part).count(it.epoch).count(it.node).word(it.run).flag(it.inherited);
       case Floor it -> out.tag(3).count(it.index);
+      case Team it -> out.tag(4).count(it.part).bits(it.nodes).bits(it.staying);
     }
   }
 
@@ -92,6 +100,7 @@ sealed interface Item {
           new Facts(in.below(parts), in.count(), in.count(), Link.read(in), SiteFacts.read(in));
       case 2 -> new Appoint(in.below(parts), in.count(), in.below(Long.SIZE), in.word(), in.flag());
       case 3 -> new Floor(in.count());
+      case 4 -> new Team(in.below(parts), in.bits(), in.bits());
       default -> throw new MalformedException("unknown kind of item");
     };
   }

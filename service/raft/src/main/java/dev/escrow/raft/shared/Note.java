@@ -19,9 +19,9 @@ sealed interface Note {
   /** A ping, with any items that the primary has for the log. */
   record Offer(int part, Ping ping, Release release, List<Numbered> items) implements OfPart {}
 
-  /** The members that a part can do without, if the site's members are to become that goal. */
-  record Release(long goal, long nodes) {
-    static final Release NONE = new Release(0, 0);
+  /** The members that a part can do without, if the site's goal and its staying team are those. */
+  record Release(long goal, long staying, long nodes) {
+    static final Release NONE = new Release(0, 0, 0);
   }
 
   record Resignation(int part, Resign resign) implements OfPart {}

@@ -41,7 +41,7 @@ final class Notes {
     switch (note) {
       case Offer it -> {
         write(it.ping(), out.tag(0).count(it.part()));
-        out.bits(it.release().goal()).bits(it.release().nodes());
+        out.bits(it.release().goal()).bits(it.release().staying()).bits(it.release().nodes());
         out.all(it.items(), item -> item.write(out));
       }
       case Resignation(int part, Resign it) ->
@@ -98,7 +98,7 @@ final class Notes {
           new Offer(
               in.below(parts),
               readPing(in),
-              new Release(in.bits(), in.bits()),
+              new Release(in.bits(), in.bits(), in.bits()),
               in.all(() -> readNumbered(in, parts)));
       case 1 -> new Resignation(in.below(parts), new Resign(in.count(), in.flag(), readNode(in)));
       case 2 ->

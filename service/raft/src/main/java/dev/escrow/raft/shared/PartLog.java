@@ -323,15 +323,21 @@ public final class PartLog implements ReplicatedLog {
     Members released =
         view.membership()
             .members()
-            .where(node -> !goal.contains(node) && leads())
+            .where(node -> isLeaving(node, goal) && leads())
             .where(node -> !members.contains(node) || machine.mayLeave(node));
-    own.release(released.size() == 0 ? Release.NONE : new Release(goal.bits(), released.bits()));
+    long team = view.teams().byPart().get(part).staying();
+    own.release(
+        released.size() == 0 ? Release.NONE : new Release(goal.bits(), team, released.bits()));
     own.tick(hearsSite(), machine.congested() || shortOfDisk());
     if (own.shouldYield(this::aloneCanVouch) && handOver == null) {
       String why = own.advice().yields() ? "the sequencer asks" : "this node cannot keep up";
       LOG.info("{} hands over part {}, since {}", host.self(), part, why);
       handOver(() -> {});
     }
+  }
+
+  private boolean isLeaving(int node, Members goal) {
+    return !goal.contains(node) || (view.teams().runs(node, part) && !staying.contains(node));
   }
 
   /**
@@ -704,7 +710,7 @@ public final class PartLog implements ReplicatedLog {
     public void see(SiteView next) {
       if (!next.membership().equals(view.membership()) || !next.teams().equals(view.teams())) {
         members = next.teams().among(next.membership().members(), part);
-        staying = next.teams().among(next.membership().staying(), part);
+        staying = next.teams().staying(next.membership(), part);
       }
       view = next;
     }

@@ -7,12 +7,14 @@ import dev.escrow.host.NodeId;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Members;
+import dev.escrow.raft.model.Membership;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.model.Witness;
 import dev.escrow.raft.shared.Appointments.Volunteer;
 import dev.escrow.raft.shared.Item.Appoint;
 import dev.escrow.raft.shared.Item.Floor;
+import dev.escrow.raft.shared.Item.Team;
 import dev.escrow.raft.shared.Note.Bulletin;
 import dev.escrow.raft.shared.Note.Offer;
 import dev.escrow.raft.shared.Note.Poll;
@@ -43,6 +45,7 @@ final class Sequencer {
   /** A hand-over delays some callers, so those that only improve things come one at a time. */
   private static final int IMPROVE_EVERY_TICKS = 80;
 
+  private static final int STAFF_EVERY_TICKS = 4;
   private static final int WANT_CHECKPOINTS_TICKS = 40;
 
   private final Host host;
@@ -55,7 +58,12 @@ final class Sequencer {
   private final List<Tenure> tenures = new ArrayList<>();
   private final long[] fronts;
   private final long[] inTouch;
+  private final List<Staffing> staffings = new ArrayList<>();
   private Teams teams;
+
+  /** The parts, one bit each, whose next team is in the log but has not been applied. */
+  private long restaffed;
+
   private @Nullable Inquiry inquiry;
 
   /** The highest floor in the log, committed or not. */
@@ -69,7 +77,14 @@ final class Sequencer {
   private boolean isSettling;
   private boolean hasEnded;
 
-  Sequencer(Host host, RaftLog log, FoldedLog folded, Roll roll, NoteNetwork network, Teams teams) {
+  Sequencer(
+      Host host,
+      RaftLog log,
+      FoldedLog folded,
+      Roll roll,
+      NoteNetwork network,
+      Teams teams,
+      TeamPlan plan) {
     this.host = host;
     this.log = log;
     this.folded = folded;
@@ -85,6 +100,7 @@ final class Sequencer {
     inTouch = new long[fronts.length];
     for (int part = 0; part < fronts.length; part++) {
       tenures.add(new Tenure(folded.fold().part(part), replica.committed(), now()));
+      staffings.add(new Staffing(part, plan, roll));
     }
   }
 
@@ -153,7 +169,12 @@ final class Sequencer {
         tenure.applied(folded.fold().part(tenure.part), replica.committed(), now());
       }
     }
-    if (items.stream().anyMatch(Appoint.class::isInstance)) {
+    for (Item item : items) {
+      if (item instanceof Team team) {
+        restaffed &= ~(1L << team.part());
+      }
+    }
+    if (items.stream().anyMatch(item -> item instanceof Appoint || item instanceof Team)) {
       proposals.hurry();
     }
     settleSoon();
@@ -210,9 +231,65 @@ final class Sequencer {
         fronts[part] = casting.fronts(part, tenure.chosen(), fronts);
       }
     }
+    if (ticks % STAFF_EVERY_TICKS == 0 && log.backed()) {
+      staff();
+    }
     ticks++;
     raiseFloor();
     settle();
+  }
+
+  /** One team changes at a time, so that the next one's stand-ins are chosen by the new loads. */
+  private void staff() {
+    for (Tenure tenure : tenures) {
+      int part = tenure.part;
+      Team next =
+          staffings
+              .get(part)
+              .next(
+                  teams,
+                  replica.membership(),
+                  node -> canSpare(part, node),
+                  STAFF_EVERY_TICKS,
+                  now());
+      Optional<Team> logged = folded.fold().team(part);
+      boolean isDue =
+          logged.isEmpty() ? !isRestaffed(part) : restaffed == 0 && !logged.get().equals(next);
+      if (isDue && proposals.tryAtOnce(next)) {
+        restaffed |= 1L << part;
+        if (logged.isPresent()) {
+          LOG.info(
+              "{} gives part {} to nodes {}, of which {} are to leave it",
+              host.self(),
+              part,
+              Members.ofBits(next.nodes()).nodes(),
+              Members.ofBits(next.nodes() & ~next.staying()).nodes());
+        }
+      }
+    }
+  }
+
+  private boolean isRestaffed(int part) {
+    return (restaffed >> part & 1) != 0;
+  }
+
+  /** Whether a node that is leaving the part's team may now delete its files. */
+  private boolean canSpare(int part, int node) {
+    return !teams.stays(node, part) && releases(part, node) && floorCanSpare();
+  }
+
+  /** The floor rests on whole checkpoints, so no node gives one up. */
+  private static boolean floorCanSpare() {
+    return false;
+  }
+
+  private boolean releases(int part, int node) {
+    Membership membership = replica.membership();
+    return !isRestaffed(part)
+        && tenures.get(part).releases(node, membership.goal(), teams)
+        && (!teams.runs(node, part)
+            || roll.isSilent(node, now())
+            || staffings.get(part).isManned(teams, membership, now()));
   }
 
   private Casting casting() {
@@ -263,8 +340,7 @@ final class Sequencer {
   }
 
   boolean mayLeave(int member) {
-    Members goal = replica.membership().goal();
-    return tenures.stream().allMatch(tenure -> tenure.releases(member, goal))
+    return tenures.stream().allMatch(tenure -> releases(tenure.part, member))
         && holdsTheFloor(replica.members().without(member));
   }
 

@@ -3,7 +3,6 @@ package dev.escrow.raft.shared;
 import static dev.escrow.base.Invariants.check;
 import static dev.escrow.raft.RaftLog.TICK_NANOS;
 import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
-import static java.util.Objects.requireNonNull;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
@@ -22,17 +21,21 @@ import dev.escrow.raft.model.OtherSites;
 import dev.escrow.raft.model.SiteLog;
 import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.model.Witness;
+import dev.escrow.raft.shared.Item.PartRecord;
+import dev.escrow.raft.shared.Item.Team;
+import dev.escrow.raft.shared.Note.Beat;
 import dev.escrow.raft.shared.Note.Bulletin;
 import dev.escrow.raft.shared.Note.Poll;
 import dev.escrow.raft.shared.Note.Word;
 import dev.escrow.raft.shared.Summary.Holding;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -52,6 +55,9 @@ public final class SharedLog {
   /** A node waits this long for a part of its teams to be opened, before it trims without it. */
   private static final int OPENING_TICKS = 2400;
 
+  /** About one node in so many is the sequencer or a relay. */
+  private static final int NODES_PER_CLERK = 10;
+
   /** A node that has handed over is probably about to stop. */
   private static final int ABSTAIN_TICKS = 10;
 
@@ -67,7 +73,16 @@ public final class SharedLog {
   private final Bulletins bulletins;
   private final SiteViews views;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final TeamPlan plan;
+  private final Vacancies vacancies;
   private Teams teams;
+  private @Nullable PartRecord newestRecord;
+  private Members plannedFor = Members.NONE;
+
+  // For any thread.
+  private final AtomicLongArray records;
+  private volatile @Nullable Bulletin published;
+
   private @Nullable Roll roll;
   private @Nullable Sequencer sequencer;
   private byte[] summary = Summary.NONE.encode();
@@ -82,7 +97,15 @@ public final class SharedLog {
 
   /** The founders are as for a {@link RaftLog}. The settings are those of the whole disk. */
   public SharedLog(
-      Host host, Set<Integer> founders, int parts, RaftLog.Settings settings, Contacts contacts) {
+      Host host,
+      Set<Integer> founders,
+      int parts,
+      RaftLog.Settings settings,
+      Contacts contacts,
+      TeamPlan plan) {
+    this.plan = plan;
+    records = new AtomicLongArray(parts);
+    vacancies = new Vacancies(parts, host.loop().nanos());
     this.host = host;
     this.founders = Members.of(founders);
     this.parts = parts;
@@ -105,6 +128,7 @@ public final class SharedLog {
 
   public void start() {
     log.start();
+    reviewTeams();
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
   }
 
@@ -118,12 +142,13 @@ public final class SharedLog {
   public PartLog open(int part, Host partHost, StateMachine machine, OtherSites others) {
     check(part >= 0 && part < parts, "only a part of this site is opened");
     Loop partLoop = partHost.loop();
-    var link = new SiteLink(host.loop(), () -> portOf(part));
+    var own = new AtomicReference<Feed>();
+    var link = new SiteLink(host.loop(), () -> portOf(own.get()));
     var opened =
         new PartLog(
             partHost, part, machine, others, settings, link, SiteView.blank(founders, parts));
-    PartPort port = opened.port();
-    host.loop().execute(() -> attach(new Feed(part, partLoop, port, committed)));
+    own.set(new Feed(part, partLoop, opened.port(), committed));
+    host.loop().execute(() -> attach(own.get()));
     return opened;
   }
 
@@ -133,18 +158,83 @@ public final class SharedLog {
   }
 
   /**
-   * Says which nodes run which part. At first all run all.
-   *
-   * @param teamByPart one bit for each node. A retired node stays in it while it is a member
-   * @param spared the nodes that run few parts, which are preferred as primaries and fronts
+   * Stops feeding a part that has been opened, unless the node is handing over. Its loop must run
+   * no more of its tasks afterwards.
    */
-  public void setTeams(long[] teamByPart, long spared) {
-    check(teamByPart.length == parts, "each part has a team");
-    teams = new Teams(Arrays.stream(teamByPart).boxed().toList(), spared);
-    if (sequencer != null) {
-      sequencer.setTeams(teams);
+  public boolean tryToClose(int part) {
+    if (handOvers > 0 || feeds.remove(part) == null) {
+      return false;
     }
-    views.refreshSoon();
+    summarize();
+    return true;
+  }
+
+  /** The nodes that run the part, one bit each, by as much of the log as this node has applied. */
+  public long team(int part) {
+    return teams.byPart().get(part).nodes();
+  }
+
+  private void reviewTeams() {
+    plannedFor = raft.replica().members();
+    Teams next = Teams.of(folded.fold(), parts, plan, plannedFor);
+    if (!next.equals(teams)) {
+      teams = next;
+      if (sequencer != null) {
+        sequencer.setTeams(teams);
+      }
+      views.refreshSoon();
+    }
+  }
+
+  /** How far a part has surely got. This node need not run it, and any thread may ask. */
+  public PartProgress progress(int part) {
+    Bulletin newest = published;
+    Beat beat = newest == null ? new Beat(0, 0, 0, 0) : newest.beats().get(part);
+    return new PartProgress(records.get(part), beat.epoch(), beat.primaryNanos());
+  }
+
+  /**
+   * For how long the part is known to have had no working primary while the site had its majority.
+   * It is 0 if this node has not just heard from a sequencer that has one, or if the site has
+   * stopped.
+   */
+  public long vacantNanos(int part) {
+    long nanos = vacancies.nanos(part, host.loop().nanos());
+    return nanos > 0 && folded.fold().part(part).facts().stopped() ? 0 : nanos;
+  }
+
+  /** Whether the part's primary has just been heard. */
+  public boolean isLed(int part) {
+    return vacancies.isLed(part, host.loop().nanos());
+  }
+
+  /** How long ago this node last heard from a sequencer that had its majority. */
+  public long silenceNanos() {
+    return vacancies.siteSilenceNanos(host.loop().nanos());
+  }
+
+  /** One of the newest records in this node's log, of any part, committed or not. */
+  public Optional<byte[]> newestRecord() {
+    for (int part = 0; part < parts && !log.ready(); part++) {
+      Optional<byte[]> uncommitted = committed.newestUncommitted(folded.fold().part(part));
+      if (uncommitted.isPresent()) {
+        return uncommitted;
+      }
+    }
+    return Optional.ofNullable(newestRecord).map(PartRecord::bytes);
+  }
+
+  /** Whether the log that this node has applied wants it as a member, and not in that team. */
+  public boolean isDismissedFrom(int part) {
+    return log.ready()
+        && raft.replica().membership().goal().contains(self())
+        && folded.fold().team(part).isPresent()
+        && !teams.runs(self(), part);
+  }
+
+  /** Whether any part has logged that this node of another site has left that. */
+  public boolean hasDeparted(NodeId far) {
+    return (folded.fold().facts().departedFrom(far.site()) >>> far.number() & 1) != 0;
   }
 
   /** The node last appointed to lead the part, or nobody. This node need not run the part. */
@@ -189,6 +279,9 @@ public final class SharedLog {
   private void tick() {
     host.loop().schedule(TICK_NANOS, this::tick);
     ticks++;
+    if (!plannedFor.equals(raft.replica().members())) {
+      reviewTeams();
+    }
     views.tick(teams).ifPresent(view -> feeds.values().forEach(it -> it.post(to -> to.see(view))));
     feeds.values().forEach(feed -> feed.tick(log.ready()));
     summarize();
@@ -237,6 +330,8 @@ public final class SharedLog {
 
   private void publish(Bulletin bulletin) {
     long now = host.loop().nanos();
+    published = bulletin;
+    vacancies.hear(bulletin, now);
     feeds.values().forEach(feed -> feed.post(part -> part.hear(bulletin, now)));
   }
 
@@ -273,12 +368,21 @@ public final class SharedLog {
     return index;
   }
 
+  private void noteRecords() {
+    for (int part = 0; part < parts; part++) {
+      records.setRelease(part, folded.fold().records(part));
+    }
+  }
+
   private int self() {
     return host.self().number();
   }
 
-  private SitePort portOf(int part) {
-    Feed feed = requireNonNull(feeds.get(part));
+  /** A part that has been closed may have posted a few more tasks. */
+  private @Nullable SitePort portOf(Feed feed) {
+    if (!feed.equals(feeds.get(feed.part))) {
+      return null;
+    }
     return new SitePort() {
       @Override
       public void follow(long run, Lineage checkpoint, boolean isCopied) {
@@ -357,6 +461,14 @@ public final class SharedLog {
     @Override
     public void apply(byte[] entry) {
       List<Item> items = folded.apply(entry, raft.replica());
+      noteRecords();
+      for (Item item : items) {
+        if (item instanceof PartRecord record) {
+          newestRecord = record;
+        } else if (item instanceof Team) {
+          reviewTeams();
+        }
+      }
       if (sequencer != null) {
         sequencer.applied(items);
       }
@@ -371,7 +483,7 @@ public final class SharedLog {
         sequencer = null;
       }
       if (sequencer == null && log.leads()) {
-        Sequencer next = new Sequencer(host, log, folded, rollOfThisTerm(), network, teams);
+        Sequencer next = new Sequencer(host, log, folded, rollOfThisTerm(), network, teams, plan);
         sequencer = next;
         hearSelf(next);
         bulletins.brief(next);
@@ -448,6 +560,8 @@ public final class SharedLog {
     public void restore(@Nullable String folder) {
       long index = folded.restore(folder);
       committed.restartAfter(index);
+      noteRecords();
+      reviewTeams();
       views.refreshSoon();
       feeds.values().forEach(feed -> feed.restartAfter(index));
     }
@@ -502,10 +616,12 @@ public final class SharedLog {
       return anyPart(status -> status.burden().isCold());
     }
 
-    /** A node that leads a part, or runs many where others run few, should not order or relay. */
+    /** A node that leads a part, or runs more than others do, should not order or relay. */
     @Override
     public boolean hasOtherDuty() {
-      return (teams.spared() != 0 && !teams.spares(self()))
+      Members members = raft.replica().members();
+      int clerks = Math.max(1, members.size() / NODES_PER_CLERK);
+      return teams.isHeavierThan(clerks, members, self())
           || anyPart(status -> status.leads() || status.burden().hasOtherDuty());
     }
   }

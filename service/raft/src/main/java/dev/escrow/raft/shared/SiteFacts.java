@@ -4,16 +4,29 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.OtherSites;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What one part, or all together, know of the other sites, with a bit for each.
  *
  * @param agreed whether so many sites have logged the fences that no fenced one can renew its lease
  * @param stopped whether this site has been told that it is fenced, or that its data is old
+ * @param departed see {@link OtherSites#departed}
  */
-record SiteFacts(long known, long fenced, long fencedByAMinority, boolean agreed, boolean stopped) {
+record SiteFacts(
+    long known,
+    long fenced,
+    long fencedByAMinority,
+    boolean agreed,
+    boolean stopped,
+    List<Long> departed) {
   /** Those of a part that has logged none. */
   static final SiteFacts NONE = new SiteFacts(0, 0, 0, false, false);
+
+  SiteFacts(long known, long fenced, long fencedByAMinority, boolean agreed, boolean stopped) {
+    this(known, fenced, fencedByAMinority, agreed, stopped, List.of());
+  }
 
   static SiteFacts of(OtherSites ledger) {
     Members fenced = Members.of(ledger.fenced());
@@ -22,7 +35,8 @@ record SiteFacts(long known, long fenced, long fencedByAMinority, boolean agreed
         fenced.bits(),
         fenced.where(ledger::wasFencedByAMinority).bits(),
         ledger.haveHeardOfFences(),
-        ledger.hasStopped());
+        ledger.hasStopped(),
+        ledger.departed());
   }
 
   /** Rule 14: a site must be told of a change for as long as any part could renew its lease. */
@@ -32,7 +46,14 @@ record SiteFacts(long known, long fenced, long fencedByAMinority, boolean agreed
         fenced & other.fenced,
         fencedByAMinority | other.fencedByAMinority,
         agreed && other.agreed,
-        stopped || other.stopped);
+        stopped || other.stopped,
+        IntStream.range(0, Math.max(departed.size(), other.departed.size()))
+            .mapToObj(site -> departedFrom(site) | other.departedFrom(site))
+            .toList());
+  }
+
+  long departedFrom(int site) {
+    return site < departed.size() ? departed.get(site) : 0;
   }
 
   long unfenced() {
@@ -41,9 +62,10 @@ record SiteFacts(long known, long fenced, long fencedByAMinority, boolean agreed
 
   void write(Encoder out) {
     out.bits(known).bits(fenced).bits(fencedByAMinority).flag(agreed).flag(stopped);
+    out.all(departed, out::bits);
   }
 
   static SiteFacts read(Decoder in) {
-    return new SiteFacts(in.bits(), in.bits(), in.bits(), in.flag(), in.flag());
+    return new SiteFacts(in.bits(), in.bits(), in.bits(), in.flag(), in.flag(), in.all(in::bits));
   }
 }

@@ -156,9 +156,10 @@ final class Tenure {
     return yields;
   }
 
-  /** Whether the part can do without that member, if the members are to become the goal. */
-  boolean releases(int member, Members goal) {
+  /** Whether the part can do without that member, if the site and the team are to be these. */
+  boolean releases(int member, Members goal, Teams teams) {
     return chosen != member
+        && release.staying() == teams.byPart().get(part).staying()
         && release.goal() == goal.bits()
         && (release.nodes() >> member & 1) != 0;
   }

@@ -11,6 +11,7 @@ import dev.escrow.raft.shared.Item.Facts;
 import dev.escrow.raft.shared.Item.Floor;
 import dev.escrow.raft.shared.Item.Link;
 import dev.escrow.raft.shared.Item.PartRecord;
+import dev.escrow.raft.shared.Item.Team;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,15 +30,18 @@ class FoldTest {
         Item.join(
             List.of(
                 new PartRecord(1, 2, 3, new Link(5, 6), new byte[] {9}),
-                new Facts(1, 2, 4, new Link(6, 7), new SiteFacts(6, 4, 0, true, false)),
+                new Facts(
+                    1, 2, 4, new Link(6, 7), new SiteFacts(6, 4, 0, true, false, List.of(0L, 9L))),
                 FIRST,
-                new Floor(7)));
+                new Floor(7),
+                new Team(1, 14, 6)));
     assertThat(HexFormat.of().formatHex(entry))
         .isEqualTo(
             "0001020305000000060000000109"
-                + "0101020406000000070000000604000100"
+                + "0101020406000000070000000604000100020009"
                 + "02000105ffffffffffffffff01"
-                + "0307");
+                + "0307"
+                + "04010e06");
     assertThat(Item.join(Item.split(entry, 2))).isEqualTo(entry);
   }
 

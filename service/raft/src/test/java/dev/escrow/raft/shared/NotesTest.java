@@ -45,7 +45,7 @@ class NotesTest {
     var facts = new Facts(1, 3, 300, new Link(-1, 2), new SiteFacts(6, 4, 0, true, false));
     var advice = new Advice(true, DiskSpace.LOW, -2, 63, false);
     return Stream.of(
-        new Offer(1, PING, new Release(7, 8), List.of(facts)),
+        new Offer(1, PING, new Release(7, 3, 8), List.of(facts)),
         new Resignation(1, new Resign(3, true, NOBODY)),
         new Word(1, 3, 4, 300, -5, new Position(4, 900), 302, Optional.of(PING), advice),
         new Poll(1, -77, List.of(new NodeId(2, 5))),

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.CallBatches;
+import dev.escrow.api.Code;
 import dev.escrow.api.HoldMessages;
 import dev.escrow.api.Messages;
 import dev.escrow.api.Reply;
@@ -38,7 +39,6 @@ import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.server.config.Release;
 import dev.escrow.server.ingress.Ingress;
-import dev.escrow.server.ingress.Orders;
 import dev.escrow.server.ingress.View;
 import io.grpc.Context;
 import io.grpc.Deadline;
@@ -176,8 +176,9 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
   public void status(StatusRequest request, StreamObserver<StatusResponse> out) {
     Reply.Problem objection = ingress.feedReads().objectionTo(OptionalLong.of(request.getPart()));
     View view = ingress.view();
-    if (objection == null && request.hasPart() && !view.runs().contains(request.getPart())) {
-      objection = Orders.ELSEWHERE;
+    if (objection == null && request.hasPart() && view.unheard().contains(request.getPart())) {
+      objection =
+          new Reply.Problem(Code.UNAVAILABLE, "this node has no news of that part; ask another");
     }
     if (objection != null) {
       out.onError(Messages.toError(objection));

@@ -17,10 +17,9 @@ import dev.escrow.api.v1.ListEventsRequest;
 import dev.escrow.api.v1.ListEventsResponse;
 import dev.escrow.api.v1.SumAccountsRequest;
 import dev.escrow.api.v1.SumAccountsResponse;
-import dev.escrow.node.AdminApi;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.server.ingress.FeedReads;
 import dev.escrow.server.ingress.Ingress;
-import dev.escrow.server.ingress.Orders;
 import dev.escrow.server.ingress.View;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
@@ -76,9 +75,7 @@ final class FeedService extends FeedGrpc.FeedImplBase {
       return;
     }
     order(
-        request.getPart(),
-        out,
-        node -> node.sums(request.getAccountsList(), sums -> answer(sums, out)));
+        request.getPart(), node -> node.sums(request.getAccountsList(), sums -> answer(sums, out)));
   }
 
   @Override
@@ -94,7 +91,6 @@ final class FeedService extends FeedGrpc.FeedImplBase {
     }
     order(
         request.getPart(),
-        out,
         node ->
             node.acknowledge(
                 word,
@@ -112,9 +108,8 @@ final class FeedService extends FeedGrpc.FeedImplBase {
     return isGiven ? OptionalLong.of(number) : OptionalLong.empty();
   }
 
-  private void order(int part, StreamObserver<?> out, Consumer<AdminApi> errand) {
-    Runnable refuse = () -> out.onError(Messages.toError(Orders.ELSEWHERE));
-    ingress.order(orders -> orders.toPart(part, errand, refuse));
+  private void order(int part, Consumer<PartOrders> errand) {
+    ingress.order(orders -> orders.toPart(part, errand));
   }
 
   /** An archiver with wrong addresses must not make another feed drop its events. */

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
-import dev.escrow.node.AdminApi;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.http.Router.Errand;
 import dev.escrow.server.ingress.Orders;
@@ -47,15 +47,15 @@ final class AdminRoutes {
 
   static Errand retire(String site, View view) throws InvalidRequestException {
     requireOwn(site, view);
-    return ofEveryPart("begun to retire this site", AdminApi::retire);
+    return ofEveryPart("begun to retire this site", PartOrders::retire);
   }
 
   static Errand leave(String site, View view) throws InvalidRequestException {
     requireOwn(site, view);
-    return ofEveryPart("removed this site", AdminApi::leave);
+    return ofEveryPart("removed this site", PartOrders::leave);
   }
 
-  private static Errand ofEveryPart(String deed, BiConsumer<AdminApi, Consumer<Reply>> order) {
+  private static Errand ofEveryPart(String deed, BiConsumer<PartOrders, Consumer<Reply>> order) {
     return (orders, respond) ->
         orders.toEveryPart(order, reply -> respond.accept(logged(reply, deed, Responses::done)));
   }
@@ -200,7 +200,7 @@ final class AdminRoutes {
         long from = query.isEmpty() ? 0 : Long.parseLong(query.substring("from=".length()));
         orders.survey(
             from,
-            (node, own) -> site == null ? node.writtenOff(own) : node.lastHeldAt(site, own),
+            site,
             survey -> respond.accept(surveyed(survey)),
             () -> respond.accept(() -> Problems.of(BEHIND)));
       }
@@ -212,7 +212,7 @@ final class AdminRoutes {
     };
   }
 
-  private static Supplier<FullHttpResponse> surveyed(AdminApi.@Nullable Survey survey) {
+  private static Supplier<FullHttpResponse> surveyed(PartOrders.@Nullable Survey survey) {
     var problem =
         new Reply.Problem(
             Code.INVALID,

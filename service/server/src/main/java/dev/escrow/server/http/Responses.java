@@ -9,7 +9,7 @@ import dev.escrow.api.Reply;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
-import dev.escrow.node.AdminApi;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.config.Release;
 import dev.escrow.server.ingress.HotAccounts;
@@ -137,7 +137,7 @@ public final class Responses {
     return json(out -> out.writeBooleanField("replayed", yes.replayed()));
   }
 
-  /** The reply to {@link AdminApi#reconcile}. */
+  /** The reply to {@link PartOrders#reconcile}. */
   static FullHttpResponse purchaseState(Reply reply) {
     if (reply instanceof Reply.Yes yes) {
       return purchaseState("credited", yes.units());
@@ -166,7 +166,7 @@ public final class Responses {
     return json(out -> out.writeStringField("confirmed", site));
   }
 
-  static FullHttpResponse survey(AdminApi.Survey survey) {
+  static FullHttpResponse survey(PartOrders.Survey survey) {
     return json(
         out -> {
           out.writeObjectField("accounts", survey.page().losses());
@@ -226,6 +226,7 @@ public final class Responses {
       out.writeNumberField("parts", view.parts().size());
       out.writeObjectField("primaries", view.primaries());
       out.writeObjectField("runs", view.runs());
+      out.writeObjectField("unheard", view.unheard());
     }
     out.writeNumberField("term", view.status().term());
     var progress = view.status().progress();

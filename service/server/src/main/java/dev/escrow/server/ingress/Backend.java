@@ -1,11 +1,10 @@
 package dev.escrow.server.ingress;
 
 import dev.escrow.api.Behind;
-import dev.escrow.node.AdminApi;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
 import dev.escrow.node.request.SiteMoment;
-import java.util.Optional;
 
 /**
  * The way into one part of the accounts. All but {@link #intake} and {@link #moment} runs on that
@@ -16,8 +15,7 @@ public interface Backend {
 
   SiteMoment moment();
 
-  /** Empty if this node only passes the part's calls on. */
-  Optional<AdminApi> orders();
+  PartOrders orders();
 
   /** How long calls now wait here for their turn. */
   Behind behind();

@@ -19,9 +19,10 @@ public interface Engine {
   /**
    * How the node stands.
    *
-   * @param status what holds for all the parts that it runs. Its leader is that of the site's log
+   * @param status what holds for all the parts together. Its leader is that of the site's log
    * @param parts the status of each part
    * @param runs the parts that it has a ledger of
+   * @param unheard see {@link View}
    * @param fenced the sites that every part has fenced, whether or not it runs that part
    * @param newestEntry when the newest entry of its log was made, to the second. Null if none
    * @param lookupHorizonSeconds see {@link LookupHorizon}
@@ -31,6 +32,7 @@ public interface Engine {
       NodeStatus status,
       List<NodeStatus> parts,
       List<Integer> runs,
+      List<Integer> unheard,
       List<String> fenced,
       boolean leads,
       @Nullable Instant newestEntry,

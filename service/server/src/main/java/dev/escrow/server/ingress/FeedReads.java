@@ -4,7 +4,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
-import dev.escrow.node.AdminApi;
+import dev.escrow.node.parts.PartOrders;
 import dev.escrow.server.security.Access;
 import dev.escrow.server.security.Guard;
 import java.util.OptionalLong;
@@ -20,7 +20,7 @@ public final class FeedReads {
   private static final FeedReply TOO_MANY =
       new FeedReply.Failure(Code.OVERLOADED, "this token has too many reads of the feed open here");
 
-  /** A call of {@link AdminApi#events} or {@link AdminApi#accounts}. */
+  /** A call of {@link PartOrders#events} or {@link PartOrders#accounts}. */
   public interface Read {
     void begin(Orders orders, BooleanSupplier isAwaited, Consumer<FeedReply> done);
   }
@@ -59,10 +59,10 @@ public final class FeedReads {
   }
 
   private void inPart(
-      OptionalLong part, Orders orders, Consumer<FeedReply> done, Consumer<AdminApi> read) {
+      OptionalLong part, Orders orders, Consumer<FeedReply> done, Consumer<PartOrders> read) {
     Reply.Problem objection = objectionTo(part);
     if (objection == null) {
-      orders.readPart((int) part.orElse(0), read, done);
+      orders.toPart((int) part.orElse(0), read);
     } else {
       done.accept(new FeedReply.Failure(objection, 0));
     }

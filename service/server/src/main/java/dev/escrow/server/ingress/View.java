@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param status what holds for all parts together
  * @param parts the status of each part
  * @param runs the parts that this node has a ledger of
+ * @param unheard those of the others of which it has no news, and for which it cannot speak
  * @param alarms the node's, and those of the server around it
  * @param counters likewise
  * @param newestEntry when the newest entry of its log was made, or null if there is none
@@ -29,6 +30,7 @@ public record View(
     NodeStatus status,
     List<NodeStatus> parts,
     List<Integer> runs,
+    List<Integer> unheard,
     List<String> alarms,
     SortedMap<String, Long> counters,
     @Nullable Instant newestEntry,
@@ -88,6 +90,7 @@ public record View(
         status,
         parts,
         runs,
+        unheard,
         alarms,
         counters,
         newestEntry,

@@ -159,7 +159,8 @@ public final class PeerNetwork implements Network {
     Cluster layout = file.cluster();
     for (int site = 0; site < file.sites().size(); site++) {
       // Retired nodes too, since one that was restored from an image must hear of the newer ones.
-      for (int number : site == self.site() ? layout.listed(site) : layout.gateways(site)) {
+      for (int number :
+          site == self.site() ? layout.listed(site) : layout.gatewaysFor(self, site)) {
         var peer = new NodeId(site, number);
         if (!peer.equals(self)) {
           link(new Lane(peer, /* bulk= */ false)).stayConnected();

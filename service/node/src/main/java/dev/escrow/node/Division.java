@@ -1,0 +1,239 @@
+package dev.escrow.node;
+
+import dev.escrow.base.Decoder;
+import dev.escrow.base.MalformedException;
+import dev.escrow.host.Host;
+import dev.escrow.host.Network.Channel;
+import dev.escrow.host.NodeId;
+import dev.escrow.node.config.Cluster;
+import dev.escrow.node.config.Millis;
+import dev.escrow.node.config.StandIns;
+import dev.escrow.node.config.Teams;
+import dev.escrow.node.parts.Deputy;
+import dev.escrow.node.parts.Errands;
+import dev.escrow.node.parts.Herald;
+import dev.escrow.node.parts.PartNetworks;
+import dev.escrow.node.parts.PartOrders;
+import dev.escrow.node.parts.PassedOrders;
+import dev.escrow.node.parts.Passer;
+import dev.escrow.node.parts.Passing;
+import dev.escrow.node.request.Caller;
+import dev.escrow.node.request.Intake;
+import dev.escrow.node.request.SiteMoment;
+import dev.escrow.node.status.PartNews;
+import dev.escrow.raft.model.Members;
+import dev.escrow.raft.model.ReplicatedLog;
+import dev.escrow.raft.shared.Contacts;
+import dev.escrow.raft.shared.PartProgress;
+import dev.escrow.raft.shared.SharedLog;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * What only a divided cluster's {@link SiteMember} has: the shared log, a {@link Place} for each
+ * part, and the passing of calls and orders to other nodes.
+ */
+final class Division implements Contacts {
+  private static final long FOLLOW_LOG_NANOS = Millis.toNanos(100);
+
+  private final Host host;
+  private final Host site;
+  private final SiteMember.Shell shell;
+  private final Node.Settings settings;
+  private final SharedLog shared;
+  private final List<StandIns> standIns;
+  private final List<Place> places;
+  private final List<Passer> passers;
+  private final Errands errands;
+  private final Deputy deputy;
+  private final Herald herald;
+  private final FarNodes farNodes = new FarNodes();
+  private volatile Cluster cluster;
+  private ReplicatedLog.Restriction restriction = ReplicatedLog.Restriction.NONE;
+
+  /**
+   * @param settings those of each part
+   */
+  Division(Cluster cluster, Host host, Node.Settings settings, SiteMember.Shell shell) {
+    this.cluster = cluster;
+    this.host = host;
+    this.shell = shell;
+    this.settings = settings;
+    int parts = cluster.parts();
+    var networks = new PartNetworks(host, parts);
+    site = new Host(host.self(), host.loop(), host.disk(), host.bootMemory(), networks.ofSite());
+    shared =
+        new SharedLog(
+            site,
+            new LinkedHashSet<>(cluster.listed(host.self().site())),
+            parts,
+            settings.log().fittedTo(host.disk().totalBytes()),
+            this,
+            (part, members) -> Teams.of(parts, members).team(part));
+    standIns = eachPart(_ -> new StandIns());
+    places =
+        eachPart(
+            part ->
+                new Place(
+                    part,
+                    host,
+                    shell,
+                    networks,
+                    shared,
+                    own -> makeNode(part, own),
+                    this::startLate));
+    passers = eachPart(part -> new Passer(site, part, () -> deputies(part)));
+    errands = new Errands(site, parts, part -> !places.get(part).answers(), this::deputies);
+    String siteName = cluster.topology().sites().get(host.self().site());
+    deputy = new Deputy(site, siteName, part -> places.get(part).answering());
+    herald = new Herald(site, networks, shared, () -> this.cluster, standIns);
+  }
+
+  private <T> List<T> eachPart(IntFunction<T> make) {
+    return IntStream.range(0, cluster.parts()).mapToObj(make).toList();
+  }
+
+  /** Opens the parts whose files are here, and those that the cluster file gives this node. */
+  void open() {
+    boolean isMember = !cluster.hasRetired(host.self());
+    for (int part = 0; part < places.size(); part++) {
+      places.get(part).openAtStart(isMember && cluster.runs(host.self(), part));
+    }
+  }
+
+  private Node makeNode(int part, Host own) {
+    var node =
+        new Node(
+            cluster,
+            part,
+            standIns.get(part),
+            own,
+            settings,
+            shell.observer(part),
+            (partHost, _, machine, others, _) -> shared.open(part, partHost, machine, others));
+    shell.prepare(part, node);
+    return node;
+  }
+
+  private void startLate(RunningPart part) {
+    ReplicatedLog.Restriction present = restriction;
+    part.run(node -> node.restrict(present));
+    part.run(Node::start);
+  }
+
+  void start() {
+    reconfigure(cluster);
+    shared.start();
+    site.network().listen(Channel.CALLS, this::receive);
+    site.network().onPeerExit(errands::noteExit);
+    passers.forEach(passer -> site.network().onPeerExit(passer::noteExit));
+    errands.start();
+    herald.start();
+    host.loop().schedule(FOLLOW_LOG_NANOS, this::followTheLog);
+  }
+
+  private void followTheLog() {
+    host.loop().schedule(FOLLOW_LOG_NANOS, this::followTheLog);
+    places.forEach(Place::followTheLog);
+  }
+
+  void reconfigure(Cluster changed) {
+    cluster = changed;
+    Node.wantMembers(shared.log(), cluster, host.self().site());
+  }
+
+  void restrict(ReplicatedLog.Restriction next) {
+    restriction = next;
+    shared.log().restrict(next);
+  }
+
+  SharedLog shared() {
+    return shared;
+  }
+
+  Place place(int part) {
+    return places.get(part);
+  }
+
+  Intake passedIntake(int part, Caller caller) {
+    return passers.get(part).intake(place(part).loop(), caller);
+  }
+
+  PartOrders passedOrders(int part) {
+    return new PassedOrders(errands, part, place(part).loop());
+  }
+
+  SiteMoment moment(int part) {
+    PartProgress progress = shared.progress(part);
+    return new SiteMoment(progress.records(), progress.epoch(), progress.primaryNanos());
+  }
+
+  Optional<PartNews> news(int part) {
+    return errands.news(part);
+  }
+
+  /** The fronts are known to be up. A part that has none has few nodes left, or a small team. */
+  private List<Integer> deputies(int part) {
+    long others = ~(1L << host.self().number());
+    long fronts = shared.fronts(part) & others;
+    int primary = shared.primary(part);
+    if (fronts == 0 && primary >= 0 && shared.isLed(part) && (others >>> primary & 1) != 0) {
+      return List.of(primary);
+    }
+    long team = shared.team(part) & Members.of(shared.log().members()).bits() & others;
+    return Members.ofBits(fronts != 0 ? fronts : team).nodes();
+  }
+
+  @Override
+  public List<Integer> sites() {
+    return IntStream.range(0, cluster.topology().size())
+        .filter(other -> other != host.self().site())
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public List<NodeId> someNodesOf(int other) {
+    return farNodes.someOf(cluster, other);
+  }
+
+  /** See {@link PacketRouter#refuses}. */
+  @Override
+  public boolean refuses(NodeId sender) {
+    return sender.site() == host.self().site()
+        ? shared.log().hasLeft(sender.number())
+        : cluster.hasRetired(sender) && shared.hasDeparted(sender);
+  }
+
+  private void receive(NodeId from, byte[] bytes) {
+    if (shared.log().hasLeft(from.number())) {
+      return;
+    }
+    int part;
+    Passing message;
+    try {
+      Decoder in = new Decoder(bytes);
+      part = in.below(places.size());
+      message = Passing.decode(in);
+    } catch (MalformedException _) {
+      return;
+    }
+    switch (message) {
+      case Passing.Hail _ -> deputy.hailedBy(from, part);
+      case Passing.Calls calls -> deputy.take(from, part, calls);
+      case Passing.Confirmation confirmation -> deputy.confirm(confirmation);
+      case Passing.Gone(long firstTag) -> deputy.noteGone(from, firstTag);
+      case Passing.WantNews _ -> deputy.tellNews(from, part);
+      case Passing.Errand errand -> deputy.run(from, part, errand);
+      case Passing.Recall(long tag) -> deputy.recall(from, tag);
+      case Passing.Reading reading -> passers.get(part).read(from, reading);
+      case Passing.Replies replies -> passers.get(part).receive(from, replies.batch());
+      case Passing.Question question -> passers.get(part).ask(from, question);
+      case Passing.News news -> errands.hear(from, part, news);
+      case Passing.Answer answer -> errands.hear(answer);
+    }
+  }
+}
