@@ -191,7 +191,7 @@ public final class RaftLog implements SiteLog {
             random,
             new Terms());
     elections = new Elections(peers, replica, syncer, recovery, consensus, random);
-    catchUp = new CatchUp(host, machine, peers, replica, syncer, checkpoints, new Copies());
+    catchUp = new CatchUp(host, machine, peers::send, replica, syncer, checkpoints, new Copies());
     catchUpSource = new CatchUpSource(host, peers, replica, segments, checkpoints, recovery::run);
     ownMachine = new OwnMachine(host.loop(), replica, machine);
     relay = new Relay(peers, host.loop());

@@ -38,6 +38,7 @@ final class DividedNode {
 
   private final Host host;
   private final int parts;
+  private final int teamNodes;
   private final Opener opener;
   private final List<Consumer<NodeId>> exitListeners = new ArrayList<>();
   private final Map<Integer, PartLoop> loops = new TreeMap<>();
@@ -45,7 +46,13 @@ final class DividedNode {
       new EnumMap<>(Channel.class);
 
   DividedNode(
-      Host host, Set<Integer> founders, int parts, RaftLog.Settings settings, Opener opener) {
+      Host host,
+      Set<Integer> founders,
+      int parts,
+      int teamNodes,
+      RaftLog.Settings settings,
+      Opener opener) {
+    this.teamNodes = teamNodes;
     this.host = host;
     this.parts = parts;
     this.opener = opener;
@@ -113,6 +120,14 @@ final class DividedNode {
     long team = -1;
     for (int at = 2; nodes.size() >= 5 && at < nodes.size(); at += 3) {
       team &= part == at / 3 % parts ? -1 : ~(1L << nodes.get(at));
+    }
+    return teamNodes > 0 ? smallTeam(part, nodes) : team;
+  }
+
+  private long smallTeam(int part, List<Integer> nodes) {
+    long team = 0;
+    for (int rank = part * teamNodes; rank < (part + 1) * teamNodes; rank++) {
+      team |= 1L << nodes.get(rank % nodes.size());
     }
     return team;
   }

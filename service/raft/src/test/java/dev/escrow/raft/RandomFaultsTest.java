@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 /** Random faults under load, watched by {@link History}; then all is mended and must recover. */
 @Tag("long")
 class RandomFaultsTest {
-  private static final long FIRST_SEED = Long.getLong("seed", 0);
-  private static final long SEEDS = Long.getLong("seeds", 300);
+  static final long FIRST_SEED = Long.getLong("seed", 0);
+  static final long SEEDS = Long.getLong("seeds", 300);
 
   @Test
   void everyPromiseHolds() {
@@ -101,7 +101,7 @@ class RandomFaultsTest {
     return run(seed, Storm::new);
   }
 
-  private long run(long seed, Function<Storm.Draw, Storm> storm) {
+  long run(long seed, Function<Storm.Draw, Storm> storm) {
     try {
       return storm.apply(new Storm.Draw(seed, partsFor(seed))).blow();
     } catch (RuntimeException | AssertionError e) {

@@ -10,6 +10,7 @@ import dev.escrow.raft.model.ReplicatedLog.Obstacle;
 import dev.escrow.raft.snapshot.CheckpointFiles;
 import dev.escrow.raft.wal.Files;
 import dev.escrow.raft.wire.Wire;
+import dev.escrow.world.Wires;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,12 +147,13 @@ class SharedLogTrimmingTest {
   }
 
   @Test
-  void noNodeTrimsWhileAMajorityLacksSomePartsCheckpoint() {
+  void noNodeTrimsWhileAMajorityLacksBothCheckpointsAndFragmentsOfSomePart() {
     Site site = running(3, 5);
     site.runMillis(2_000);
     List<Integer> team = site.tally(0, 1).log.members();
     assertThat(team).containsExactly(0, 1, 3, 4);
 
+    Wires.Fault noFragments = VaultTest.dropParcels(site, _ -> true);
     site.losePower(List.of(3, 4));
     long lostIndex = Math.max(savedIndex(site, 3, 1), savedIndex(site, 4, 1));
     site.runMillis(5_000);
@@ -161,6 +163,13 @@ class SharedLogTrimmingTest {
     site.start(List.of(3));
     site.runMillis(5_000);
     assertThat(trimmedIndex(site, 0)).isGreaterThan(lostIndex + 500);
+
+    site.losePower(List.of(3));
+    long lostAgainIndex = savedIndex(site, 3, 1);
+    noFragments.heal();
+    site.runMillis(5_000);
+    assertThat(trimmedIndex(site, 0)).isGreaterThan(lostAgainIndex + 500);
+    site.checkTrimming(_ -> false);
   }
 
   @Test

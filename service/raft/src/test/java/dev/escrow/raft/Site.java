@@ -12,6 +12,7 @@ import dev.escrow.raft.model.ReplicatedLog.Obstacle.Outgrown;
 import dev.escrow.raft.model.ReplicatedLog.Progress;
 import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.shared.SharedLog;
+import dev.escrow.raft.vault.Fragments;
 import dev.escrow.world.Machine;
 import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
@@ -63,6 +64,9 @@ public final class Site {
   long entryEveryNanos = 5_000_000;
   boolean appliesInBursts;
   boolean loaded = true;
+
+  /** How many nodes run each part, by their rank. At 0 most nodes run all. */
+  int teamNodes;
 
   /** The parts that get no entries, one bit each. */
   int idleParts;
@@ -236,7 +240,10 @@ public final class Site {
                       mayLackData.test(node)
                           || DividedNode.savedIndex(disk(node), folder) >= trimmed)
               .count();
-      expect(2 * holders > members.size(), "a majority's checkpoints reach the trimmed log");
+      expect(
+          2 * holders > members.size()
+              || new Fragments(part, members, this::disk).outliveAnyHalf(trimmed, mayLackData),
+          "checkpoints or fragments that outlive any half reach the trimmed log");
     }
   }
 
@@ -340,6 +347,7 @@ public final class Site {
   public boolean ready(int node) {
     return machine(node).isUp()
         && log(node).ready()
+        && (!isDivided() || shared(node).vault().isWhole())
         && talliesOf(node).values().stream().allMatch(tally -> tally.log.ready());
   }
 
@@ -477,6 +485,7 @@ public final class Site {
             host,
             founders,
             parts,
+            teamNodes,
             settings,
             (shared, part, own) -> {
               Tally tally =

@@ -72,6 +72,12 @@ class Storm {
     return this;
   }
 
+  /** The floor then rests on the vault, and the usual faults can take a whole team. */
+  Storm withSmallTeams() {
+    site.teamNodes = random.nextInt(1, 4);
+    return this;
+  }
+
   long blow() {
     site.start(Site.range(0, machines));
     for (int fault = 0; fault < FAULTS; fault++) {

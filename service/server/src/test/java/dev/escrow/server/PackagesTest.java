@@ -29,7 +29,7 @@ class PackagesTest {
                   "node",
                   "parts feed front leader lookup status wan dedup detector wire request pace config"),
               module("store", "dedup ids lsm spool file"),
-              List.of("raft.shared"),
+              List.of("raft.shared", "raft.vault"),
               module("raft", "replication election consensus recovery snapshot wal wire model"),
               module(
                   "ledger",

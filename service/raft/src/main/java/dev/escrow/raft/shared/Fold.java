@@ -5,8 +5,11 @@ import dev.escrow.base.Encoder;
 import dev.escrow.raft.shared.Item.Appoint;
 import dev.escrow.raft.shared.Item.Floor;
 import dev.escrow.raft.shared.Item.Numbered;
+import dev.escrow.raft.shared.Item.OfVault;
 import dev.escrow.raft.shared.Item.PartRecord;
 import dev.escrow.raft.shared.Item.Team;
+import dev.escrow.raft.vault.Custody;
+import dev.escrow.raft.vault.Deed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +20,7 @@ final class Fold {
   private final PartState[] parts;
   private final Team[] teams;
   private final long[] records;
+  private final Custody[] custodies;
   private long floor;
 
   Fold(int parts) {
@@ -25,6 +29,8 @@ final class Fold {
     teams = new Team[parts];
     Arrays.setAll(teams, part -> new Team(part, 0, 0));
     records = new long[parts];
+    custodies = new Custody[parts];
+    Arrays.setAll(custodies, Custody::first);
   }
 
   /** Takes the next entry, and returns its items that count. A malformed one changes nothing. */
@@ -37,6 +43,7 @@ final class Fold {
             case Appoint it -> advance(it.part(), it);
             case Floor it -> raiseFloor(it.index());
             case Team it -> enlist(it);
+            case OfVault it -> record(it.deed());
           };
       if (counts) {
         counted.add(item);
@@ -64,7 +71,20 @@ final class Fold {
       return false;
     }
     floor = index;
+    Arrays.setAll(custodies, part -> custodies[part].afterFloor(index));
     return true;
+  }
+
+  private boolean record(Deed deed) {
+    if (!custodies[deed.part()].counts(deed, floor)) {
+      return false;
+    }
+    custodies[deed.part()] = custodies[deed.part()].after(deed);
+    return true;
+  }
+
+  Custody custody(int part) {
+    return custodies[part];
   }
 
   PartState part(int part) {
@@ -96,6 +116,7 @@ final class Fold {
 
   void write(Encoder out) {
     out.count(floor);
+    Arrays.stream(custodies).forEach(custody -> custody.write(out));
     Arrays.stream(parts).forEach(part -> part.write(out));
     Arrays.stream(teams).forEach(team -> out.bits(team.nodes()).bits(team.staying()));
     Arrays.stream(records).forEach(out::count);
@@ -104,6 +125,7 @@ final class Fold {
   static Fold read(Decoder in, int parts) {
     Fold fold = new Fold(parts);
     fold.floor = in.count();
+    Arrays.setAll(fold.custodies, part -> Custody.read(in, part, parts));
     Arrays.setAll(fold.parts, part -> PartState.read(in, part));
     Arrays.setAll(fold.teams, part -> new Team(part, in.bits(), in.bits()));
     Arrays.setAll(fold.records, _ -> in.count());

@@ -10,6 +10,7 @@ import dev.escrow.raft.model.Manifest;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.shared.Item.Floor;
+import dev.escrow.raft.shared.Item.OfVault;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -55,8 +56,8 @@ final class FoldedLog {
   /** Takes the entry that the replica has just committed, and returns its items that count. */
   List<Item> apply(byte[] entry, Replica replica) {
     List<Item> counted = fold.apply(entry);
-    // A floor must not make the mark that calls for the next floor.
-    if (!counted.stream().allMatch(Floor.class::isInstance)) {
+    // A floor or a seal must not make the mark that calls for the next one.
+    if (!counted.stream().allMatch(item -> item instanceof Floor || item instanceof OfVault)) {
       unmarkedBytes += entry.length;
       if (unmarkedBytes >= markEveryBytes
           || host.loop().nanos() - markedNanos >= MARK_EVERY_NANOS) {
@@ -76,6 +77,11 @@ final class FoldedLog {
 
   boolean hasMarkAfter(long index) {
     return marks.higherKey(index) != null;
+  }
+
+  /** About how much log there is after an index that the floor has not passed. */
+  int intervalsAfter(long index) {
+    return marks.tailMap(index, false).size() / MARKS_PER_INTERVAL;
   }
 
   boolean hasMarkWithin(long afterIndex, long throughIndex) {

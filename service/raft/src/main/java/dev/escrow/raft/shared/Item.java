@@ -3,6 +3,7 @@ package dev.escrow.raft.shared;
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
+import dev.escrow.raft.vault.Deed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -64,6 +65,8 @@ sealed interface Item {
    */
   record Team(int part, long nodes, long staying) implements Item {}
 
+  record OfVault(Deed deed) implements Item {}
+
   /** About the room that it takes in an entry. */
   default int weight() {
     return 32 + (this instanceof PartRecord record ? record.bytes.length : 0);
@@ -73,7 +76,7 @@ sealed interface Item {
     return switch (this) {
       case Numbered it -> it.part() == part;
       case Appoint it -> it.part == part;
-      case Floor _, Team _ -> false;
+      case Floor _, Team _, OfVault _ -> false;
     };
   }
 
@@ -85,6 +88,7 @@ sealed interface Item {
           out.tag(2).count(it.part).count(it.epoch).count(it.node).word(it.run).flag(it.inherited);
       case Floor it -> out.tag(3).count(it.index);
       case Team it -> out.tag(4).count(it.part).bits(it.nodes).bits(it.staying);
+      case OfVault it -> it.deed.write(out.tag(5));
     }
   }
 
@@ -101,6 +105,7 @@ sealed interface Item {
       case 2 -> new Appoint(in.below(parts), in.count(), in.below(Long.SIZE), in.word(), in.flag());
       case 3 -> new Floor(in.count());
       case 4 -> new Team(in.below(parts), in.bits(), in.bits());
+      case 5 -> new OfVault(Deed.read(in, parts));
       default -> throw new MalformedException("unknown kind of item");
     };
   }

@@ -9,6 +9,7 @@ import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
 import dev.escrow.raft.shared.Note.Bulletin;
+import dev.escrow.raft.vault.Vault;
 import dev.escrow.raft.wire.Wire;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +32,8 @@ final class NoteNetwork implements Network {
     default @Nullable Bulletin bulletinToPassOn() {
       return null;
     }
+
+    default void receiveParcel(int from, byte[] message) {}
 
     default void feltPulse(int node) {}
 
@@ -101,6 +104,10 @@ final class NoteNetwork implements Network {
           boolean isPeer = from.site() == host.self().site();
           if (isPeer && channel == Channel.LOG && Notes.isNote(message)) {
             deliver(from, message);
+            return;
+          }
+          if (isPeer && channel == Channel.CATCH_UP && Vault.isParcel(message)) {
+            listener.receiveParcel(from.number(), message);
             return;
           }
           if (isPeer && channel == Channel.PULSE) {

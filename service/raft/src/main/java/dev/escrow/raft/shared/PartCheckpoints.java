@@ -14,24 +14,27 @@ import dev.escrow.raft.shared.Note.Bulletin;
 import dev.escrow.raft.snapshot.CatchUp;
 import dev.escrow.raft.snapshot.CatchUpSource;
 import dev.escrow.raft.snapshot.Checkpoints;
+import dev.escrow.raft.vault.Lender;
 import dev.escrow.raft.wal.Segments;
 import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Peers;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves one part's checkpoints, and copies one from a teammate when the log no longer reaches back
- * to its own. These are Raft's classes over a log without entries: the replica only says how far
- * the machine has come, and the segments stay empty.
+ * Saves one part's checkpoints, and copies one from a teammate or the vault when the log no longer
+ * reaches back to its own. These are Raft's classes over a log without entries: the replica only
+ * says how far the machine has come, and the segments stay empty.
  */
 final class PartCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(PartCheckpoints.class);
   private static final long NOTHING = Long.MAX_VALUE;
   private static final int ASK_EVERY_TICKS = 2;
   private static final int SEEK_ROOM_TICKS = 1200;
+  private static final long UNLED_MILLIS = 750;
 
   interface Listener {
     /** Calls {@link #restore}, since the checkpoint has been replaced or has proved damaged. */
@@ -45,6 +48,7 @@ final class PartCheckpoints {
   private final Host host;
   private final int part;
   private final RaftLog.Settings settings;
+  private final SiteLink site;
   private final Listener listener;
   private final Members alone;
   private final SavedPart machine;
@@ -53,6 +57,7 @@ final class PartCheckpoints {
   private final Checkpoints checkpoints;
   private final CatchUp catchUp;
   private final CatchUpSource source;
+  private final OwnLoan loan;
   private final int firstTurn;
 
   /** Whether the node's own log has shown that the machine's state is of its history. */
@@ -72,13 +77,21 @@ final class PartCheckpoints {
   private long savingIndex;
   private long sitesFloor;
   private boolean mustReachFloor;
+  private boolean isLed;
   private boolean mustReload;
   private boolean isWhole;
   private long ticks;
   private long attempts;
+  private boolean askedVault;
 
   PartCheckpoints(
-      Host host, int part, StateMachine own, RaftLog.Settings settings, Listener listener) {
+      Host host,
+      int part,
+      StateMachine own,
+      RaftLog.Settings settings,
+      SiteLink site,
+      Listener listener) {
+    this.site = site;
     this.host = host;
     this.part = part;
     machine = new SavedPart(host, part, own, listener::applied, done -> seal = done);
@@ -90,7 +103,8 @@ final class PartCheckpoints {
     var segments = new Segments(host.disk(), settings.segmentBytes());
     checkpoints =
         new Checkpoints(host, machine, place, segments, settings, () -> listener.reload(false));
-    catchUp = new CatchUp(host, machine, peers, place, new Space(), checkpoints, new Copies());
+    catchUp = new CatchUp(host, machine, this::ask, place, new Space(), checkpoints, new Copies());
+    loan = new OwnLoan(host.disk(), machine, checkpoints);
     long process = host.loop().random().nextLong() >>> 2;
     source = new CatchUpSource(host, peers, place, segments, checkpoints, () -> process);
     firstTurn = host.loop().random().nextInt();
@@ -98,6 +112,20 @@ final class PartCheckpoints {
 
   void listen() {
     peers.listen(this::receive);
+  }
+
+  Lender lender() {
+    return loan;
+  }
+
+  /** As a source, this node itself stands for the vault. */
+  private void ask(int node, Message.Request request) {
+    if (node != peers.self()) {
+      peers.send(node, request);
+    } else {
+      Consumer<Message.Answer> reply = it -> host.loop().execute(() -> catchUp.receive(node, it));
+      site.post(to -> to.askVault(request, reply));
+    }
   }
 
   private void receive(int from, Message message) {
@@ -184,6 +212,8 @@ final class PartCheckpoints {
   void hear(Bulletin bulletin) {
     sitesFloor = bulletin.floor();
     mustReachFloor = bulletin.wantsCheckpoints();
+    Note.Beat beat = bulletin.beats().get(part);
+    isLed = beat.epoch() != 0 && beat.ageMillis() < UNLED_MILLIS;
   }
 
   /**
@@ -211,12 +241,13 @@ final class PartCheckpoints {
         view.space().keepsLogShort() || machine.cannotWaitForSpace(),
         view.space().keepsLogShort() || !majoritySpace.isBetterThan(DiskSpace.CRITICAL));
     savingIndex = checkpoints.filling() ? savingIndex : place.committed().index();
+    loan.tick(isFed() && !view.space().shortOfDisk(), place.committed().index());
     checkpoints.tick(view.space().freeMargins(), maySave && !isLacking() && hasRoomToSave(view));
     catchUp.hearOfCommit(view.committed().index());
     catchUp.tick();
     if (++ticks % (isLacking() ? ASK_EVERY_TICKS : SEEK_ROOM_TICKS) == 0
         && (isLacking() || seeksRoom())) {
-      askATeammate(view);
+      askASource(view);
     }
   }
 
@@ -250,12 +281,22 @@ final class PartCheckpoints {
             && host.disk().freeBytes() - machine.imageBytes() >= settings.reserveBytes() / 2);
   }
 
-  /** Callers wait for the sequencer and the primaries, so those are asked last. */
-  private void askATeammate(SiteView view) {
+  /**
+   * Callers wait for the sequencer and the primaries, so those are asked after the other teammates.
+   * The vault's copy costs many nodes some work, so it comes last, unless the part has no primary.
+   */
+  private void askASource(SiteView view) {
+    if (catchUp.active()) {
+      return;
+    }
     Members team = view.teams().among(view.membership().members(), part).without(peers.self());
     Members idle = team.where(node -> (view.leaders() >> node & 1) == 0);
     List<Integer> others = (attempts < idle.size() ? idle : team).nodes();
-    if (!catchUp.active() && !others.isEmpty()) {
+    boolean mayAskVault = isLacking() && (!isLed || attempts >= idle.size() + team.size());
+    askedVault = mayAskVault && (!askedVault || others.isEmpty());
+    if (askedVault) {
+      catchUp.startFrom(peers.self(), peers.self());
+    } else if (!others.isEmpty()) {
       int next = others.get(Math.floorMod(firstTurn + attempts++, others.size()));
       catchUp.startFrom(next, next);
     }

@@ -29,6 +29,7 @@ import dev.escrow.raft.shared.Note.Resignation;
 import dev.escrow.raft.shared.Note.Stood;
 import dev.escrow.raft.shared.Note.Testimony;
 import dev.escrow.raft.shared.Note.Word;
+import dev.escrow.raft.vault.Lender;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -122,7 +123,7 @@ public final class PartLog implements ReplicatedLog {
     seat = new Seat(self(), run, PartState.first(part), this::apply);
     backup = new Backup(loop);
     network = new NoteNetwork(host, view.teams().byPart().size(), this::hearTeammate);
-    checkpoints = new PartCheckpoints(network.host(), part, machine, settings, new Reloads());
+    checkpoints = new PartCheckpoints(network.host(), part, machine, settings, site, new Reloads());
   }
 
   PartPort port() {
@@ -704,6 +705,11 @@ public final class PartLog implements ReplicatedLog {
       if (forRun == run) {
         checkpoints.forked();
       }
+    }
+
+    @Override
+    public Lender lender() {
+      return checkpoints.lender();
     }
 
     @Override

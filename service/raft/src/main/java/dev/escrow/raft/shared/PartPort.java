@@ -1,6 +1,7 @@
 package dev.escrow.raft.shared;
 
 import dev.escrow.raft.shared.Note.Bulletin;
+import dev.escrow.raft.vault.Lender;
 import java.util.List;
 
 /**
@@ -19,6 +20,8 @@ interface PartPort {
 
   /** The run's checkpoint is of another history than the site's log. */
   void forked(long run);
+
+  Lender lender();
 
   void see(SiteView view);
 

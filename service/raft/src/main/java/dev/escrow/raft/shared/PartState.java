@@ -7,6 +7,7 @@ import dev.escrow.raft.shared.Item.Appoint;
 import dev.escrow.raft.shared.Item.Facts;
 import dev.escrow.raft.shared.Item.Floor;
 import dev.escrow.raft.shared.Item.Numbered;
+import dev.escrow.raft.shared.Item.OfVault;
 import dev.escrow.raft.shared.Item.Team;
 
 /**
@@ -32,7 +33,7 @@ record PartState(Appoint primary, long next, int digest, SiteFacts facts) {
               && it.number() == next
               && it.link().previous() == digest;
       case Appoint it -> it.part() == primary.part() && it.epoch() == primary.epoch() + 1;
-      case Floor _, Team _ -> false;
+      case Floor _, Team _, OfVault _ -> false;
     };
   }
 
@@ -46,7 +47,7 @@ record PartState(Appoint primary, long next, int digest, SiteFacts facts) {
               next + 1,
               it.link().digest(),
               it instanceof Facts news ? news.facts() : facts);
-      case Floor _, Team _ -> this;
+      case Floor _, Team _, OfVault _ -> this;
     };
   }
 

@@ -5,10 +5,12 @@ import static dev.escrow.raft.RaftLog.TICK_NANOS;
 import dev.escrow.raft.model.MachineReport.Condition;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.shared.Summary.Holding;
+import dev.escrow.raft.vault.Deed.Seal;
+import dev.escrow.raft.vault.Stock;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a sequencer has heard from the site's nodes in its term, itself included. */
@@ -82,32 +84,28 @@ final class Roll {
     return ofAMajority(voters, node -> members[node].round);
   }
 
-  /** Rule 16: how far, for every part, the checkpoints of a majority of these nodes reach. */
-  long savedByAMajority(Members voters) {
-    return savedByAMajority(voters, Members.NONE);
+  /** Rule 16: how far the part's checkpoints on a majority reach, among those that count. */
+  long savedByAMajority(Members voters, int part, IntPredicate counts) {
+    return ofAMajority(voters, node -> counts.test(node) ? saved(node, part) : 0);
   }
 
-  /** The same, where those that are lost for good count as the minority that may be lost. */
-  long savedByAMajority(Members voters, Members lost) {
-    return IntStream.range(0, parts)
-        .mapToLong(
-            part ->
-                ofAMajority(
-                    voters,
-                    node ->
-                        lost.contains(node)
-                            ? Long.MAX_VALUE
-                            : savedIndex(members[node].summary.of(part))))
-        .min()
-        .orElseThrow();
+  /** Where the node's checkpoint of the part lies, or 0. */
+  long saved(int node, int part) {
+    Holding holding = members[node].summary.of(part);
+    return holding == null ? 0 : holding.savedIndex();
+  }
+
+  Stock stock(int node) {
+    return members[node].summary.stock();
+  }
+
+  /** The nodes that have all their fragments of that checkpoint, one bit each. */
+  long holders(Seal seal) {
+    return Members.ofBits(-1).where(node -> stock(node).holds(seal)).bits();
   }
 
   boolean isSilent(int node, long nowNanos) {
     return isAcquainted(nowNanos) && !isWithin(node, IN_TOUCH_NANOS, nowNanos);
-  }
-
-  private static long savedIndex(@Nullable Holding holding) {
-    return holding == null ? 0 : holding.savedIndex();
   }
 
   private long ofAMajority(Members voters, IntToLongFunction figure) {

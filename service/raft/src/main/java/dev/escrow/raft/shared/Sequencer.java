@@ -13,7 +13,6 @@ import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.model.Witness;
 import dev.escrow.raft.shared.Appointments.Volunteer;
 import dev.escrow.raft.shared.Item.Appoint;
-import dev.escrow.raft.shared.Item.Floor;
 import dev.escrow.raft.shared.Item.Team;
 import dev.escrow.raft.shared.Note.Bulletin;
 import dev.escrow.raft.shared.Note.Offer;
@@ -46,7 +45,6 @@ final class Sequencer {
   private static final int IMPROVE_EVERY_TICKS = 80;
 
   private static final int STAFF_EVERY_TICKS = 4;
-  private static final int WANT_CHECKPOINTS_TICKS = 40;
 
   private final Host host;
   private final ReplicatedLog log;
@@ -55,6 +53,7 @@ final class Sequencer {
   private final Roll roll;
   private final NoteNetwork network;
   private final Proposals proposals;
+  private final Floors floors;
   private final List<Tenure> tenures = new ArrayList<>();
   private final long[] fronts;
   private final long[] inTouch;
@@ -66,13 +65,9 @@ final class Sequencer {
 
   private @Nullable Inquiry inquiry;
 
-  /** The highest floor in the log, committed or not. */
-  private long floor;
-
   private long ticks;
   private long tickedNanos;
   private long nextImprovementTick;
-  private long wantsCheckpointsUntilTick;
   private DiskSpace space;
   private boolean isSettling;
   private boolean hasEnded;
@@ -93,7 +88,7 @@ final class Sequencer {
     this.teams = teams;
     replica = log.workings().replica();
     proposals = new Proposals(host.loop(), log);
-    floor = folded.fold().floor();
+    floors = new Floors(replica, folded, roll, proposals, teams);
     tickedNanos = now();
     space = log.majoritySpace();
     fronts = new long[teams.byPart().size()];
@@ -132,6 +127,7 @@ final class Sequencer {
 
   void setTeams(Teams next) {
     teams = next;
+    floors.setTeams(next);
   }
 
   void receive(int from, Note.OfPart note) {
@@ -235,7 +231,7 @@ final class Sequencer {
       staff();
     }
     ticks++;
-    raiseFloor();
+    floors.tick(space, this::dutiesOf, now);
     settle();
   }
 
@@ -325,39 +321,22 @@ final class Sequencer {
             });
   }
 
-  /** Rule 16. A floor that would let no log be trimmed is not worth an entry. */
-  private void raiseFloor() {
-    if (folded.hasMarkAfter(floor)) {
-      long saved = roll.savedByAMajority(replica.members());
-      if (folded.hasMarkWithin(floor, saved) && proposals.tryAtOnce(new Floor(saved))) {
-        floor = saved;
-      }
+  /** Leading weighs as much as being a front twice over. */
+  private int dutiesOf(int node) {
+    int duties = node == host.self().number() ? 2 : 0;
+    for (Tenure tenure : tenures) {
+      duties += (tenure.chosen() == node ? 2 : 0) + (int) (fronts[tenure.part] >> node & 1);
     }
+    return duties;
   }
 
   boolean mayJoin(int newcomer) {
-    return holdsTheFloor(replica.members().with(newcomer));
+    return floors.outlasts(replica.members().with(newcomer), now());
   }
 
   boolean mayLeave(int member) {
     return tenures.stream().allMatch(tenure -> releases(tenure.part, member))
-        && holdsTheFloor(replica.members().without(member));
-  }
-
-  /**
-   * Rule 19. Members that are retired and silent may have been the very ones with checkpoints, and
-   * those that are left need not be a majority until they have gone.
-   */
-  private boolean holdsTheFloor(Members next) {
-    Members goal = replica.membership().goal();
-    Members lost = next.where(node -> !goal.contains(node) && roll.isSilent(node, now()));
-    boolean holds =
-        roll.savedByAMajority(next) >= floor
-            || Math.min(roll.savedByAMajority(next, lost), roll.savedByAMajority(goal)) >= floor;
-    if (!holds) {
-      wantsCheckpointsUntilTick = ticks + WANT_CHECKPOINTS_TICKS;
-    }
-    return holds;
+        && floors.outlasts(replica.members().without(member), now());
   }
 
   /** Rule 15. Silence could allow a word, so it waits for every primary that may be backed. */
@@ -380,7 +359,7 @@ final class Sequencer {
         now,
         log.backed(),
         folded.fold().floor(),
-        ticks < wantsCheckpointsUntilTick,
+        floors.wantsCheckpoints(),
         tenures.stream().map(tenure -> tenure.beat(fronts[tenure.part], now)).toList());
   }
 

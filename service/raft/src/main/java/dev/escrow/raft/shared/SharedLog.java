@@ -28,6 +28,9 @@ import dev.escrow.raft.shared.Note.Bulletin;
 import dev.escrow.raft.shared.Note.Poll;
 import dev.escrow.raft.shared.Note.Word;
 import dev.escrow.raft.shared.Summary.Holding;
+import dev.escrow.raft.vault.Vault;
+import dev.escrow.raft.wire.Message.Answer;
+import dev.escrow.raft.wire.Message.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +75,7 @@ public final class SharedLog {
   private final CommittedLog committed;
   private final Bulletins bulletins;
   private final SiteViews views;
+  private final Vault vault;
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final TeamPlan plan;
   private final Vacancies vacancies;
@@ -119,6 +123,11 @@ public final class SharedLog {
     committed = new CommittedLog(host, parts, raft, settings.checkpointBytes());
     bulletins = new Bulletins(host.loop(), this::publish);
     views = new SiteViews(log, folded, committed, settings);
+    // A node that its fragments took below the reserve would never apply the seal that frees room.
+    long reserveBytes = settings.reserveBytes() + settings.checkpointBytes();
+    vault =
+        new Vault(
+            host, parts, reserveBytes, new VaultSurroundings(host.loop(), log, folded, feeds));
   }
 
   /** The site's log, whose leader is the sequencer. Only this class appends to it or starts it. */
@@ -129,6 +138,7 @@ public final class SharedLog {
   public void start() {
     log.start();
     reviewTeams();
+    vault.start();
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
   }
 
@@ -253,6 +263,10 @@ public final class SharedLog {
     return folded.fold().facts().fenced();
   }
 
+  public Vault.Status vault() {
+    return vault.status();
+  }
+
   /** Gives up the lead of every part and then of the site, and calls {@code done} after that. */
   public void handOver(Runnable done) {
     handOvers++;
@@ -284,6 +298,7 @@ public final class SharedLog {
     }
     views.tick(teams).ifPresent(view -> feeds.values().forEach(it -> it.post(to -> to.see(view))));
     feeds.values().forEach(feed -> feed.tick(log.ready()));
+    vault.tick();
     summarize();
     pulseWhileLeadingParts();
     if (sequencer != null) {
@@ -315,7 +330,9 @@ public final class SharedLog {
     }
     boolean speedMatters =
         log.members().size() >= Casting.LARGE_NODES && !host.loop().hasSpareProcessors();
-    summary = new Summary(speedMatters ? host.loop().referenceNanos() : 0, holdings).encode();
+    summary =
+        new Summary(speedMatters ? host.loop().referenceNanos() : 0, vault.stock(), holdings)
+            .encode();
   }
 
   /** So the sequencer can tell a busy primary from a dead one. Raft has its leader pulse to all. */
@@ -405,6 +422,11 @@ public final class SharedLog {
       }
 
       @Override
+      public void askVault(Request request, Consumer<Answer> reply) {
+        vault.serve(feed.part, request, reply);
+      }
+
+      @Override
       public void askLeave(Runnable granted) {
         log.askLeave(granted);
       }
@@ -427,6 +449,13 @@ public final class SharedLog {
         } else if (!isForPrimary && sequencer != null) {
           sequencer.receive(from, ofPart);
         }
+      }
+    }
+
+    @Override
+    public void receiveParcel(int from, byte[] message) {
+      if (!log.hasLeft(from)) {
+        vault.receive(from, message);
       }
     }
 

@@ -1,6 +1,9 @@
 package dev.escrow.raft.shared;
 
 import dev.escrow.raft.model.Lineage;
+import dev.escrow.raft.wire.Message.Answer;
+import dev.escrow.raft.wire.Message.Request;
+import java.util.function.Consumer;
 
 /** All that passes from a part to its node's {@link SharedLog}, as with {@link PartPort}. */
 interface SitePort {
@@ -14,6 +17,9 @@ interface SitePort {
   void report(PartStatus status);
 
   void sendToSequencer(Note.OfPart note);
+
+  /** The reply is called on the site's loop, if at all. */
+  void askVault(Request request, Consumer<Answer> reply);
 
   void askLeave(Runnable granted);
 }

@@ -2,6 +2,7 @@ package dev.escrow.raft.shared;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.raft.vault.Stock;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param speedNanos see {@link Loop#referenceNanos}. It is 0 if unknown or of no concern
  */
-record Summary(int speedNanos, List<Holding> holdings) {
-  static final Summary NONE = new Summary(0, List.of());
+record Summary(int speedNanos, Stock stock, List<Holding> holdings) {
+  static final Summary NONE = new Summary(0, Stock.NONE, List.of());
 
   /**
    * @param volunteers whether this run could lead the part at once
@@ -31,6 +32,7 @@ record Summary(int speedNanos, List<Holding> holdings) {
 
   byte[] encode() {
     Encoder out = new Encoder().count(speedNanos);
+    stock.write(out);
     for (Holding it : holdings) {
       out.count(it.part).word(it.run).flag(it.volunteers).flag(it.hasOtherDuty);
       out.count(it.savedIndex);
@@ -41,10 +43,11 @@ record Summary(int speedNanos, List<Holding> holdings) {
   static Summary decode(byte[] bytes, int parts) {
     Decoder in = new Decoder(bytes);
     int speedNanos = in.below(Integer.MAX_VALUE);
+    Stock stock = Stock.read(in, parts);
     List<Holding> holdings = new ArrayList<>();
     while (in.hasMore()) {
       holdings.add(new Holding(in.below(parts), in.word(), in.flag(), in.flag(), in.count()));
     }
-    return new Summary(speedNanos, holdings);
+    return new Summary(speedNanos, stock, holdings);
   }
 }

@@ -22,7 +22,6 @@ import dev.escrow.raft.wire.Message.Offer;
 import dev.escrow.raft.wire.Message.Request;
 import dev.escrow.raft.wire.Message.WantChunk;
 import dev.escrow.raft.wire.Message.WantEntries;
-import dev.escrow.raft.wire.Peers;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +51,11 @@ public final class CatchUp {
   /** A site that has committed nothing for this long is idle, or is waiting for this node. */
   private static final long IDLE_NANOS = 100_000_000;
 
+  /** Takes a request to a source. */
+  public interface Asker {
+    void send(int source, Request request);
+  }
+
   public interface Listener {
     /** Takes committed entries, or returns false if the node has no more use for them. */
     boolean copied(EntryBatch batch);
@@ -67,7 +71,7 @@ public final class CatchUp {
 
   private final Host host;
   private final StateMachine machine;
-  private final Peers peers;
+  private final Asker peers;
   private final Replica replica;
   private final Room room;
   private final Checkpoints checkpoints;
@@ -90,7 +94,7 @@ public final class CatchUp {
   public CatchUp(
       Host host,
       StateMachine machine,
-      Peers peers,
+      Asker peers,
       Replica replica,
       Room room,
       Checkpoints checkpoints,

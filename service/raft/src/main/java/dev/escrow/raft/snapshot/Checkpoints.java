@@ -2,6 +2,7 @@ package dev.escrow.raft.snapshot;
 
 import static dev.escrow.raft.snapshot.CheckpointFiles.folder;
 import static dev.escrow.raft.snapshot.CheckpointFiles.partsOf;
+import static java.util.Objects.requireNonNull;
 
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
@@ -20,7 +21,9 @@ import dev.escrow.raft.wal.Segments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -324,6 +327,49 @@ public final class Checkpoints {
   /** Keeps a checkpoint, and the log after it, for as long as the peer asks and keeps up. */
   void lend(int peer, Checkpoint checkpoint) {
     loans.lend(peer, checkpoint);
+  }
+
+  public boolean hasSoundOneFrom(long index) {
+    return latest != null && latest.index() >= index && !inDoubt;
+  }
+
+  /**
+   * Verifies the chosen files of the latest checkpoint, and keeps it for as long as the loan is
+   * renewed. No folder may be being filled.
+   *
+   * @param lent is given its manifest and its folder
+   */
+  public void lendToSelf(
+      Predicate<String> chosenNames, BiConsumer<Manifest, String> lent, Runnable damaged) {
+    Checkpoint own = requireNonNull(latest);
+    filling = true; // Nothing may be saved or restored meanwhile.
+    machine.verify(
+        folder(own.number()),
+        chosenNames,
+        sound -> {
+          filling = false;
+          if (sound) {
+            lend(host.self().number(), own);
+            lent.accept(own.manifest(), folder(own.number()));
+          } else {
+            doubt();
+            damaged.run();
+          }
+        });
+  }
+
+  public void renewOwnLoan() {
+    var _ = renew(host.self().number());
+  }
+
+  /** A restore ends the loan, and its files may then be gone without any damage. */
+  public void endOwnLoan(boolean isDamaged) {
+    if (loans.end(host.self().number())) {
+      if (isDamaged) {
+        doubt();
+      }
+      discardUnused();
+    }
   }
 
   /** Extends the peer's loan, if it has one. */

@@ -1,0 +1,310 @@
+package dev.escrow.raft.vault;
+
+import dev.escrow.host.Host;
+import dev.escrow.raft.vault.Deed.Seal;
+import dev.escrow.raft.vault.Parcel.Lacks;
+import dev.escrow.raft.vault.Parcel.LentCatalogue;
+import dev.escrow.raft.vault.Parcel.LentPiece;
+import dev.escrow.raft.vault.Parcel.Piece;
+import dev.escrow.raft.vault.Parcel.Stored;
+import dev.escrow.raft.vault.Parcel.WantPiece;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's fragments of one part: it takes them from keepers, lends them and checks them. */
+final class Shelf {
+  private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+
+  /** Those who ask for pieces ask again. */
+  private static final int MAX_JOBS = 32;
+
+  /** A catalogue that is on the disk, and the files of it that have no fragment here. */
+  private record Kept(Catalogue catalogue, Set<Coding> lacking) {}
+
+  private final Host host;
+  private final ShelfFiles files;
+  private final Parcel.Post post;
+  private final long reserveBytes;
+  private final Map<Digest, Kept> catalogues = new LinkedHashMap<>();
+
+  /** The sizes of the files other than catalogues, by name. */
+  private final NavigableMap<String, Long> sizes = new TreeMap<>();
+
+  private Custody custody;
+  private boolean isLoaded;
+  private boolean mayHaveLitter = true;
+  private boolean isWriting;
+  private @Nullable Coding incoming;
+  private long incomingStripes;
+  private long heldBytes;
+  private long damagedFiles;
+
+  // The next piece to check.
+  private int checkedFiles;
+  private long checkedStripes;
+
+  /**
+   * @param reserveBytes fragments leave this much of the disk free
+   */
+  Shelf(Host host, int part, long reserveBytes, Parcel.Post post) {
+    this.host = host;
+    this.reserveBytes = reserveBytes;
+    this.post = post;
+    files = new ShelfFiles(host, part);
+    custody = Custody.first(part);
+  }
+
+  void load() {
+    files.load(
+        found -> {
+          found.sizes().forEach(this::add);
+          found.catalogues().forEach(this::add);
+          isLoaded = true;
+        });
+  }
+
+  boolean isLoaded() {
+    return isLoaded;
+  }
+
+  private void add(String name, long bytes) {
+    forget(name);
+    sizes.put(name, bytes);
+    heldBytes += bytes;
+  }
+
+  private void forget(String name) {
+    Long bytes = sizes.remove(name);
+    heldBytes -= bytes == null ? 0 : bytes;
+  }
+
+  private void add(Catalogue catalogue) {
+    forget(ShelfFiles.nameOf(catalogue));
+    catalogues.put(catalogue.id(), new Kept(catalogue, new HashSet<>(lackingOf(catalogue))));
+    mayHaveLitter = true;
+  }
+
+  private List<Coding> lackingOf(Catalogue catalogue) {
+    return catalogue.files().stream().filter(file -> !has(file)).toList();
+  }
+
+  private boolean has(Coding file) {
+    return file.bytes() == 0 || sizes.getOrDefault(file.fragmentName(), 0L) == file.fragmentBytes();
+  }
+
+  /** The tags of the catalogues of which nothing is lacking. */
+  Stream<Integer> complete() {
+    return catalogues.values().stream()
+        .filter(kept -> kept.lacking.isEmpty())
+        .map(kept -> kept.catalogue.id().tag());
+  }
+
+  @Nullable Catalogue catalogue(@Nullable Seal seal) {
+    Kept kept = seal == null ? null : catalogues.get(seal.catalogue());
+    return kept == null ? null : kept.catalogue;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  long damagedFiles() {
+    return damagedFiles;
+  }
+
+  /**
+   * @param isCurrent whether this node has caught up with its site's log
+   */
+  void tick(Custody now, boolean isCurrent) {
+    mayHaveLitter |= !now.equals(custody);
+    custody = now;
+    if (mayHaveLitter && isCurrent && isLoaded && !isWriting) {
+      mayHaveLitter = false;
+      sweep();
+    }
+  }
+
+  /** Rule 3. Fragments stay as long as a catalogue that has yet to come may name them. */
+  private void sweep() {
+    List<String> litter = new ArrayList<>();
+    for (Kept kept : List.copyOf(catalogues.values())) {
+      if (!custody.mayNeed(kept.catalogue)) {
+        catalogues.remove(kept.catalogue.id());
+        litter.add(ShelfFiles.nameOf(kept.catalogue));
+      }
+    }
+    boolean knowsSeal = custody.seal() == null || catalogue(custody.seal()) != null;
+    if (knowsSeal && (!custody.isOpen() || any(it -> it.catalogue.number() == custody.number()))) {
+      Set<String> named = new HashSet<>();
+      catalogues.values().stream()
+          .flatMap(kept -> kept.catalogue.files().stream())
+          .forEach(file -> named.add(file.fragmentName()));
+      sizes.keySet().stream().filter(name -> !named.contains(name)).forEach(litter::add);
+    }
+    litter.forEach(this::forget);
+    boolean endsDraft = incoming != null && !isWanted(incoming);
+    if (endsDraft || !litter.isEmpty()) {
+      incoming = endsDraft ? null : incoming;
+      files.delete(litter, endsDraft);
+    }
+  }
+
+  private boolean isWanted(Coding file) {
+    return any(kept -> kept.lacking.contains(file));
+  }
+
+  private boolean any(Predicate<Kept> test) {
+    return catalogues.values().stream().anyMatch(test);
+  }
+
+  private boolean hasRoomFor(long bytes) {
+    return bytes == 0 || host.disk().freeBytes() - bytes >= reserveBytes;
+  }
+
+  /** A node that could not take all of its fragments begins none. */
+  void take(int keeper, Catalogue catalogue) {
+    if (!isLoaded || isWriting || !custody.mayNeed(catalogue)) {
+      return;
+    }
+    if (catalogues.containsKey(catalogue.id())) {
+      BitSet lacking = new BitSet();
+      for (int at = 0; at < catalogue.files().size(); at++) {
+        lacking.set(at, !has(catalogue.files().get(at)));
+      }
+      post.send(1L << keeper, new Lacks(catalogue.id(), lacking));
+    } else if (hasRoomFor(lackingOf(catalogue).stream().mapToLong(Coding::fragmentBytes).sum())) {
+      incoming = null;
+      write(
+          0,
+          catalogue.encode(),
+          ShelfFiles.nameOf(catalogue),
+          () -> {
+            add(catalogue);
+            take(keeper, catalogue);
+          });
+    }
+  }
+
+  void take(int keeper, Piece piece) {
+    Coding file = piece.file();
+    long stripe = piece.stripe();
+    long next = stripe > 0 && file.equals(incoming) ? incomingStripes : 0;
+    Runnable reply = () -> post.send(1L << keeper, new Stored(file, stripe));
+    if (has(file) || stripe < next) {
+      reply.run();
+    } else if (stripe == next
+        && !isWriting
+        && isWanted(file)
+        && hasRoomFor(piece.bytes().length)
+        && Coder.isSound(file, stripe, host.self().number(), piece.bytes())) {
+      boolean isLast = stripe == file.stripes() - 1;
+      incoming = file;
+      incomingStripes = stripe;
+      write(
+          file.pieceOffset(stripe),
+          piece.bytes(),
+          isLast ? file.fragmentName() : null,
+          () -> {
+            incomingStripes++;
+            if (isLast) {
+              incoming = null;
+              add(file.fragmentName(), file.fragmentBytes());
+              catalogues.values().forEach(kept -> kept.lacking.remove(file));
+            }
+            reply.run();
+          });
+    }
+  }
+
+  private void write(long offset, byte[] bytes, @Nullable String name, Runnable written) {
+    isWriting = true;
+    files.write(
+        offset,
+        bytes,
+        name,
+        succeeded -> {
+          isWriting = false;
+          if (succeeded) {
+            written.run();
+          } else {
+            incoming = null;
+            files.delete(List.of(), true);
+          }
+        });
+  }
+
+  void lend(int node, Digest id) {
+    Kept kept = catalogues.get(id);
+    if (kept != null) {
+      post.send(1L << node, new LentCatalogue(kept.catalogue));
+    }
+  }
+
+  void lend(int node, WantPiece want) {
+    Coding file = want.file();
+    if (want.stripe() < file.stripes() && has(file) && files.jobs() < MAX_JOBS) {
+      files.read(
+          file,
+          want.stripe(),
+          piece -> post.send(1L << node, new LentPiece(file, want.stripe(), piece)),
+          () -> discard(file));
+    }
+  }
+
+  /** Reads the next piece of the sealed fragments, or after the last of them their catalogue. */
+  void checkNext() {
+    Catalogue sealed = catalogue(custody.seal());
+    if (sealed == null || files.jobs() > 0) {
+      return;
+    }
+    if (checkedFiles >= sealed.files().size()) {
+      checkedFiles = 0;
+      files.check(sealed, sound -> discardUnless(sound, sealed));
+      return;
+    }
+    Coding file = sealed.files().get(checkedFiles);
+    if (has(file) && checkedStripes < file.stripes()) {
+      files.read(file, checkedStripes++, _ -> {}, () -> discard(file));
+    } else {
+      checkedStripes = 0;
+      checkedFiles++;
+    }
+  }
+
+  /** The sequencer then hears that this node lacks it, and has it sent again. */
+  private void discard(Coding file) {
+    if (has(file)) {
+      reportDamage(file.fragmentName());
+      for (Kept kept : catalogues.values()) {
+        if (kept.catalogue.files().contains(file)) {
+          kept.lacking.add(file);
+        }
+      }
+    }
+  }
+
+  private void discardUnless(boolean isSound, Catalogue catalogue) {
+    if (!isSound && catalogues.remove(catalogue.id()) != null) {
+      reportDamage(ShelfFiles.nameOf(catalogue));
+    }
+  }
+
+  private void reportDamage(String name) {
+    LOG.warn("{} deletes {} from its vault, since it is damaged", host.self(), name);
+    damagedFiles++;
+    forget(name);
+    files.delete(List.of(name), false);
+  }
+}

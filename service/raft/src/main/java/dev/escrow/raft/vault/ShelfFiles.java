@@ -1,0 +1,235 @@
+package dev.escrow.raft.vault;
+
+import dev.escrow.base.MalformedException;
+import dev.escrow.host.Disk;
+import dev.escrow.host.Host;
+import dev.escrow.raft.wal.Files;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The folder of one part's catalogues and fragments. A file gets its name only once it is whole and
+ * synced. The work is done off the loop, one job at a time and in the order given.
+ */
+final class ShelfFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ShelfFiles.class);
+  private static final String CATALOGUE = ".catalogue";
+  private static final String DRAFT = "draft";
+  private static final Pattern OWN = Pattern.compile("[0-9a-f]{64}\\.(catalogue|\\d+)|" + DRAFT);
+
+  /** Unsynced bulk writes would otherwise pile up in front of the log's own syncs. */
+  private static final long SYNC_EVERY_BYTES = 1 << 20;
+
+  /** So much is checked as the node starts, and the rest bit by bit as it runs. */
+  private static final long CHECKED_AT_START_BYTES = 4 << 20;
+
+  /**
+   * @param sizes of the other files, by name. A damaged catalogue is among them
+   */
+  record Contents(List<Catalogue> catalogues, Map<String, Long> sizes) {}
+
+  private final Host host;
+  private final Disk disk;
+  private final String folder;
+  private final Queue<Runnable> jobs = new ArrayDeque<>();
+
+  /** Open until it is synced, since a later handle might not hear of a failure. */
+  private Disk.@Nullable File draft;
+
+  ShelfFiles(Host host, int part) {
+    this.host = host;
+    disk = host.disk();
+    folder = Vault.FOLDER + part + "/";
+  }
+
+  static String nameOf(Catalogue catalogue) {
+    return catalogue.id().hex() + CATALOGUE;
+  }
+
+  int jobs() {
+    return jobs.size();
+  }
+
+  /** The last run may have died before its names were durable. */
+  void load(Consumer<Contents> then) {
+    List<String> names =
+        disk.list(folder).stream()
+            .map(path -> path.substring(folder.length()))
+            .filter(OWN.asMatchPredicate())
+            .toList();
+    Contents none = new Contents(List.of(), Map.of());
+    if (names.isEmpty()) {
+      then.accept(none);
+    } else {
+      run(
+          () -> withoutDamage(inspect(names)),
+          found -> disk.syncNames(() -> end(() -> then.accept(found))),
+          () -> then.accept(none));
+    }
+  }
+
+  private Contents inspect(List<String> names) {
+    Contents found = new Contents(new ArrayList<>(), new HashMap<>());
+    for (String name : names) {
+      try (Disk.File file = disk.open(folder + name)) {
+        found.sizes.put(name, file.size());
+        if (name.endsWith(CATALOGUE)) {
+          Catalogue catalogue = Catalogue.decode(Files.read(file, 0, file.size()));
+          if (nameOf(catalogue).equals(name)) {
+            found.catalogues.add(catalogue);
+            found.sizes.remove(name);
+          }
+        }
+      } catch (MalformedException | UncheckedIOException e) {
+        LOG.warn("{} cannot read {}{}: {}", host.self(), folder, name, e.getMessage());
+      }
+    }
+    return found;
+  }
+
+  private Contents withoutDamage(Contents found) {
+    long leftBytes = CHECKED_AT_START_BYTES;
+    for (Coding file :
+        found.catalogues.stream().flatMap(it -> it.files().stream()).distinct().toList()) {
+      if (found.sizes.containsKey(file.fragmentName()) && file.fragmentBytes() <= leftBytes) {
+        leftBytes -= file.fragmentBytes();
+        try {
+          LongStream.range(0, file.stripes()).forEach(stripe -> pieceOf(file, stripe));
+        } catch (MalformedException | UncheckedIOException e) {
+          LOG.warn("{} deletes a damaged file in {}: {}", host.self(), folder, e.getMessage());
+          found.sizes.remove(file.fragmentName());
+          disk.delete(folder + file.fragmentName());
+        }
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Adds to the one file that is being written, or begins it at offset 0.
+   *
+   * @param name the file's, if this is its end
+   */
+  void write(long offset, byte[] bytes, @Nullable String name, Consumer<Boolean> succeeded) {
+    Runnable done = () -> end(() -> succeeded.accept(true));
+    Runnable failed = () -> succeeded.accept(false);
+    run(
+        () -> append(offset, bytes),
+        file -> {
+          if (name != null) {
+            file.sync(() -> work(() -> publish(name), _ -> disk.syncNames(done), failed));
+          } else if ((offset + bytes.length) / SYNC_EVERY_BYTES > offset / SYNC_EVERY_BYTES) {
+            file.sync(done);
+          } else {
+            done.run();
+          }
+        },
+        failed);
+  }
+
+  private Disk.File append(long offset, byte[] bytes) {
+    if (offset == 0) {
+      closeDraft();
+      draft = disk.create(folder + DRAFT);
+    }
+    Disk.File file = draft;
+    if (file == null || file.size() != offset) {
+      throw new MalformedException("the beginning of a fragment is gone");
+    }
+    file.write(offset, ByteBuffer.wrap(bytes));
+    return file;
+  }
+
+  private String publish(String name) {
+    closeDraft();
+    disk.rename(folder + DRAFT, folder + name);
+    return name;
+  }
+
+  private void closeDraft() {
+    if (draft != null) {
+      draft.close();
+      draft = null;
+    }
+  }
+
+  /** Reads this node's piece, and checks it. */
+  void read(Coding file, long stripe, Consumer<byte[]> sound, Runnable damaged) {
+    run(() -> pieceOf(file, stripe), piece -> end(() -> sound.accept(piece)), damaged);
+  }
+
+  private byte[] pieceOf(Coding file, long stripe) {
+    try (Disk.File fragment = disk.open(folder + file.fragmentName())) {
+      byte[] piece = Files.read(fragment, file.pieceOffset(stripe), file.pieceBytes(stripe));
+      if (!Coder.isSound(file, stripe, host.self().number(), piece)) {
+        throw new MalformedException(file.fragmentName() + " fails its digest");
+      }
+      return piece;
+    }
+  }
+
+  /** Tells whether the catalogue's file still has its bytes. */
+  void check(Catalogue catalogue, Consumer<Boolean> sound) {
+    run(
+        () -> inspect(List.of(nameOf(catalogue))),
+        found -> end(() -> sound.accept(!found.catalogues.isEmpty())),
+        () -> sound.accept(false));
+  }
+
+  void delete(Collection<String> names, boolean withDraft) {
+    run(
+        () -> {
+          names.forEach(name -> disk.delete(folder + name));
+          if (withDraft) {
+            closeDraft();
+            disk.delete(folder + DRAFT);
+          }
+          return names;
+        },
+        _ -> end(() -> {}),
+        () -> {});
+  }
+
+  /**
+   * @param then must lead to {@link #end}
+   */
+  private <T> void run(Supplier<T> slow, Consumer<T> then, Runnable failed) {
+    jobs.add(() -> work(slow, then, failed));
+    if (jobs.size() == 1) {
+      jobs.element().run();
+    }
+  }
+
+  private <T> void work(Supplier<T> slow, Consumer<T> then, Runnable failed) {
+    Files.inBackground(
+        host,
+        slow,
+        then,
+        failure -> {
+          LOG.warn("{} has trouble in {}: {}", host.self(), folder, failure.getMessage());
+          end(failed);
+        });
+  }
+
+  private void end(Runnable outcome) {
+    outcome.run();
+    jobs.remove();
+    if (!jobs.isEmpty()) {
+      jobs.element().run();
+    }
+  }
+}
