@@ -185,7 +185,7 @@ class SharedLogTest {
     for (int part = 0; part < PARTS; part++) {
       int of = part;
       List<Integer> fronts = Members.ofBits(primaryOf(site, part).fronts()).nodes();
-      assertThat(fronts).hasSize(5).allMatch(node -> site.runs(node, of));
+      assertThat(fronts).hasSize(2).allMatch(node -> site.runs(node, of));
       busy.addAll(fronts);
     }
     assertThat(busy).doesNotHaveDuplicates();

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Errands {
   private static final long TICK_NANOS = Millis.toNanos(100);
-  private static final long NEWS_EVERY_NANOS = Millis.toNanos(500);
+  private static final long NEWS_EVERY_NANOS = Millis.toNanos(1_000);
 
   /** A deputy that has not answered by then is passed over, and its errands are given up. */
   private static final long SILENT_NANOS = Millis.toNanos(1_000);

@@ -31,7 +31,13 @@ final class Appointments {
   private static final long MISTAKE_NANOS = MILLISECONDS.toNanos(200);
 
   private static final int MAX_MISTAKES = 4;
-  private static final long FORGET_MISTAKES_NANOS = MILLISECONDS.toNanos(10_000);
+  private static final long FORGET_MISTAKE_NANOS = MILLISECONDS.toNanos(10_000);
+  private static final long FORGET_LAST_MISTAKE_NANOS = MILLISECONDS.toNanos(300_000);
+
+  /** A new primary runs cold code, and may stand still for this long on a small machine. */
+  private static final long LONGEST_COLD_NANOS = MILLISECONDS.toNanos(2_000);
+
+  private static final long COLD_NANOS = MILLISECONDS.toNanos(10_000);
 
   record Volunteer(int node, long run) {}
 
@@ -56,7 +62,10 @@ final class Appointments {
   // The last epoch that was ended for its silence, unless that has proved a mistake already.
   private long doubtedEpoch;
   private long doubtedNanos;
+  private long doubtLastsNanos;
   private int mistakes;
+  private long mistakesChangedNanos;
+  private long appointedNanos;
 
   /** The last epoch in which each node was replaced, since a primary was last heard. */
   private final Map<Integer, Long> replacedIn = new HashMap<>();
@@ -75,11 +84,13 @@ final class Appointments {
     heardNanos = nowNanos;
     aliveNanos = nowNanos;
     quietNanos = nowNanos + OUTWAIT_NANOS;
+    appointedNanos = nowNanos - COLD_NANOS;
   }
 
   /** Takes each of the part's appointments that counts, as it is applied. */
   void applied(Appoint appoint, long nowNanos) {
     primary = appoint;
+    appointedNanos = nowNanos;
     standing = Standing.SERVING;
     successor = ReplicatedLog.NOBODY;
     heardNanos = nowNanos;
@@ -132,9 +143,10 @@ final class Appointments {
 
   /** Takes any ping, even of an epoch that has ended. A long absence was rightly replaced. */
   void heardEpoch(long epoch, long nowNanos) {
-    if (epoch == doubtedEpoch && nowNanos - doubtedNanos < LONGEST_BUSY_NANOS) {
+    if (epoch == doubtedEpoch && nowNanos - doubtedNanos < doubtLastsNanos) {
       doubtedEpoch = 0;
       mistakes = Math.min(mistakes + 1, MAX_MISTAKES);
+      mistakesChangedNanos = nowNanos;
     }
   }
 
@@ -168,8 +180,10 @@ final class Appointments {
 
   /** Returns an appointment if one is due, which must then be appended in this term. */
   Optional<Appoint> decide(List<Volunteer> bestFirst, long nowNanos) {
-    if (nowNanos - doubtedNanos >= FORGET_MISTAKES_NANOS) {
-      mistakes = 0;
+    long lastsNanos = mistakes == 1 ? FORGET_LAST_MISTAKE_NANOS : FORGET_MISTAKE_NANOS;
+    if (mistakes > 0 && nowNanos - mistakesChangedNanos >= lastsNanos) {
+      mistakes--;
+      mistakesChangedNanos = nowNanos;
     }
     if (!isVacant(bestFirst, nowNanos)) {
       return Optional.empty();
@@ -185,6 +199,8 @@ final class Appointments {
     if (standing == Standing.SERVING) {
       doubtedEpoch = primary.epoch();
       doubtedNanos = nowNanos;
+      doubtLastsNanos =
+          nowNanos - appointedNanos < COLD_NANOS ? LONGEST_COLD_NANOS : LONGEST_BUSY_NANOS;
     }
     standing = Standing.REPLACED;
     replacedIn.put(primary.node(), primary.epoch());
@@ -200,7 +216,7 @@ final class Appointments {
       case HUNG_UP, RESIGNED -> true;
       case SERVING ->
           primary.epoch() == 0
-              || nowNanos - aliveNanos >= SILENCE_NANOS + mistakes * MISTAKE_NANOS
+              || nowNanos - aliveNanos >= SILENCE_NANOS + ((1 << mistakes) - 1) * MISTAKE_NANOS
               || nowNanos - heardNanos >= (1 + mistakes) * LONGEST_BUSY_NANOS
               || volunteers.stream()
                   .anyMatch(each -> each.node() == primary.node() && !isPrimary(each));

@@ -20,7 +20,9 @@ final class Casting {
   /** In a smaller team, clients call the primary. */
   static final int LARGE_NODES = 8;
 
-  private static final int MIN_FRONTS = 3;
+  /** Each front costs its primary about 250 packets a second, whatever the load. */
+  static final int MIN_FRONTS = 2;
+
   private static final int MAX_FRONTS = 7;
 
   /** Speeds drift, and the best of many machines often seems a quarter faster than another. */
@@ -84,9 +86,13 @@ final class Casting {
     return !stays(primary, part) && stays(heir, part);
   }
 
-  /** Whether a hand-over would spread the duties better, which no later one would undo. */
-  boolean spreadsBetter(int part, int primary, int heir) {
-    boolean runsFewer = teams.load(heir) < teams.load(primary);
+  /**
+   * Whether a hand-over would spread the duties better, which no later one would undo.
+   *
+   * @param isBusy a busy part moves only away from a node that has another duty
+   */
+  boolean spreadsBetter(int part, int primary, int heir, boolean isBusy) {
+    boolean runsFewer = !isBusy && teams.load(heir) < teams.load(primary);
     return stays(heir, part)
         && roll.isSteady(heir, nowNanos)
         && roll.condition(heir) == Condition.FIT
@@ -113,7 +119,7 @@ final class Casting {
    *
    * @param frontsByPart the present ones
    */
-  long fronts(int part, int primary, long[] frontsByPart) {
+  long fronts(int part, int primary, int count, long[] frontsByPart) {
     if (teams.among(membership.members(), part).size() < LARGE_NODES) {
       return 0;
     }
@@ -130,13 +136,13 @@ final class Casting {
             .thenComparing(node -> (frontsByPart[part] >> node & 1) == 0)
             .thenComparing(bySpeed(part))
             .thenComparing(Comparator.reverseOrder());
-    int share = membership.members().size() / frontsByPart.length - 1;
+
     return Members.of(
             volunteers(part).stream()
                 .map(Volunteer::node)
                 .filter(node -> node != primary)
                 .sorted(bestFirst)
-                .limit(Math.clamp(share, MIN_FRONTS, MAX_FRONTS))
+                .limit(Math.min(count, MAX_FRONTS))
                 .toList())
         .bits();
   }

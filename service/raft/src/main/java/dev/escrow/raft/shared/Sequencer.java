@@ -41,6 +41,9 @@ final class Sequencer {
   private static final long DESERTED_NANOS = 8 * TICK_NANOS;
   private static final int FRONTS_EVERY_TICKS = 8;
 
+  /** By then a new sequencer has measured the traffic itself. */
+  private static final int KEEP_FRONTS_TICKS = 400;
+
   /** A hand-over delays some callers, so those that only improve things come one at a time. */
   private static final int IMPROVE_EVERY_TICKS = 80;
 
@@ -224,7 +227,9 @@ final class Sequencer {
       }
       inTouch[part] = replica.members().where(node -> roll.isInTouch(node, part, now)).bits();
       if ((ticks + part) % FRONTS_EVERY_TICKS == 0 && roll.isAcquainted(now)) {
-        fronts[part] = casting.fronts(part, tenure.chosen(), fronts);
+        int inherited = ticks < KEEP_FRONTS_TICKS ? Long.bitCount(fronts[part]) : 0;
+        int count = Math.max(inherited, Casting.MIN_FRONTS + tenure.traffic.extraFronts());
+        fronts[part] = casting.fronts(part, tenure.chosen(), count, fronts);
       }
     }
     if (ticks % STAFF_EVERY_TICKS == 0 && log.backed()) {
@@ -302,7 +307,8 @@ final class Sequencer {
 
   /** A sequencer that can log nothing would only choose by what it knew too early. */
   private void appointIfDue(Tenure tenure, Casting casting, List<Volunteer> volunteers) {
-    if (log.paused()) {
+    int teamSize = Long.bitCount(teams.byPart().get(tenure.part).nodes());
+    if (log.paused() || tenure.awaitsVolunteers(volunteers.size(), teamSize, now())) {
       return;
     }
     tenure

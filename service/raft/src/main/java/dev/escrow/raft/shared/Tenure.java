@@ -27,6 +27,7 @@ final class Tenure {
 
   private static final long LONGEST_GAP_NANOS = 2 * TICK_NANOS;
 
+  private static final long AWAIT_VOLUNTEERS_NANOS = 40 * TICK_NANOS;
   private static final int SETTLED_TICKS = 200;
 
   /**
@@ -36,6 +37,7 @@ final class Tenure {
 
   final int part;
   final Appointments appointments;
+  final Traffic traffic = new Traffic();
   private PartState state;
   private Position at;
 
@@ -47,6 +49,7 @@ final class Tenure {
 
   private Optional<Ping> lastPing = Optional.empty();
   private long pingedNanos;
+  private long volunteeredNanos;
   private Release release = Release.NONE;
   private Optional<Ping> grant = Optional.empty();
   private boolean hasNews = true;
@@ -62,6 +65,7 @@ final class Tenure {
     this.at = at;
     appointments = new Appointments(state.primary(), nowNanos);
     chosen = primary();
+    volunteeredNanos = nowNanos;
     taken = state;
   }
 
@@ -107,6 +111,7 @@ final class Tenure {
     for (Numbered item : offer.items()) {
       if (taken.counts(item)) {
         taken = taken.after(item);
+        traffic.add(item.weight());
         queue.accept(item);
       }
     }
@@ -118,6 +123,17 @@ final class Tenure {
       grant = newer;
       hasNews |= !newer.get().hadGrant();
     }
+  }
+
+  /**
+   * A large part's first primary would soon be replaced, if it were only the first to volunteer.
+   */
+  boolean awaitsVolunteers(int volunteers, int teamSize, long nowNanos) {
+    if (state.hasPrimary() || volunteers == 0 || teamSize < Casting.LARGE_NODES) {
+      volunteeredNanos = nowNanos;
+      return false;
+    }
+    return volunteers < teamSize && nowNanos - volunteeredNanos < AWAIT_VOLUNTEERS_NANOS;
   }
 
   /** Returns an appointment if one is due, which must then be logged. */
@@ -133,6 +149,7 @@ final class Tenure {
    */
   boolean review(Casting casting, List<Volunteer> bestFirst, boolean mayImprove) {
     ticks++;
+    traffic.tick();
     weaknessTicksLeft--;
     heir =
         bestFirst.stream()
@@ -148,8 +165,11 @@ final class Tenure {
     if (yields || !mayImprove || ticks < SETTLED_TICKS) {
       return false;
     }
-    yields = casting.spreadsBetter(part, primary(), heir);
-    if (!yields && weaknessTicksLeft <= 0 && casting.seemsStronger(part, primary(), heir)) {
+    yields = casting.spreadsBetter(part, primary(), heir, traffic.isBusy());
+    if (!yields
+        && !traffic.isBusy()
+        && weaknessTicksLeft <= 0
+        && casting.seemsStronger(part, primary(), heir)) {
       weaknessTicksLeft = WEAKNESS_EVERY_TICKS;
       yields = true;
     }

@@ -74,7 +74,11 @@ class AppointmentsTest {
     part.heardEpoch(1, SILENCE_NANOS + 1);
     assertThat(part.decide(TEAM, 2 * SILENCE_NANOS)).isEmpty();
 
-    long later = 50 * SILENCE_NANOS;
+    long soon = 50 * SILENCE_NANOS;
+    part.ping(new Ping(2, 0, true), 1, soon);
+    assertThat(part.decide(TEAM, soon + SILENCE_NANOS)).isEmpty();
+
+    long later = 1_300 * SILENCE_NANOS;
     part.ping(new Ping(2, 0, true), 1, later);
     assertThat(part.decide(TEAM, later + SILENCE_NANOS)).isPresent();
   }

@@ -35,7 +35,7 @@ class CastingTest {
     Casting casting =
         casting(Condition.FIT, Condition.STARVED, Condition.STARVED, Condition.STARVED);
 
-    assertThat(casting.spreadsBetter(0, 1, SEQUENCER)).isFalse();
+    assertThat(casting.spreadsBetter(0, 1, SEQUENCER, false)).isFalse();
     assertThat(casting.seemsStronger(0, 1, SEQUENCER)).isFalse();
     casting.addDuty(SEQUENCER);
     assertThat(casting.volunteers(0).getFirst().node()).isEqualTo(3);
@@ -56,5 +56,19 @@ class CastingTest {
     }
 
     assertThat(yields).isEqualTo(1);
+  }
+
+  @Test
+  void aBusyPartKeepsItsStrainedPrimaryAndGetsMoreFronts() {
+    Casting casting = casting(Condition.FIT, Condition.STARVED, Condition.FIT, Condition.FIT);
+    var state = new PartState(new Appoint(0, 1, 1, 7, false), 0, 0, SiteFacts.NONE);
+    Tenure tenure = new Tenure(state, Position.ORIGIN, 0);
+
+    for (int tick = 0; tick < 1_000; tick++) {
+      tenure.traffic.add(80_000);
+      assertThat(tenure.review(casting, casting.volunteers(0), true)).isFalse();
+    }
+
+    assertThat(tenure.traffic.extraFronts()).isEqualTo(2);
   }
 }
