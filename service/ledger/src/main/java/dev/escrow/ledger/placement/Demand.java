@@ -1,6 +1,7 @@
 package dev.escrow.ledger.placement;
 
 import dev.escrow.ledger.steward.Book;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one account has been spending, over two spans. Its pace is about the last second, and tells
@@ -34,6 +35,7 @@ final class Demand {
   private final Book book;
   private final double[] paceUnits;
   private final double[] habitRequests;
+  private double @Nullable [] habit;
   private double habitUnits;
   private double habitSeconds = HEAD_START_SECONDS;
 
@@ -83,6 +85,7 @@ final class Demand {
     paceUnits[site] += counted;
     habitRequests[site] += (double) requests;
     habitUnits += counted;
+    habit = null;
   }
 
   double requests() {
@@ -115,6 +118,13 @@ final class Demand {
 
   /** Each site's likely share of the requests to come. */
   double[] habit() {
+    if (habit == null) {
+      habit = workOutHabit();
+    }
+    return habit;
+  }
+
+  private double[] workOutHabit() {
     double requests = requests();
     // Whoever buys need not be whoever spends, so real requests soon outweigh the buyer.
     double buyer = BUYER_REQUESTS / (1 + requests);

@@ -38,8 +38,15 @@ final class Shares {
   /** The pool also serves the requests that other sites cannot, without troubling a third. */
   private static final double POOL_ODDS = 0.05;
 
+  /** Below this, a double holds every whole number. */
+  private static final double EXACT_UNITS = 0x1p53;
+
   private final Book book;
   private final Demand demand;
+
+  /** The sites that {@linkplain Book#hasAShare have a share}, a bit each. */
+  private final int sharers;
+
   private final double[] odds;
   private final double[] even;
   private final double lotUnits;
@@ -60,8 +67,9 @@ final class Shares {
     odds = demand.odds();
     odds[book.steward()] += POOL_ODDS;
     lotUnits = Math.max(1, Math.rint(REQUESTS_PER_LOT * demand.requestUnits()));
+    sharers = sharersOf(book);
     for (int site = 0; site < book.sites(); site++) {
-      undealt += book.hasAShare(site) ? (double) has(site) : 0;
+      undealt += shares(site) ? (double) has(site) : 0;
     }
     balance = undealt;
 
@@ -69,40 +77,85 @@ final class Shares {
     paced = new double[book.sites()];
     needs = new double[book.sites()];
     undealt -= deal(paced, Math.min(undealt, REFILL_SECONDS * sum(pace)), pace);
-    dealLots();
+    if (!dealAmpleLots()) {
+      dealScarceLots();
+    }
     undealt -= deal(paced, Math.min(undealt, JUMP_SECONDS * sum(pace) * book.sites()), even);
     for (int site = 0; site < needs.length; site++) {
       needs[site] += paced[site];
     }
   }
 
+  private static int sharersOf(Book book) {
+    int sites = 0;
+    for (int site = 0; site < book.sites(); site++) {
+      sites |= book.hasAShare(site) ? 1 << site : 0;
+    }
+    return sites;
+  }
+
+  private boolean shares(int site) {
+    return (sharers >> site & 1) != 0;
+  }
+
   /** Adds the units to the shares of the sites in reach, by weight, and says how many it dealt. */
   private double deal(double[] shares, double units, double[] weights) {
     double whole = 0;
     for (int site = 0; site < shares.length; site++) {
-      whole += book.hasAShare(site) ? weights[site] : 0;
+      whole += shares(site) ? weights[site] : 0;
     }
     for (int site = 0; site < shares.length && whole > 0; site++) {
-      shares[site] += book.hasAShare(site) ? units * weights[site] / whole : 0;
+      shares[site] += shares(site) ? units * weights[site] / whole : 0;
     }
     return whole > 0 ? units : 0;
   }
 
-  private void dealLots() {
-    double[] worths = new double[book.sites()];
-    for (int site = 0; site < worths.length; site++) {
-      worths[site] = book.hasAShare(site) ? odds[site] * (1 - OVER_ONE_LOT) : 0;
+  /**
+   * Most balances cover every lot that is worth dealing, so the order does not matter. The result
+   * is that of {@link #dealScarceLots} to the last bit, since whole numbers add up exactly.
+   */
+  private boolean dealAmpleLots() {
+    double dealt = 0;
+    double bestWorth = 0;
+    for (int site = 0; site < needs.length; site++) {
+      int lots = 0;
+      double worth = worthOfFirstLot(site);
+      for (; worth >= NEGLIGIBLE_WAITS; lots++) {
+        worth = worthOfNextLot(site, worth, /* afterFirst= */ lots == 0);
+      }
+      needs[site] = lots * lotUnits;
+      dealt += needs[site];
+      bestWorth = Math.max(bestWorth, worth);
     }
+    if (!(dealt <= undealt && undealt < EXACT_UNITS)) {
+      Arrays.fill(needs, 0);
+      return false;
+    }
+    undealt -= dealt;
+    lotWorth = bestWorth;
+    return true;
+  }
+
+  private double worthOfFirstLot(int site) {
+    return shares(site) ? odds[site] * (1 - OVER_ONE_LOT) : 0;
+  }
+
+  private double worthOfNextLot(int site, double worth, boolean afterFirst) {
+    return afterFirst
+        ? odds[site] * OVER_ONE_LOT * (1 - OVER_ANOTHER_LOT)
+        : worth * OVER_ANOTHER_LOT;
+  }
+
+  private void dealScarceLots() {
+    double[] worths = new double[book.sites()];
+    Arrays.setAll(worths, this::worthOfFirstLot);
     while (true) {
       int best = largest(worths);
       lotWorth = worths[best];
       if (undealt < 1 || lotWorth < NEGLIGIBLE_WAITS) {
         return;
       }
-      worths[best] =
-          needs[best] == 0
-              ? odds[best] * OVER_ONE_LOT * (1 - OVER_ANOTHER_LOT)
-              : worths[best] * OVER_ANOTHER_LOT;
+      worths[best] = worthOfNextLot(best, worths[best], /* afterFirst= */ needs[best] == 0);
       double lot = Math.min(lotUnits, undealt);
       needs[best] += lot;
       undealt -= lot;
@@ -166,7 +219,7 @@ final class Shares {
     int inReach = 0;
     int absent = 0;
     for (int site = 0; site < book.sites(); site++) {
-      if (book.hasAShare(site)) {
+      if (shares(site)) {
         inReach++;
       } else if (book.takesLoans(site) && has(site) == 0) {
         absent++;
