@@ -64,6 +64,10 @@ final class Credentials extends ServerTransportFilter implements ServerIntercept
 
   @Override
   public Attributes transportReady(Attributes connection) {
+    ConnectionLimit.Place place = limit.placeOf(connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    if (place != null) {
+      EmptyFlushes.dropOn(place.socket());
+    }
     return connection.toBuilder().set(CHECKER, guard.newChecker()).build();
   }
 
