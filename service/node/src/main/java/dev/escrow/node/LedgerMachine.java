@@ -275,6 +275,11 @@ final class LedgerMachine implements StateMachine {
   }
 
   @Override
+  public void sentEntriesTo(int follower) {
+    node.outboxes().flush(follower);
+  }
+
+  @Override
   public void receivePiggyback(int from, byte[] bytes) {
     node.packetRouter().receivePiggyback(from, bytes);
   }

@@ -276,6 +276,18 @@ public final class RaftLog implements SiteLog {
   }
 
   @Override
+  public void appendInTurns(byte[] entry) {
+    check(leads(), "only a leader appends");
+    requireNonNull(role.leadership()).propose(new Content.Data(entry), /* inTurns= */ true);
+  }
+
+  @Override
+  public boolean takesTurns() {
+    Leadership leadership = role.leadership();
+    return leadership != null && leadership.takesTurns();
+  }
+
+  @Override
   public void applyPutOff() {
     if (role.leadership() == null && !role.isLoading() && following.appliesInBursts()) {
       replica.commitThrough(consensus.commitIndex());

@@ -1,6 +1,7 @@
 package dev.escrow.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.escrow.raft.replication.Applier;
 import java.util.function.Function;
@@ -36,6 +37,20 @@ class RandomFaultsTest {
               run(seed, same -> new Storm(same).withBursts());
               run(seed, same -> new MembersStorm(same).withBursts());
               run(seed, same -> new DiskStorm(same).withBursts());
+            });
+  }
+
+  @Test
+  void everyPromiseHoldsWhileFollowersTakeTurns() {
+    assumeTrue(partsFor(0) == 1, "only an undivided site takes turns");
+    LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 10))
+        .parallel()
+        .forEach(
+            seed -> {
+              run(seed, same -> new Storm(same, 0, new int[] {3}).withTurns());
+              run(seed, same -> new MembersStorm(same).withTurns());
+              run(seed, same -> new DiskStorm(same).withTurns());
+              run(seed, same -> new TwinStorm(same).withTurns());
             });
   }
 

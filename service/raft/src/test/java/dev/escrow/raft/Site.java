@@ -63,6 +63,7 @@ public final class Site {
   int entryBytes = 50;
   long entryEveryNanos = 5_000_000;
   boolean appliesInBursts;
+  boolean appendsInTurns;
   boolean loaded = true;
 
   /** How many nodes run each part, by their rank. At 0 most nodes run all. */
@@ -473,6 +474,7 @@ public final class Site {
         };
     var tally = new Tally(host, newLog, Site::votersOf, own, stateBytes, bulk);
     tally.isAwaited = !appliesInBursts;
+    tally.appendsInTurns = appendsInTurns;
     byPart.put(0, tally);
     log(node).wantMembers(wanted, listed, returned, passedOn);
     confirmTo(node);

@@ -65,6 +65,15 @@ class Storm {
     return this;
   }
 
+  /** The followers take turns whenever the site has three members and a steady stream. */
+  Storm withTurns() {
+    site.appendsInTurns = true;
+    site.entryEveryNanos = 2_000_000;
+    Site.range(0, machines)
+        .forEach(node -> site.disk(node).setSyncNanos(random.nextLong(100_000, 900_000)));
+    return this;
+  }
+
   /** Copies then skip files and resume, and peers serve archived log. */
   Storm withBulkFiles() {
     site.bulk = new Tally.Bulk(random.nextInt(1, 100_000), 1 << random.nextInt(4, 10), 5);

@@ -66,6 +66,7 @@ final class Tally implements StateMachine {
   boolean cannotWaitForSpace;
   boolean mayLeave = true;
   boolean isAwaited = true;
+  boolean appendsInTurns;
   byte[] summary = {};
 
   private final Host host;
@@ -99,7 +100,11 @@ final class Tally implements StateMachine {
     if (log.leads() && !log.paused() && inFlight.size() < 2) {
       byte[] entry = history.newEntry(bytes);
       inFlight.add(History.idOf(entry));
-      log.append(entry);
+      if (appendsInTurns) {
+        log.appendInTurns(entry);
+      } else {
+        log.append(entry);
+      }
     }
   }
 

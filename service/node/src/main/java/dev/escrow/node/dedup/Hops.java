@@ -23,6 +23,9 @@ final class Hops {
   /** An overloaded relay may be nearly this late. Meanwhile the slice's other replicas report. */
   private static final long MOST_WAIT_NANOS = MILLISECONDS.toNanos(1_000);
 
+  /** A follower has its next turn within this time of its last, and a hop goes along. */
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(20);
+
   private final Host host;
   private final ReplicatedLog log;
   private final Outboxes outboxes;
@@ -51,7 +54,8 @@ final class Hops {
       host.loop().execute(() -> receiver.accept(hop, node));
     } else {
       hop.encode(out.checksum(run).count(peer(node, hop.term()).sent++));
-      outboxes.sendSoon(node, Channel.INDEX, out.take(), spacingNanos);
+      long leastNanos = log.takesTurns() ? TURN_NANOS : 0;
+      outboxes.sendSoon(node, Channel.INDEX, out.take(), Math.max(spacingNanos, leastNanos));
     }
   }
 

@@ -24,6 +24,7 @@ public final class EntryGap {
   private static final long LEAST_REST_NANOS = Millis.toNanos(1);
 
   private static final long OVERLOADED_LONGEST_NANOS = Millis.toNanos(16);
+  private static final double THRIFTY_IDLE_PROCESSORS = 0.9;
   private static final int LARGE_SITE_NODES = 8;
   private static final long BRISK_NANOS_PER_NODE = 80_000;
 
@@ -33,6 +34,7 @@ public final class EntryGap {
   private final Loop loop;
   private final int nodes;
   private long nanos;
+  private boolean isThrifty;
   private long dueNanos;
 
   EntryGap(Loop loop, int nodes) {
@@ -54,6 +56,11 @@ public final class EntryGap {
     return isLarge() ? 3 : 1;
   }
 
+  /** Whether a small site is so short of processor time that it should save wakings and packets. */
+  boolean isThrifty() {
+    return isThrifty;
+  }
+
   private boolean isLarge() {
     return nodes >= LARGE_SITE_NODES;
   }
@@ -69,10 +76,13 @@ public final class EntryGap {
 
   /** An entry that is a little late does not delay the next, since followers time calls by it. */
   void entryBegan(long nowNanos) {
-    nanos =
-        loop.hasSpareProcessors()
-            ? Math.max(SHORTEST_BRISK_NANOS, BRISK_NANOS_PER_NODE * nodes)
-            : restfulNanos(loop.idleProcessors());
+    if (loop.hasSpareProcessors()) {
+      nanos = Math.max(SHORTEST_BRISK_NANOS, BRISK_NANOS_PER_NODE * nodes);
+    } else {
+      double idleProcessors = loop.idleProcessors();
+      nanos = restfulNanos(idleProcessors);
+      isThrifty = !isLarge() && idleProcessors < THRIFTY_IDLE_PROCESSORS;
+    }
     long lateNanos = nowNanos - dueNanos;
     dueNanos = nanos + (lateNanos >= 0 && lateNanos < nanos / 2 ? dueNanos : nowNanos);
   }

@@ -65,6 +65,7 @@ public final class Leader {
   private final Loop loop;
   private final int self;
   private final int sites;
+  private final boolean isUndivided;
   private final long term;
   private final long electedNanos;
   private final long electedMillis;
@@ -112,6 +113,10 @@ public final class Leader {
   private long appliedClockNanos;
   private boolean proposalScheduled;
   private boolean deposed;
+
+  /** Whether a caller has been refused since the last entry, which every follower must hear. */
+  private boolean hasRefused;
+
   private View proposedView;
 
   /** Whether the next entry follows an election or a long stall: see {@link Entry#wasAway}. */
@@ -148,6 +153,7 @@ public final class Leader {
     acceptance = new VersionAcceptance(log, ledger);
     self = host.self().site();
     sites = cluster.topology().size();
+    isUndivided = cluster.parts() == 1;
     term = log.term();
     entryGap = new EntryGap(loop, cluster.members().get(self).size());
     inbox = new Inbox(self, sites, ledger);
@@ -423,6 +429,7 @@ public final class Leader {
     batcher.lookAhead();
     if (attempts.takeFarRefusals()) {
       // An entry with a later date shows the followers that their next calls came after those.
+      hasRefused = true;
       loop.schedule(1, this::proposeSoon);
     }
     if (inbox.pressing() || challenges.needAnEntry()) {
@@ -577,7 +584,13 @@ public final class Leader {
     budget.proposed(
         new EntryBudget.Work(fresh, calls - fresh, Inbox.idsIn(ready.frames())), ready.left(), now);
     ready.prefetch().encode(entry.encode(out));
-    log.append(out.all(RecentCharges.Run.allOf(batch), run -> run.encode(out)).take());
+    byte[] bytes = out.all(RecentCharges.Run.allOf(batch), run -> run.encode(out)).take();
+    if (isThrifty() && !hasRefused) {
+      log.appendInTurns(bytes);
+    } else {
+      log.append(bytes);
+    }
+    hasRefused = false;
     if ((!batch.isEmpty() && batcher.queued() > 0) || batcher.backlogFillsItsShare()) {
       proposeSoon();
     }
@@ -624,9 +637,16 @@ public final class Leader {
     router.applied(proposal.entry.indexReports());
     links.hurry(ledger.streams().hurriedSites(), ledger.streams()::spareMillis);
     // Followers learn of a commit from the next entry. Until then they date a retry before it.
-    if (ledger.takeNewRefusals() || pressing()) {
+    boolean refuses = ledger.takeNewRefusals();
+    hasRefused |= refuses;
+    if (refuses || pressing()) {
       proposeSoon();
     }
+  }
+
+  /** Callers in a cut have no time to spare, and parts may share a loop and do share a log. */
+  private boolean isThrifty() {
+    return entryGap.isThrifty() && isUndivided && proposedView.cut() == 0 && !ledger.isCounting();
   }
 
   public void answered(long ticket, Answer answer) {

@@ -69,6 +69,14 @@ public final class Outboxes {
     }
   }
 
+  /** Sends what waits for the node, since another packet is leaving for it. */
+  public void flush(int node) {
+    Outbox outbox = byNode.get(node);
+    if (outbox != null) {
+      outbox.flush();
+    }
+  }
+
   /** Sends all that waits directly, since the leader has changed. */
   public void flushAll() {
     byNode.values().stream().filter(outbox -> !outbox.waiting.isEmpty()).forEach(Outbox::flush);

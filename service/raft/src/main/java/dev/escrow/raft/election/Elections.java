@@ -282,7 +282,24 @@ public final class Elections {
     if (vote.granted()) {
       polledTick = NEVER;
       awaitOutcome();
+    } else if (voteRequest.poll() == Poll.PRE_VOTE && hadTheLastTurn(voteRequest.last())) {
+      poll();
     }
+  }
+
+  /**
+   * Whether the leader is gone, and the other follower lacks just its last entry, as one of two
+   * that take turns does. Only this one can win, so it need not wait for its own time to stand.
+   */
+  private boolean hadTheLastTurn(Position candidatesLast) {
+    return replica.members().size() == 3
+        && replica.last().equals(new Position(replica.term(), candidatesLast.index() + 1))
+        && (exitedTick != NEVER || ticks - heardTick >= SILENCE_TICKS)
+        && leader != ReplicatedLog.NOBODY
+        && leader != peers.self()
+        && polledTick < heardTick
+        && mayStand()
+        && !syncer.shortOfDisk();
   }
 
   /** Two that poll at once would split the vote, so the one with the higher number gives way. */

@@ -25,6 +25,19 @@ public interface ReplicatedLog {
   void append(byte[] entry);
 
   /**
+   * The same, but a follower that the commit does not need may get the entry together with the
+   * next, and so hear that much later of what has been committed.
+   */
+  default void appendInTurns(byte[] entry) {
+    append(entry);
+  }
+
+  /** Whether this leader does so just now: see {@link StateMachine#sentEntriesTo}. */
+  default boolean takesTurns() {
+    return false;
+  }
+
+  /**
    * Whether the leader takes no entries for now, because it is handing over, is short of disk or
    * has no majority.
    */

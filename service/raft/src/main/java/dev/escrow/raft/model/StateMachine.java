@@ -122,6 +122,12 @@ public interface StateMachine {
     return new byte[0];
   }
 
+  /**
+   * A leader that {@linkplain ReplicatedLog#takesTurns takes turns} has just sent that follower
+   * entries. Whatever it is sent now shares their packet.
+   */
+  default void sentEntriesTo(int follower) {}
+
   /** Receives what {@link #takePiggyback} gave on that node. */
   default void receivePiggyback(int from, byte[] bytes) {}
 

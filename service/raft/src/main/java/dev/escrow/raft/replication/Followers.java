@@ -50,6 +50,9 @@ final class Followers {
 
     long nextRejoinTick;
 
+    /** When {@link Turns} last sent it entries. */
+    long turnNanos;
+
     /** Relays may bring it the entries, and yet the call to take over may not reach it. */
     int failedHandOvers;
   }

@@ -74,6 +74,9 @@ public final class Following {
   /** For how long it has been short of disk, since it last sought room. */
   private long fullTicks;
 
+  /** How many entries the leader sends at a time, which is two if it takes {@link Turns}. */
+  private int stride = 1;
+
   private long matchedIndex;
   private long reportedIndex;
   private boolean adrift;
@@ -187,6 +190,7 @@ public final class Following {
     courier = broughtBy;
     leaderTerm = append.term();
     silentTicks = 0;
+    stride = batch.isEmpty() ? stride : batch.entries().size() == 2 ? 2 : 1;
     catchUp.hearOfCommit(append.commitIndex());
     List<Integer> members = replica.members().nodes();
     bursts.heard(append, members.indexOf(peers.self()), Math.max(1, members.size()));
@@ -224,7 +228,7 @@ public final class Following {
     if (appliesInBursts() && !machine.isAwaited()) {
       return awaitsSync() ? applied : bursts.dueIndex();
     }
-    return awaitsSync() && consensus.commitIndex() == applied + 1 ? applied : Long.MAX_VALUE;
+    return awaitsSync() && consensus.commitIndex() <= applied + stride ? applied : Long.MAX_VALUE;
   }
 
   public void synced() {

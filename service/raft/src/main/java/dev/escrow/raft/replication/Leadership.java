@@ -72,6 +72,7 @@ public final class Leadership {
   private final Followers followers;
   private final Roles roles;
   private final FanOut fanOut;
+  private final Turns turns;
   private final Resends resends;
   private final Position opening;
   private final boolean afterOutage;
@@ -125,6 +126,7 @@ public final class Leadership {
     followers = new Followers(peers.self(), replica);
     roles = new Roles(replica, followers, own, earlierFronts);
     fanOut = new FanOut(peers, replica, followers, roles, own, machine);
+    turns = new Turns(peers, replica, followers, loop, machine);
     resends = new Resends(peers, consensus, followers, roles, fanOut, this::inSlices);
     opening = replica.last();
     goalIndex = opening.index();
@@ -136,6 +138,7 @@ public final class Leadership {
   /** Returns the node that it has called on to take over, or nobody. */
   public int end() {
     peers.pulseWhileBusy(List.of());
+    turns.end();
     return handOverTicksLeft > 0 ? successor : ReplicatedLog.NOBODY;
   }
 
@@ -223,8 +226,15 @@ public final class Leadership {
   }
 
   public void propose(Content content) {
+    propose(content, /* inTurns= */ false);
+  }
+
+  /** See {@link ReplicatedLog#appendInTurns}. */
+  public void propose(Content content, boolean inTurns) {
     Append append = consensus.propose(content);
-    fanOut.send(append, committedAMomentAgo());
+    if (!turns.send(append, inTurns)) {
+      fanOut.send(append, committedAMomentAgo());
+    }
     syncer.flushSoon(); // The followers' way is longer, so their messages leave first.
   }
 
@@ -264,6 +274,7 @@ public final class Leadership {
    */
   public void withdrawOpenEntries() {
     LOG.warn("Giving up the lead of term {}, since a follower remembers more of it", term());
+    turns.end();
     replica.truncateFrom(Math.max(consensus.commitIndex(), opening.index()) + 1);
   }
 
@@ -278,6 +289,7 @@ public final class Leadership {
   public void countAcknowledgements() {
     long majorityIndex = followers.majorityIndex();
     if (majorityIndex > replica.committed().index()) {
+      turns.committed(majorityIndex);
       consensus.acknowledge(node -> Math.min(followers.countedIndex(node), majorityIndex));
     }
   }
@@ -324,7 +336,8 @@ public final class Leadership {
     }
     resends.sendShared();
     Members audience = replica.members().and(replica.membership().goal()).and(file.wanted());
-    fanOut.heartbeat(audience.nodes(), term(), loop.nanos(), committedAMomentAgo());
+    fanOut.heartbeat(
+        turns.needingHeartbeats(audience.nodes()), term(), loop.nanos(), committedAMomentAgo());
     if (followers.now() % Following.PROBE_EVERY_TICKS == 0) {
       peers.sendAll(followers.members(node -> !followers.heardLately(node)), new Message.Probe());
     }
@@ -350,6 +363,11 @@ public final class Leadership {
   /** See {@link ReplicatedLog#leaderIsBusy}. */
   public boolean isBusy() {
     return fanOut.leaderIsBusy();
+  }
+
+  /** See {@link ReplicatedLog#takesTurns}. */
+  public boolean takesTurns() {
+    return turns.areOn();
   }
 
   public Members fronts() {
@@ -393,6 +411,7 @@ public final class Leadership {
     if (followers.successor(replica.membership().goal()) == ReplicatedLog.NOBODY) {
       return false;
     }
+    turns.release();
     handOverTicksLeft = HAND_OVER_TICKS;
     nextHandOverTick = followers.now() + 5L * HAND_OVER_TICKS;
     urgeSuccessor();
