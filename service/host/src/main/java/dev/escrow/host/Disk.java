@@ -58,6 +58,12 @@ public interface Disk {
     /** Makes every earlier write durable. The file must stay open until it is done. */
     void sync(Runnable done);
 
+    /**
+     * A hint to send the writes so far to the device now, so that they do not reach it in a burst
+     * with later ones. It promises nothing, and the file may be closed at any time.
+     */
+    default void writeBehind() {}
+
     @Override
     void close();
   }

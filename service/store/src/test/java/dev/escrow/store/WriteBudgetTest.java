@@ -73,6 +73,27 @@ class WriteBudgetTest {
     assertThat(millisToSave16Megabytes(5_000)).isBetween(512L, 612L);
   }
 
+  /** The time until the first 4 MiB have left the tail. */
+  private static long millisToSpill(int records, long logSyncMillis) {
+    var rig = new Rig(1, Store.Settings.DEFAULTS);
+    rig.logSyncNanos = MILLISECONDS.toNanos(logSyncMillis);
+    for (int record = 0; record < records; record++) {
+      rig.storage().spool(0).append(new byte[64 << 10]);
+    }
+    return millisUntil(rig, () -> rig.store().promisedBytes() < (long) records << 16);
+  }
+
+  @Test
+  void aSpoolSpillsAtThePaceOfTheBudget() {
+    assertThat(millisToSpill(64, 0)).isLessThan(40);
+    assertThat(millisToSpill(64, 1)).isBetween(60L, 100L);
+  }
+
+  @Test
+  void aSpoolWhoseTailGrowsLongSpillsWithoutPauses() {
+    assertThat(millisToSpill(160, 5_000)).isLessThan(40);
+  }
+
   @Test
   void aMergeEndsWithinItsWindowOnTheLastTurnHoweverSlowTheLogIs() {
     assertThat(mergeOn(rigOf(3, 2, 5_000)).endMillis()).isLessThan(WINDOW_SECONDS * 1000 / 2);

@@ -218,6 +218,11 @@ public final class Tenancy {
     }
 
     @Override
+    public void writeBehind() {
+      file.writeBehind();
+    }
+
+    @Override
     public void close() {
       files.remove(this);
       file.close();

@@ -15,6 +15,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
@@ -36,6 +37,9 @@ import java.util.concurrent.Executors;
 public final class FileDisk implements Disk {
   /** The JDK copies heap buffers through native ones of the same size, and keeps those. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  /** What waits for a sync that only writes behind. */
+  private static final Runnable NOBODY = () -> {};
 
   private final Path root;
   private final Loop loop;
@@ -231,6 +235,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void writeBehind() {
+      syncs.request(NOBODY);
+    }
+
+    @Override
     public void close() {
       run(channel::close);
     }
@@ -282,8 +291,8 @@ public final class FileDisk implements Disk {
     private void work() {
       try {
         for (var batch = takeWaiting(); !batch.isEmpty(); batch = takeWaiting()) {
-          sync.run();
-          batch.forEach(loop::execute);
+          batch.removeIf(NOBODY::equals);
+          syncFor(batch);
         }
       } catch (IOException e) {
         // Never retried: the kernel may have dropped the pages, and would then report success.
@@ -291,6 +300,17 @@ public final class FileDisk implements Disk {
       } catch (UncheckedIOException e) {
         stopLoop(e);
       }
+    }
+
+    private void syncFor(List<Runnable> batch) throws IOException {
+      try {
+        sync.run();
+      } catch (ClosedChannelException e) {
+        if (!batch.isEmpty()) {
+          throw e;
+        }
+      }
+      batch.forEach(loop::execute);
     }
 
     private void stopLoop(UncheckedIOException failure) {

@@ -103,6 +103,33 @@ class MachineTest {
   }
 
   @Test
+  void aFileMayBeClosedWhileItWritesBehind() throws Exception {
+    for (int i = 0; i < 100; i++) {
+      try (Disk.File file = disk.open("closed")) {
+        file.write(0, ByteBuffer.allocate(4096));
+        file.writeBehind();
+      }
+    }
+    var synced = new CompletableFuture<Boolean>();
+    try (Disk.File file = disk.open("open")) {
+      file.writeBehind();
+      file.sync(() -> synced.complete(true));
+
+      assertThat(CompletableFuture.anyOf(synced, failure).get(20, SECONDS)).isEqualTo(true);
+    }
+  }
+
+  @Test
+  void aSyncThatIsAwaitedStillFailsOnAClosedFile() throws Exception {
+    Disk.File file = disk.open("closed");
+    file.close();
+    file.writeBehind();
+    file.sync(() -> {});
+
+    assertThat(failure.get(20, SECONDS)).hasMessageContaining("a sync failed");
+  }
+
+  @Test
   void aSymbolicLinkIsRefusedAtTheStart(@TempDir Path elsewhere) throws IOException {
     Files.createSymbolicLink(folder.resolve("log"), elsewhere);
 

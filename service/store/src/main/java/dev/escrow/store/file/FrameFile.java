@@ -30,10 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class FrameFile {
   public static final int HEADER_BYTES = 9;
 
-  /** Writers sync this often, so that the log's own syncs never queue behind much of ours. */
+  /** Writers wait for a sync this often, so that they never get far ahead of a slow disk. */
   public static final int FLUSH_BYTES = 2 << 20;
 
-  /** They write in smaller steps, so that none keeps a core for long or needs a huge buffer. */
+  /**
+   * They write in smaller steps, so that none keeps a core for long or needs a huge buffer. Each
+   * step leaves for the device by itself, since the log's syncs queue behind whatever it is given.
+   */
   public static final int STEP_BYTES = 256 << 10;
 
   /** Any writer may take a step this often, or 32 MB a second, whatever the budget says. */
@@ -145,6 +148,10 @@ public final class FrameFile {
   /** The same, with a pause between these limits. */
   public void flush(long leastPauseNanos, long mostPauseNanos, Runnable done) {
     write(
+        () -> {
+          writeUnflushed();
+          handle().writeBehind();
+        },
         askedNanos -> {
           long pauseNanos = Math.clamp(askedNanos, leastPauseNanos, mostPauseNanos);
           Runnable pause = () -> workspace.after(pauseNanos, done);
@@ -157,9 +164,9 @@ public final class FrameFile {
   }
 
   /** Tells how long a pause the budget asks for. */
-  private void write(LongConsumer done) {
+  private void write(Runnable writing, LongConsumer done) {
     workspace.write(
-        this::writeUnflushed,
+        writing,
         () -> {
           long askedNanos = workspace.budget().spend(endOfUnflushed() - size);
           noteWritten();
@@ -256,6 +263,7 @@ public final class FrameFile {
   /** The last flush. */
   public void finish(Runnable done) {
     write(
+        this::writeUnflushed,
         _ -> {
           unflushed = buffer(0);
           finished = true;

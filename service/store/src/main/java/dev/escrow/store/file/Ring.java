@@ -1,6 +1,8 @@
 package dev.escrow.store.file;
 
 import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,15 @@ public final class Ring<T> extends AbstractList<T> implements RandomAccess {
     head = slotOf(1);
     size--;
     return first;
+  }
+
+  /** The items as they are now. It copies them in bulk, since there may be a million. */
+  @SuppressWarnings("unchecked")
+  public List<T> copy() {
+    Object[] items = Arrays.copyOfRange(slots, head, head + size);
+    int beforeEnd = Math.min(size, slots.length - head);
+    System.arraycopy(slots, 0, items, beforeEnd, size - beforeEnd);
+    return (List<T>) Arrays.asList(items);
   }
 
   private int slotOf(int index) {

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * closed, and each lists its own blocks.
  */
 public final class SpillingSpool implements LedgerStorage.Spool {
-  private static final int BLOCK_BYTES = 64 << 10;
-
   /** A tail this far ahead of the disk makes the loop wait for it, so that memory stays bounded. */
   private static final int MAX_ALLOWANCES = 4;
 
@@ -46,7 +44,7 @@ public final class SpillingSpool implements LedgerStorage.Spool {
     public Snapshot withSomeTailIn(FrameFile file) {
       List<byte[]> moved = firstRecords(tail, FrameFile.STEP_BYTES);
       List<Span> all = new ArrayList<>(spans);
-      all.add(pack(moved, end - tail.size(), file));
+      all.add(new SpanWriter(moved, end - tail.size(), file).addAll());
       return new Snapshot(number, start, end, all, tail.subList(moved.size(), tail.size()));
     }
 
@@ -152,7 +150,7 @@ public final class SpillingSpool implements LedgerStorage.Spool {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(spoolNumber, start, end, List.copyOf(spans), List.copyOf(tail));
+    return new Snapshot(spoolNumber, start, end, List.copyOf(spans), tail.copy());
   }
 
   /** Empties the spool. Its files went with the workspace that it had. */
@@ -191,26 +189,39 @@ public final class SpillingSpool implements LedgerStorage.Spool {
       return;
     }
     spilling = true;
-    List<byte[]> records = firstRecords(tail, maxTailBytes());
-    long first = tailStart();
     FrameFile file = workspace.create("spool" + spoolNumber);
+    spillStep(file, new SpanWriter(firstRecords(tail, maxTailBytes()), tailStart(), file));
+  }
+
+  /**
+   * All of a site's replicas spill after the same entry, so a burst would hold up the syncs of a
+   * majority. A spill therefore keeps to the budget, unless the tail is catching up with it.
+   */
+  private void spillStep(FrameFile file, SpanWriter writer) {
     workspace.compute(
-        () -> pack(records, first, file),
-        packed ->
-            file.finish(
-                () -> {
-                  file.close();
-                  replaceTail(packed);
-                  file.release();
-                  spilling = false;
-                  maybeSpill();
-                }));
+        writer::addStep,
+        packed -> {
+          if (packed.isPresent()) {
+            file.finish(() -> endSpill(packed.get()));
+          } else {
+            boolean hasTime = tailBytes < maxTailBytes() / 2;
+            file.flush(0, hasTime ? FrameFile.MAX_PAUSE_NANOS : 0, () -> spillStep(file, writer));
+          }
+        });
+  }
+
+  private void endSpill(Span packed) {
+    packed.file().close();
+    replaceTail(packed);
+    packed.file().release();
+    spilling = false;
+    maybeSpill();
   }
 
   /** Takes in all the records of the spill that it overtakes, whose file then goes unused. */
   private void spillInHaste() {
     FrameFile file = workspace.create("spool" + spoolNumber);
-    Span packed = pack(firstRecords(tail, maxTailBytes()), tailStart(), file);
+    Span packed = new SpanWriter(firstRecords(tail, maxTailBytes()), tailStart(), file).addAll();
     if (file.finishInHaste()) {
       replaceTail(packed);
     }
@@ -247,19 +258,6 @@ public final class SpillingSpool implements LedgerStorage.Spool {
       bytes += weight(first.getLast());
     }
     return first;
-  }
-
-  private static Span pack(List<byte[]> records, long firstNumber, FrameFile file) {
-    var index = new Encoder();
-    var block = new Encoder();
-    for (int next = 0; next < records.size(); ) {
-      int first = next;
-      while (next < records.size() && block.size() < BLOCK_BYTES) {
-        block.blob(records.get(next++));
-      }
-      index.count(file.add(block.take())).count(next - first);
-    }
-    return new Span(file, file.add(index.take()), firstNumber, firstNumber + records.size());
   }
 
   private @Nullable Span spanIfOnDisk(long number) {
