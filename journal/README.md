@@ -206,7 +206,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Bug: [A forked log displaced the true disks](bug-forked-log.md) | Fixed in part |
 | Bug: [A departed node in one of a site's last two positions killed every leader](bug-last-node-positions.md) | Fixed |
 | Bug: [Nodes that left took a lost site's request IDs with them](bug-last-copies-of-ids.md) | Fixed |
-| Bug: [A site has 64 positions for its whole life](bug-positions-for-life.md) | Later nodes take retired ones' positions, and the list goes on counting |
+| [A verdict for the retry](a-verdict-for-the-retry.md) | Stands |
+| Bug: [A site has 64 positions for its whole life](bug-positions-for-life.md) | Fixed |
 | Bug: [Commands exited with 0 and had not done their work](bug-exit-codes-that-lied.md) | Fixed |
 | Bug: [Options and values were told apart by their looks](bug-id-spelt-like-an-option.md) | Fixed |
 | Bug: [Operators' files and options were misread in silence](bug-misread-input.md) | Fixed |

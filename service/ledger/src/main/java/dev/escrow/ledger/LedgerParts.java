@@ -27,6 +27,7 @@ import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.LateRefusals;
 import dev.escrow.ledger.holder.PlainSpending;
 import dev.escrow.ledger.holder.RecentRefusals;
+import dev.escrow.ledger.holder.RecheckReplies;
 import dev.escrow.ledger.holder.Redemptions;
 import dev.escrow.ledger.holder.Staleness;
 import dev.escrow.ledger.ids.PurchaseIds;
@@ -343,6 +344,7 @@ final class LedgerParts {
             subscriptions,
             purchases,
             barriers,
+            new RecheckReplies(site, holdings, books, refusals),
             unneededOffers,
             steward,
             reads,

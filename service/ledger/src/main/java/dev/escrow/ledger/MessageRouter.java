@@ -14,6 +14,7 @@ import dev.escrow.ledger.holder.GivenLeases;
 import dev.escrow.ledger.holder.HeldLeases;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.LateRefusals;
+import dev.escrow.ledger.holder.RecheckReplies;
 import dev.escrow.ledger.holder.Redemptions;
 import dev.escrow.ledger.membership.Handover;
 import dev.escrow.ledger.membership.Membership;
@@ -46,6 +47,7 @@ record MessageRouter(
     Subscriptions subscriptions,
     Purchases purchases,
     Barriers barriers,
+    RecheckReplies recheckReplies,
     UnneededOffers unneededOffers,
     Steward steward,
     Reads reads,
@@ -126,6 +128,8 @@ record MessageRouter(
       case Message.Yield m -> redemptions.verdicts.onYield(m.ticket());
       case Message.Counted m -> redemptions.verdicts.onCounted(from, m);
       case Message.Refuse m -> redemptions.verdicts.onRefuse(from, m);
+      case Message.Recheck m -> recheckReplies.onRecheck(from, m);
+      case Message.Rechecked m -> redemptions.verdicts.rechecks.onRechecked(from, m);
       case Message.Remainder m -> asks.hints.onRemainder(m);
       case Message.Replay m -> redemptions.verdicts.onReplay(from, m);
       case Message.Heard m -> {

@@ -71,6 +71,9 @@ final class Oracle {
 
     boolean metAPartition;
 
+    /** Whether a steward at another site has sent it a refusal of its own. */
+    boolean isRefusedBySteward;
+
     /** Whether the entry that ended it said yes to its retry, which keeps a bound ask's promise. */
     boolean isServedByRetry;
 
@@ -453,6 +456,8 @@ final class Oracle {
           && replay.asker() == to
           && calls.containsKey(replay.ticket())) {
         requireNonNull(calls.get(replay.ticket())).replays.add(replay.charge());
+      } else if (message instanceof Message.Refuse refusal && calls.containsKey(refusal.ticket())) {
+        requireNonNull(calls.get(refusal.ticket())).isRefusedBySteward = true;
       } else if (message instanceof Message.GrantCopy) {
         count("copies of grants");
         aGrantWasCopied = true;
@@ -524,6 +529,10 @@ final class Oracle {
    */
   private void checkRefusal(Call call, long units) {
     count(fenced == 0 ? "refusals before any fence" : "refusals after a fence");
+    if (call.steward != call.site && !call.isRefusedBySteward) {
+      // It is judged as of its own sending, like any other.
+      count(holds.reservedAt(~fenced) > 0 ? "refusals repeated amid holds" : "refusals repeated");
+    }
     check(!wasCharged(call), "wrong refusal: the ID was charged");
     check(
         holds.isEmpty() || call.metAPartition || call.leastAvailable < units,

@@ -54,6 +54,9 @@ final class OracleGame {
     MOVES
   }
 
+  /** Whether some callers retry before their verdicts have come. */
+  boolean hasImpatientCallers;
+
   private final SplittableRandom random;
   private final Whimsy placement;
   private final Sites sites;
@@ -146,6 +149,9 @@ final class OracleGame {
       if (withMoves && pick(8) == 0) {
         rearrange(site);
       }
+      if (hasImpatientCallers && pick(12) == 0 && runs(site)) {
+        retryImpatiently(site);
+      }
       int dice = pick(112);
       if (dice < time) {
         passTime(site);
@@ -209,6 +215,62 @@ final class OracleGame {
       int steward = stewardAt(anyMember());
       IntStream.of(members()).filter(_ -> random.nextBoolean()).forEach(at -> fence(at, steward));
     }
+  }
+
+  /** Asks again and again for just too much, while other callers may make it enough. */
+  private void retryImpatiently(int site) {
+    if (pick(4) > 0) {
+      heal(destroyed);
+      drainAllSlots();
+    }
+    RequestId id = random.nextBoolean() ? mint(site) : Sites.own("job " + (5 + pick(20)));
+    var request = new Request.Redeem(account, id, nearBalance(1));
+    send(site, request);
+    sites.elapse(350);
+    for (int retries = 2 + pick(3); retries > 0; retries--) {
+      send(site, request);
+      for (int steps = pick(60); steps > 0; steps--) {
+        deliver(1 + pick(4));
+        stepIndex();
+        if (pick(50) == 0) {
+          interfere(id);
+        } else if (pick(20) == 0) {
+          sites.elapse(25);
+        }
+      }
+      if (random.nextBoolean()) {
+        heal(destroyed);
+        drainAllSlots();
+      }
+      if (pick(3) == 0) {
+        interfere(id);
+      }
+    }
+  }
+
+  private void interfere(RequestId retried) {
+    int site = pick(sites.count());
+    switch (pick(6)) {
+      case 0 -> buy(site, mint(site), 1 + pick(3));
+      case 1 -> {
+        if (!retried.minted()) {
+          send(site, new Request.Redeem(account, retried, 1));
+        }
+      }
+      case 2 -> holdCallers.followUp();
+      case 3 -> {
+        if (withBilling) {
+          billingCallers.call(site, stewardAt(site), mint(site));
+        }
+      }
+      case 4 -> {
+        if (runs(site)) {
+          sites.reload(site);
+        }
+      }
+      default -> cut();
+    }
+    deliver(pick(40));
   }
 
   private long nearBalance(int more) {

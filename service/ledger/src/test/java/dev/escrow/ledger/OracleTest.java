@@ -57,6 +57,20 @@ class OracleTest {
     assertThat(counts).containsKeys("joins", "duplicates returned");
   }
 
+  @Test
+  void noRefusalThatIsRepeatedToAnImpatientCallerIsWrong() {
+    Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 5; seed++) {
+      var calls = seed % 3 == 0 ? OracleGame.Calls.MOVES : OracleGame.Calls.BILLING;
+      var game = new OracleGame(seed, counts, calls, /* sliced= */ false);
+      game.hasImpatientCallers = true;
+      assertThatCode(game::play).as("seed %d", seed).doesNotThrowAnyException();
+    }
+
+    System.out.println(counts);
+    assertThat(counts).containsKeys("refusals repeated", "refusals repeated amid holds");
+  }
+
   static Map<String, Integer> play(OracleGame.Calls calls) {
     return play(SEEDS, calls, /* sliced= */ false);
   }

@@ -579,6 +579,10 @@ public final class Holdings implements Component, AccountAliases.Introductions {
     }
   }
 
+  long promised(Key account) {
+    return table.findOrBlank(account).get(PROMISED);
+  }
+
   public Totals totals(Key account) {
     return totalsIn(account, table.findOrBlank(account));
   }

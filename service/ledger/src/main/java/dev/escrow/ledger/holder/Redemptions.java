@@ -116,6 +116,7 @@ public final class Redemptions {
     if (site.stewardReach(request.account()) == Reach.CUT) {
       borrower.borrowFor(attempt);
     } else {
+      verdicts.rechecks.beforeAsk(attempt);
       verdicts.await(attempt);
     }
   }
@@ -367,6 +368,7 @@ public final class Redemptions {
       }
     }
     newlyParked.clear();
+    verdicts.rechecks.expire();
     lateRefusals.expire(site.nowMillis);
     recentRefusals.expire(site.nowMillis);
   }

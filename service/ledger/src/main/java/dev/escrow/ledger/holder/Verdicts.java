@@ -24,6 +24,7 @@ import dev.escrow.ledger.model.Message.Replay;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.Stock;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.ledger.proto.RechecksProto;
 import dev.escrow.ledger.proto.VerdictsProto;
 import dev.escrow.ledger.state.Component;
 import java.util.LinkedHashSet;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 public final class Verdicts implements Component {
   /** How long a grant is held for a {@link Confirmation}, which takes a round trip. */
   private static final long HOLD_MILLIS = 1_000;
+
+  public final Rechecks rechecks;
 
   private final LedgerContext site;
   private final Holdings holdings;
@@ -74,6 +77,7 @@ public final class Verdicts implements Component {
     this.parked = parked;
     this.outcomes = outcomes;
     this.localRights = localRights;
+    rechecks = new Rechecks(site, parked);
   }
 
   /** Asks the steward for its verdict on a parked attempt. */
@@ -309,6 +313,9 @@ public final class Verdicts implements Component {
         reason == No.CUT_OFF
             && (!site.maySayCutOff()
                 || localRights.applyAsLong(attempt.account()) >= attempt.units());
+    if (reason == No.INSUFFICIENT) {
+      rechecks.onRefused(attempt);
+    }
     outcomes.refuse(attempt, unfounded ? No.UNDECIDED : reason, lacking);
   }
 
@@ -321,6 +328,7 @@ public final class Verdicts implements Component {
   }
 
   void viewChanged() {
+    rechecks.viewChanged();
     parked.errands.values().forEach(errand -> errand.awaited &= site.uncutOthers());
     changedErrands.addAll(parked.errands.keySet());
   }
@@ -367,6 +375,18 @@ public final class Verdicts implements Component {
     }
     changedErrands.forEach(account -> run(account, requireNonNull(parked.errands.get(account))));
     changedErrands.clear();
+    rechecks.flush().forEach(this::refuseAgain);
+  }
+
+  /** A retry that may yet be charged, or that follows one which may, awaits its own verdict. */
+  private void refuseAgain(Attempt retry) {
+    if (parked.withId(retry.id()).getFirst().ticket() == retry.ticket()
+        && parked.isAsking(retry)
+        && !outcomes.isBound(retry.id())
+        && !parked.held.hasAnyFor(retry.account())
+        && ids.settled(retry.request()) == null) {
+      outcomes.abandon(retry, No.INSUFFICIENT);
+    }
   }
 
   /**
@@ -375,6 +395,7 @@ public final class Verdicts implements Component {
    */
   @Override
   public void onReconfigured(Topology before) {
+    rechecks.endWatches();
     takenFromCopies.values().removeIf(site.topology.roster()::isFenced);
     for (Attempt attempt : parked.all()) {
       int asked = before.stewardOf(attempt.account());
@@ -416,12 +437,14 @@ public final class Verdicts implements Component {
     takenFromCopies.forEach(
         (ticket, steward) ->
             saved.addTakenFromCopiesBuilder().setTicket(ticket).setSteward(steward));
-    return saved.build();
+    RechecksProto watches = rechecks.save();
+    return (watches.getSerializedSize() == 0 ? saved : saved.setRechecks(watches)).build();
   }
 
   @Override
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     VerdictsProto saved = VerdictsProto.parseFrom(bytes);
+    rechecks.load(saved.getRechecks());
     for (VerdictsProto.Count count : saved.getCountsList()) {
       counts.put(count.getSteward(), new Counted(List.copyOf(count.getCursorsList())));
     }

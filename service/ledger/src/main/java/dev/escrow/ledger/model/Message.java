@@ -32,6 +32,8 @@ import dev.escrow.ledger.proto.ListedProto;
 import dev.escrow.ledger.proto.LostIdsProto;
 import dev.escrow.ledger.proto.PassedOnProto;
 import dev.escrow.ledger.proto.ReadyProto;
+import dev.escrow.ledger.proto.RecheckProto;
+import dev.escrow.ledger.proto.RecheckedProto;
 import dev.escrow.ledger.proto.RemainderProto;
 import dev.escrow.ledger.proto.ReplayProto;
 import dev.escrow.ledger.proto.ReportedProto;
@@ -549,6 +551,89 @@ public sealed interface Message {
 
     public static Remainder of(Key account, RemainderProto proto) {
       return new Remainder(account, proto.getUnits(), proto.getAgeMillis());
+    }
+  }
+
+  /**
+   * The sender asks whether these accounts have changed, so that it can repeat their refusals. Only
+   * version 13 and later send it.
+   *
+   * @param ticket that of the sender's newest retry
+   * @param millis the sender's time
+   */
+  record Recheck(long ticket, long millis, List<Item> items) implements Rare {
+    /** The number is the ticket of the attempt whose refusal is to be repeated. */
+    public record Item(long number, Key account, boolean ownId) {}
+
+    @Override
+    public RecheckProto toProto() {
+      var proto = RecheckProto.newBuilder().setTicket(ticket).setMillis(millis);
+      for (Item item : items) {
+        proto
+            .addItemsBuilder()
+            .setNumber(item.number)
+            .setAccount(item.account.toProto())
+            .setOwnId(item.ownId);
+      }
+      return proto.build();
+    }
+
+    public static Recheck of(RecheckProto proto) {
+      return new Recheck(
+          proto.getTicket(),
+          proto.getMillis(),
+          proto.getItemsList().stream()
+              .map(item -> new Item(item.getNumber(), Key.of(item.getAccount()), item.getOwnId()))
+              .toList());
+    }
+  }
+
+  /** The reply to a {@link Recheck}, whose ticket and time it repeats. */
+  record Rechecked(long ticket, long millis, List<Item> items) implements Rare {
+    /**
+     * Only the account's steward gives the last two.
+     *
+     * @param mark rises with each credit at the sender, and for an own ID with each such charge
+     * @param booksDigest of all members' marks, as far as they have been reported
+     * @param ceiling the most that the balance can be by those reports
+     */
+    public record Item(long number, long mark, long booksDigest, long ceiling) {
+      /** The mark of a site that cannot vouch for the account. */
+      public static final long UNSURE = -1;
+
+      private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+      /** One member's term in the digest, which is the sum of these. */
+      public static long digestOf(int member, long mark) {
+        long mixed = (mark * Topology.MAX_SITES + member + 1) * MULTIPLIER;
+        mixed = (mixed ^ mixed >>> 32) * MULTIPLIER;
+        return mixed ^ mixed >>> 29;
+      }
+    }
+
+    @Override
+    public RecheckedProto toProto() {
+      var proto = RecheckedProto.newBuilder().setTicket(ticket).setMillis(millis);
+      for (Item item : items) {
+        proto
+            .addItemsBuilder()
+            .setNumber(item.number)
+            .setMark(item.mark)
+            .setBooksDigest(item.booksDigest)
+            .setCeiling(item.ceiling);
+      }
+      return proto.build();
+    }
+
+    public static Rechecked of(RecheckedProto proto) {
+      return new Rechecked(
+          proto.getTicket(),
+          proto.getMillis(),
+          proto.getItemsList().stream()
+              .map(
+                  it ->
+                      new Item(it.getNumber(), it.getMark(), it.getBooksDigest(), it.getCeiling()))
+              .toList());
     }
   }
 

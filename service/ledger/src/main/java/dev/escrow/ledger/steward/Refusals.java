@@ -244,7 +244,7 @@ public final class Refusals implements Component {
    * The declared holds that may have closed unheard. A member that has lost this steward closes its
    * holds at once, even if it has passed a barrier. It is silent here long before it does so.
    */
-  private long doubtfulHolds(Book book) {
+  public long doubtfulHolds(Book book) {
     return book.declaredAt(site.view.notUp() | catchingUp());
   }
 
