@@ -203,6 +203,14 @@ public final class Checker {
         .toList();
   }
 
+  /**
+   * The run was stopped, so nobody will learn whether the request's open attempts were charged.
+   * Each refusal that such a charge would explain is then right as far as clients know.
+   */
+  public void leftInDoubt(Request request) {
+    enoughBalance.mayHaveCharged(request, request.unitsThatMayBeTaken());
+  }
+
   /** Call once, after the audit. Returns the findings for each group. */
   public List<Findings> finish() {
     enoughBalance.judge();

@@ -49,14 +49,19 @@ final class EnoughBalance {
 
   void charged(Attempt attempt, long units) {
     int account = attempt.request.account;
-    if (suspected.get(account)) {
-      suspects.get(account).charge(attempt.request.chargeableSinceNanos(), units);
-    }
+    mayHaveCharged(attempt.request, units);
     Stretch now = past.at(attempt.endedNanos);
     if (now.era.hasCut()
         && !attempt.hasSiblings()
         && attempt.sentNanos > now.reshapedNanos + Limits.PARTITIONED_NANOS) {
       chargedInCut(now).addTo(key(account, attempt.decidingSite()), units);
+    }
+  }
+
+  /** Counts the units against the refusals that returned after the request was sent. */
+  void mayHaveCharged(Request request, long units) {
+    if (suspected.get(request.account)) {
+      suspects.get(request.account).charge(request.chargeableSinceNanos(), units);
     }
   }
 
@@ -74,7 +79,7 @@ final class EnoughBalance {
     }
   }
 
-  /** Call once, when every charge is known. */
+  /** Call once, when every charge is known or has been allowed for. */
   void judge() {
     suspected.stream().forEach(account -> suspects.get(account).judge(this::judge));
   }

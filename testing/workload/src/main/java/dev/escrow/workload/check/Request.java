@@ -108,6 +108,17 @@ public class Request {
     return amounts;
   }
 
+  /** The most that it may have taken from the balance beyond what its answers have said. */
+  final long unitsThatMayBeTaken() {
+    if (isPurchase() || isCorrection() || hold != null || earliest(Attempt::isRefusal) != null) {
+      return 0;
+    }
+    if (isAboutHold()) {
+      return earliest(Attempt::isFinal) == null ? call.units() : 0;
+    }
+    return askedUnits - countedUnits;
+  }
+
   /** The first attempt that passes the test, or null. */
   final @Nullable Attempt earliest(Predicate<Attempt> test) {
     Attempt earliest = null;

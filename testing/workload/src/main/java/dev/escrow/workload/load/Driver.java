@@ -185,6 +185,9 @@ public final class Driver {
 
   /** What the load alone showed, for a run that ends before its audit. */
   public Results resultsWithoutAudit() {
+    if (results == null && load != null && !isLoadOver()) {
+      load.abandon();
+    }
     return finish(0);
   }
 

@@ -27,6 +27,9 @@ final class Job extends Request {
   /** The chain of retries, if it is still going, and the repeats that have not ended. */
   int unfinished = 1;
 
+  /** Its place among the {@link OpenJobs}. */
+  int slot;
+
   boolean hadYes;
   boolean dueInCut;
   boolean waitedOnWan;

@@ -44,6 +44,7 @@ final class Load {
   private final long durationNanos;
   private final Arrivals[] streams;
   private final RetryLine[] retriesBySite;
+  private final OpenJobs openJobs = new OpenJobs();
   private final Consumer<Attempt> onAttemptEnd = this::attemptEnded;
   private final Consumer<Attempt> onRepeatEnd = this::repeatEnded;
 
@@ -53,7 +54,6 @@ final class Load {
   private @Nullable Arrivals soonest;
   private long stoppedNanos;
   private boolean awaitsASite;
-  private long openJobs;
   private long nextProbeNanos;
 
   Load(Run run, Keepsakes keepsakes, long loadStartMillis, int openRetries) {
@@ -78,7 +78,13 @@ final class Load {
   }
 
   long openJobs() {
-    return openJobs;
+    return openJobs.all().size();
+  }
+
+  /** Tells the checker of every request whose charge the audit would have looked up. */
+  void abandon() {
+    openJobs.all().forEach(checker::leftInDoubt);
+    keepsakes.doubts().forEach(checker::leftInDoubt);
   }
 
   /** Ten seconds after the load stopped, which is later than planned if the driver fell behind. */
@@ -229,7 +235,7 @@ final class Load {
   }
 
   private void start(Job job) {
-    openJobs++;
+    openJobs.add(job);
     meter.started(job, dispatcher.loadTime());
     Sent first = new Sent(job, job.call(), job.site, ANY_NODE, onAttemptEnd);
     job.first = first;
@@ -417,7 +423,7 @@ final class Load {
 
   private void finish(Job job) {
     if (--job.unfinished == 0) {
-      openJobs--;
+      openJobs.remove(job);
       keepsakes.finished(job);
     }
   }

@@ -57,12 +57,23 @@ final class Rig {
   }
 
   Results run() {
+    startLoad();
+    runUntil(driver::isDone);
+    return driver.results();
+  }
+
+  /** Stops the run at that time of the load, as the benchmark stops one that has collapsed. */
+  Results stopAt(long nanos) {
+    startLoad();
+    runUntil(() -> loadNanos() >= nanos);
+    return driver.resultsWithoutAudit();
+  }
+
+  private void startLoad() {
     runUntil(driver::isOpened);
     startNanos = nowNanos + Driver.QUIET_NANOS;
     driver.startLoadAt(startNanos, 1_800_000_000_000L);
     faults = new FaultSchedule(workload, new RecordingInjector(), timeline, startNanos);
-    runUntil(driver::isDone);
-    return driver.results();
   }
 
   Report report(Figures figures) {
