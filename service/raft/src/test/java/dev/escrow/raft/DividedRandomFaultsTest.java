@@ -16,6 +16,7 @@ class DividedRandomFaultsTest extends RandomFaultsTest {
               run(seed, same -> new Storm(same).withSmallTeams());
               run(seed, same -> new DiskStorm(same).withBulkFiles().withSmallTeams());
               run(seed, same -> new MembersStorm(same).withSmallTeams());
+              run(seed, same -> new AbsenceStorm(same).withSmallTeams());
             });
   }
 

@@ -292,6 +292,7 @@ class VaultTest {
     assertThat(fragmentsOn(site, 11)).isNotEmpty();
     assertThat(site.log(11).ready()).isTrue();
     assertThat(vault(site, 11).isWhole()).isFalse();
+    assertThat(vault(site, 11).lackingNanos()).isGreaterThan(4_000_000_000L);
     fault.heal();
     awaitWhole(site);
   }
@@ -424,6 +425,18 @@ class VaultTest {
     assertThat(site.log(site.leader()).members()).hasSize(15);
     fault.heal();
     site.awaitRecovery();
+    assertDecodesAfterLosingHalf(site, site.wanted());
+  }
+
+  @Test
+  void aSiteOutgrowsItsTeamsThoughASpreadTakesLongerThanTheirCheckpointsLast() {
+    Site site = unfounded(22, 5);
+    site.bulk = new Tally.Bulk(5_000, 1 << 20, 100);
+    awaitTrimming(site.found());
+    assertThat(vault(site, 0).sealed()).isZero();
+
+    changeMembers(site, Site.range(0, 7));
+
     assertDecodesAfterLosingHalf(site, site.wanted());
   }
 

@@ -1,6 +1,7 @@
 package dev.escrow.server;
 
 import static java.util.Comparator.naturalOrder;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.ledger.membership.Retirement;
@@ -14,6 +15,8 @@ import dev.escrow.node.status.Readiness;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.shared.SharedLog;
+import dev.escrow.raft.vault.Vault;
+import dev.escrow.server.ingress.Metrics;
 import dev.escrow.store.Store;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,6 +50,9 @@ record WholeStatus(
   /** The slowest failover takes less. */
   private static final long UNLED_NANOS = SECONDS.toNanos(4);
 
+  /** A new keeper takes about 20 minutes to spread a day of a large part's request IDs. */
+  private static final long LACKING_NANOS = MINUTES.toNanos(30);
+
   private static final Duties NO_DUTIES =
       new Duties(
           List.of(), List.of(), Retirement.Stage.NOT_RETIRING, List.of(), 0, Map.of(), Map.of());
@@ -54,8 +60,11 @@ record WholeStatus(
   NodeStatus status() {
     ReplicatedLog siteLog = shared.log();
     List<String> fenced = inAll(all().toList(), PartNews::fenced);
+    Readiness readiness = readiness();
     return new NodeStatus(
-        readiness(),
+        readiness == Readiness.READY && !shared.vault().isWhole()
+            ? Readiness.AWAITING_FRAGMENTS
+            : readiness,
         siteLog.leader(),
         0,
         0,
@@ -79,7 +88,7 @@ record WholeStatus(
   static NodeStatus ofAbsentPart(
       NodeStatus whole, @Nullable PartNews news, int primary, long fronts) {
     return new NodeStatus(
-        whole.readiness(),
+        whole.readiness() == Readiness.AWAITING_FRAGMENTS ? Readiness.READY : whole.readiness(),
         primary,
         fronts,
         0,
@@ -182,6 +191,10 @@ record WholeStatus(
                 "part %d has no working node, so its accounts are unavailable at this site while other nodes take it up; bring back any of its own"
                     .formatted(part))
         .forEach(alarms::add);
+    if (shared.vault().lackingNanos() >= LACKING_NANOS) {
+      alarms.add(
+          "this node has long lacked some of its fragments of the parts' checkpoints; check its disk space and its links within the site, and replace no other disk meanwhile");
+    }
     return alarms;
   }
 
@@ -196,6 +209,11 @@ record WholeStatus(
                     counter.getKey(),
                     counter.getValue(),
                     counter.getKey().equals(NodeStatus.STALLED_MILLIS) ? Math::max : Long::sum));
+    Vault.Status vault = shared.vault();
+    totals.put(Metrics.VAULT_BYTES, vault.heldBytes());
+    totals.put("escrow_vault_sent_bytes_total", vault.sentBytes());
+    totals.put("escrow_vault_rebuilt_bytes_total", vault.rebuiltBytes());
+    totals.put("escrow_vault_damaged_files_total", vault.damagedFiles());
     return totals;
   }
 

@@ -10,7 +10,8 @@ public enum Readiness {
   NO_LEADER("knows of no leader in its site"),
   CATCHING_UP("is catching up"),
   AWAITING_UDP("is waiting for UDP to pass between its site and another"),
-  COPYING_IDS("is copying other sites' request IDs into its duplicate index");
+  COPYING_IDS("is copying other sites' request IDs into its duplicate index"),
+  AWAITING_FRAGMENTS("is being sent its fragments of the parts' checkpoints");
 
   private final String predicate;
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * seals it. Only the count before a seal bears on safety. The rest are guesses.
  *
  * <p>A spread is due when the team alone cannot hold the floor and the log has grown, when a node
- * lacks its fragments, and when a change of members waits for a smaller k.
+ * lacks its fragments, and when a change of members or of the team waits for it.
  */
 final class Curator {
   /** A spread codes every file that is new since the last, so rarer ones skip more of them. */
@@ -45,12 +45,14 @@ final class Curator {
   /**
    * @param live the members and newcomers that are not silent, one bit each
    * @param team those, silent or not, whose copies of the part count
+   * @param staying those of them that are not about to give the part up
    * @param floor the highest in the log
    */
   record Site(
       Membership membership,
       long live,
       long team,
+      long staying,
       long floor,
       DiskSpace space,
       IntUnaryOperator duties,
@@ -82,6 +84,7 @@ final class Curator {
 
   private long restNanos = REPORTS_NANOS;
   private int failures;
+  private boolean holdsFloorBack;
 
   /** The nodes that lacked their fragments at the last commission. */
   private long awaited;
@@ -96,11 +99,20 @@ final class Curator {
     blocked = new Blocked(next, lost, nowNanos + BLOCKED_NANOS);
   }
 
+  /**
+   * Whether whole copies should not raise the floor just now. They are about to be too few, and the
+   * seal that is to replace them would never catch up with them.
+   */
+  boolean holdsFloorBack() {
+    return holdsFloorBack;
+  }
+
   Optional<Deed> next(Custody custody, Site site) {
     long now = site.nowNanos;
     if (blocked != null && now - blocked.untilNanos >= 0) {
       blocked = null;
     }
+    holdsFloorBack = isNeeded(site);
     if (custody.seal() == null && !isNeeded(site)) {
       return custody.isOpen()
           ? Optional.of(Commission.none(part, custody.number() + 1))
@@ -126,13 +138,16 @@ final class Curator {
             : custody.isKeptBy(last.keeper())
                 && (site.team >> last.keeper() & 1) != 0
                 && now - fitNanos < patienceNanos(custody);
-    return isWorking || isAwaited || now - workedNanos < REPORTS_NANOS
-        ? Optional.empty()
-        : commissionIfDue(custody, draft, site);
+    if (isWorking || isAwaited || now - workedNanos < REPORTS_NANOS) {
+      return Optional.empty();
+    }
+    Optional<Deed> next = commissionIfDue(custody, draft, site);
+    holdsFloorBack &= next.isPresent() || (!custody.isOpen() && custody.seal() != null);
+    return next;
   }
 
   private boolean isNeeded(Site site) {
-    long copies = site.team & site.live;
+    long copies = site.staying & site.live;
     return Slack.survivors(copies, site.members()) < 1
         || (blocked != null && Slack.survivors(copies | blocked.lost, blocked.next) < 1);
   }
@@ -151,7 +166,10 @@ final class Curator {
     boolean hasFailed = custody.isOpen();
     long lacking = seal == null ? 0 : site.live & ~roll.holders(seal);
     int maxK = maxK(site);
-    boolean holdsUpChange = blocked != null && (seal == null || seal.maxK() > maxK);
+    boolean holdsUpChange =
+        seal == null
+            ? blocked != null || (site.floor > 0 && site.staying != site.team)
+            : seal.maxK() > maxK;
     boolean isUnfinished = hasFailed || lacking != 0 || holdsUpChange;
     awaited &= lacking;
     if (!isUnfinished || (!hasFailed && lacking != awaited)) {
@@ -207,6 +225,7 @@ final class Curator {
             ? Comparator.comparingInt(node -> Math.floorMod(node - last - 1, Long.SIZE))
             : Comparator.comparing((Integer node) -> !custody.isKeptBy(node))
                 .thenComparing(node -> !site.membership.goal().contains(node))
+                .thenComparing(node -> (site.staying >> node & 1) == 0)
                 .thenComparingInt(site.duties::applyAsInt);
     return Members.ofBits(site.team).where(node -> mayKeep(node, site)).nodes().stream()
         .min(order)

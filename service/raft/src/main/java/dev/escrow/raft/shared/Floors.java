@@ -69,12 +69,16 @@ final class Floors {
     // One part is looked at in each tick.
     int part = (int) (ticks % curators.size());
     if (roll.isAcquainted(nowNanos) && isSettled(part)) {
-      Members all = replica.members().and(replica.membership().goal());
+      Members goal = replica.membership().goal();
+      Members all = replica.members().and(goal);
+      Members team = all.where(node -> keepsCopy(node, part));
       var site =
           new Curator.Site(
               replica.membership(),
               all.where(node -> !roll.isSilent(node, nowNanos)).bits(),
-              team(all, part).bits(),
+              team.bits(),
+              // Rule 19 already keeps those that are leaving the site.
+              team.where(node -> teams.stays(node, part) || !goal.contains(node)).bits(),
               floor,
               space,
               node -> duties.applyAsInt(node) + Long.bitCount(keptBy(node)),
@@ -99,7 +103,10 @@ final class Floors {
 
   private long savedIndex(int part) {
     Seal seal = custody(part).seal();
-    long copied = roll.savedByAMajority(replica.members(), part, node -> keepsCopy(node, part));
+    long copied =
+        curators.get(part).holdsFloorBack()
+            ? floor
+            : roll.savedByAMajority(replica.members(), part, node -> keepsCopy(node, part));
     return seal == null ? copied : Math.max(copied, seal.index());
   }
 
@@ -154,10 +161,6 @@ final class Floors {
     return nodes
         .where(node -> floor == 0 || (keepsCopy(node, part) && roll.saved(node, part) >= floor))
         .bits();
-  }
-
-  private Members team(Members nodes, int part) {
-    return nodes.where(node -> keepsCopy(node, part));
   }
 
   private boolean keepsCopy(int node, int part) {

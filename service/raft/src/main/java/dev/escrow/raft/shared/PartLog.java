@@ -597,7 +597,7 @@ public final class PartLog implements ReplicatedLog {
     return checkpoints.isTrimmed() && view.space().isTrimmed();
   }
 
-  /** A majority of the site runs every part, so the one that is left has a member of this team. */
+  /** If that leaves the part without a node, stand-ins rebuild it from the vault. */
   @Override
   public void askLeave(Runnable granted) {
     site.post(to -> to.askLeave(() -> loop.execute(granted)));

@@ -64,6 +64,8 @@ public final class SharedLog {
   /** A node that has handed over is probably about to stop. */
   private static final int ABSTAIN_TICKS = 10;
 
+  private static final long JUST_NANOS = 8 * TICK_NANOS;
+
   private final Host host;
   private final Members founders;
   private final int parts;
@@ -170,8 +172,15 @@ public final class SharedLog {
   /**
    * Stops feeding a part that has been opened, unless the node is handing over. Its loop must run
    * no more of its tasks afterwards.
+   *
+   * <p>A node that lags may have been enlisted again, and its checkpoint counted towards a floor.
+   * So it must have applied the floor of which a sequencer has just told it.
    */
   public boolean tryToClose(int part) {
+    Bulletin newest = bulletins.newest();
+    if (newest == null || newest.floor() > folded.fold().floor() || silenceNanos() > JUST_NANOS) {
+      return false;
+    }
     if (handOvers > 0 || feeds.remove(part) == null) {
       return false;
     }
@@ -326,7 +335,7 @@ public final class SharedLog {
               status.run(),
               volunteers,
               status.burden().hasOtherDuty(),
-              status.savedIndex()));
+              isDismissedFrom(feed.part) ? 0 : status.savedIndex()));
     }
     boolean speedMatters =
         log.members().size() >= Casting.LARGE_NODES && !host.loop().hasSpareProcessors();

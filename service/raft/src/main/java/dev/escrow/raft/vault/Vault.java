@@ -6,6 +6,7 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.vault.Deed.Seal;
 import dev.escrow.raft.vault.Parcel.Lacks;
@@ -60,6 +61,7 @@ public final class Vault {
    * @param isWhole rule 4: whether this run has had its fragments of every part's latest seal
    * @param sealed the parts that have a seal, one bit each
    * @param lacking those of them of which this node lacks fragments now
+   * @param lackingNanos how long it has lacked some without a break
    * @param keeps the parts whose keeper it is
    * @param heldBytes the room that its fragments take. The other figures count since it started
    */
@@ -67,6 +69,7 @@ public final class Vault {
       boolean isWhole,
       int sealed,
       int lacking,
+      long lackingNanos,
       int keeps,
       long heldBytes,
       long sentBytes,
@@ -80,6 +83,7 @@ public final class Vault {
   private boolean isWhole;
   private long sentBytes;
   private long ticks;
+  private long lackingTicks;
 
   /**
    * @param reserveBytes fragments leave this much of the disk free
@@ -105,7 +109,8 @@ public final class Vault {
       }
     }
     stock = new Stock(tags, spreads);
-    isWhole = isWhole || (node.isCurrent() && bays.stream().noneMatch(Bay::lacksSeal));
+    lackingTicks = bays.stream().anyMatch(Bay::lacksSeal) ? lackingTicks + 1 : 0;
+    isWhole |= node.isCurrent() && lackingTicks == 0;
     if (++ticks % CHECK_EVERY_TICKS == 0) {
       bays.get((int) (ticks / CHECK_EVERY_TICKS % bays.size())).shelf.checkNext();
     }
@@ -128,6 +133,7 @@ public final class Vault {
         isWhole,
         sealed,
         lacking,
+        lackingTicks * RaftLog.TICK_NANOS,
         keeps,
         bays.stream().mapToLong(bay -> bay.shelf.heldBytes()).sum(),
         sentBytes,

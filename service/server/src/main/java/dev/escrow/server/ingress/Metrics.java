@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
 
 /** A node's Prometheus metrics, for any thread. No label comes from a caller. */
 public final class Metrics {
+  /** The one figure among a status's counters that can fall. */
+  public static final String VAULT_BYTES = "escrow_vault_bytes";
+
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final Logger LOG = LoggerFactory.getLogger(Metrics.class);
@@ -336,6 +339,9 @@ public final class Metrics {
 
   /** The node counts time in whole milliseconds, and Prometheus expects seconds. */
   private static MetricSnapshot inBaseUnits(String name, double value) {
+    if (name.equals(VAULT_BYTES)) {
+      return gauge(name, "The room that this node's fragments of checkpoints take.", value);
+    }
     String inSeconds = name.replace("_milliseconds_", "_seconds_");
     return counter(inSeconds, inSeconds.equals(name) ? value : value / 1e3);
   }
