@@ -23,6 +23,11 @@
       <artifactId>grpc-netty-shaded</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+      <version>2.14.0</version>
+    </dependency>
+    <dependency>
       <groupId>dev.escrow</groupId>
       <artifactId>escrow-known-bugs</artifactId>
     </dependency>

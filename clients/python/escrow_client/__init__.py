@@ -1,6 +1,7 @@
 """A client for escrow's HTTP API. Start with `Client`."""
 
 from ._tokens import token_file
+from .archive import AccountBalance, ArchiveClient, BalancePage, DayUsage, ExpiringPurchase, Summary, Usage
 from .client import Client
 from .results import (
     AccountPage,
@@ -19,6 +20,7 @@ from .results import (
 )
 
 __all__ = [
-    "AccountPage", "Balance", "Cancellation", "Client", "Event", "EventPage", "Freeze", "Hold", "LocalBalance",
-    "PartialBalance", "Problem", "Refund", "Threshold", "Yes", "token_file",
+    "AccountBalance", "AccountPage", "ArchiveClient", "Balance", "BalancePage", "Cancellation", "Client", "DayUsage",
+    "Event", "EventPage", "ExpiringPurchase", "Freeze", "Hold", "LocalBalance", "PartialBalance", "Problem", "Refund",
+    "Summary", "Threshold", "Usage", "Yes", "token_file",
 ]

@@ -274,7 +274,7 @@ function cancelOf(account: string, id: string): Request {
   return { ...keyed("POST", path(account, "redemptions", id, "cancel"), id), lane: "local", isCancel: true };
 }
 
-function path(account: string, ...rest: string[]): string {
+export function path(account: string, ...rest: string[]): string {
   if ((account as unknown) == null) throw new TypeError("the account is missing");
   return `/v1/accounts/${[account, ...rest].map(encodeURIComponent).join("/")}`;
 }

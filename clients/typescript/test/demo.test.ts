@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, type Settings } from "escrow-client";
+import { ArchiveClient, Client, type Settings } from "escrow-client";
 
 const PATIENCE_MS = 60_000;
 const demo = JSON.parse(readFileSync(process.env.ESCROW_DEMO ?? "", "utf8")) as {
@@ -13,6 +13,7 @@ const demo = JSON.parse(readFileSync(process.env.ESCROW_DEMO ?? "", "utf8")) as 
   ca?: string;
   sites: Record<string, string[]>;
   control: string;
+  archive: string;
 };
 const escrow = client(["fra"]);
 
@@ -152,4 +153,23 @@ test("each call of a batch is decided by itself", async () => {
   const ends = await escrow.batch(holds.map(({ id }, job) => ({ account, id, site: "fra", ...(job % 2 ? { op: "release" } : { op: "capture", units: 1 }) })));
   assert.deepEqual(ends.map((end) => "state" in end && end.state), holds.map((_, job) => (job % 2 ? "released" : "captured")));
   await waitUntil(async () => ((balance) => "available" in balance && balance.available === 900 - 199 - 50)(await escrow.balance(account)));
+});
+
+test("the archiver's pages show an account's events", async () => {
+  const account = await newAccount();
+  await check(escrow.purchase(account, "order", 100, new Date("2999-01-01T00:00:00Z")), { ok: true });
+  await check(escrow.redeem(account, "job", 7), { ok: true });
+  const tokens = ["stale", demo.token];
+  const archive = new ArchiveClient({ url: demo.archive, token: () => tokens.shift() ?? "", timeoutMs: PATIENCE_MS });
+  await waitUntil(() => archive.summary(account).then((found) => found.ok && found.remaining === 993));
+  const [summary, usage] = await Promise.all([archive.summary(account), archive.usage(account, { bySite: true })]);
+  assert.ok(summary.ok && usage.ok);
+  assert.deepEqual(summary.purchases.map((lot) => lot.expires_at), ["2999-01-01T00:00:00.000Z"]);
+  assert.deepEqual(usage.usage.filter((row) => row.redeemed > 0).map((row) => [row.site, row.redeemed]), [["fra", 7]]);
+  for (const below of [993, 994]) {
+    const page = await archive.balances({ below, after: account.slice(0, -1) });
+    assert.equal(page.ok && page.accounts.some((each) => each.account === account), below === 994);
+  }
+  await check(archive.usage(account, { since: new Date("2027-01-01T01:00:00Z") }), { code: "invalid" });
+  archive.close();
 });
