@@ -33,6 +33,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [The feed is one more spool](feed.md) | Stands |
 | [The archive is one SQLite file](archive.md) | Replaced |
 | [The archive keeps its events in Parquet files](archive-in-parquet.md) | Stands |
+| [The archiver's rate, and what it keeps in memory](archive-rate.md) | Stands |
 | [Expiry errs towards the customer](expiry-and-alerts.md) | Stands |
 | [Freed units are announced before anything shows them](announcing-freed-units.md) | Stands |
 | [A refund is applied by every payer, and merges with voids by maximum](refunds.md) | Stands |

@@ -1,6 +1,6 @@
 # The archive keeps its events in Parquet files
 
-Status: current. It misses the target rate on a crowded machine, and has not been timed on a quiet one.
+Status: current. [Later work](archive-rate.md) has replaced its figures for the rate and for reading.
 
 ## The problem
 
@@ -77,10 +77,26 @@ After that run, a statement's first page took 38 to 47 ms, even for the account 
 
 The first version also kept 400,000 events as objects until their commit, and the writer missed the cache at each of its passes over them.
 
+## Deleting old events
+
+`--keep-events` drops an old run's files from the catalogue, and keeps its row and its totals. A balance is then always found backwards from the present.
+
+The hard part is a lot, whose whole replay starts at its purchase. Three ways were argued:
+
+| Way | Why it lost or won |
+|---|---|
+| Delete no day since the oldest open lot | One purchase that lasts for years would turn the option off |
+| Make the lots final at the first day that is kept | That drops their checkpoints, so each day would replay all the kept days |
+| **Make them final at the present,** as an expiry does with all of an account's lots | It goes on from the checkpoint, and happens once in each keeping period. It needs all sites in reach |
+
+A capture can still reach back to its hold. The deleted days' balance then counts as having come at their end, which can only make an expiry take less. `PrunerTest` has that case.
+
+## A second engine
+
+Spark 4.1.2 read two backups' `events` folders in place, with `day` as a partition and the query in [the manual](../docs/archive.md#its-files). Its invoices equalled those of `escrow invoices` byte for byte. One backup was of a real cluster's 3.8 million events for 100,002 accounts, and the other of a made month with 12 million events for 2 million. They had purchases, redemptions and withdrawals, but no refund or duplicate. Spark has not read the totals.
+
 ## What is left
 
-- A summary opens SQLite anew and queries DuckDB for the events since the checkpoints, so it is far from 10,000 a second. The writer has those sums in memory, and a pool of connections could keep the rest.
-- Many purchases with one expiry time are [still slow](bug-slow-expiry-and-export.md), since each takes several calls to the cluster.
+- Many purchases with one expiry time are [still late](archive-rate.md#reading), since each takes several calls to the cluster.
 - A day's merge checks and counts all of its files in one step, which holds up the small merges, and a kill makes it begin again. At the peak that is 1.3 TB. No day of that size was tried.
-- Nothing is deleted, and there is no bucket. To delete old days, `History.balanceAt` must read their totals, and a replay must not reach back to them.
-- Only DuckDB has read the files.
+- There is no bucket.

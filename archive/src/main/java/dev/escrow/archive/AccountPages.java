@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ record AccountPages(Tables tables) {
   private static final int ACCOUNTS_PER_PAGE = 1_000;
   private static final int SEARCHED_PER_PAGE = 50_000;
 
+  /** How far one part's feeds have been read. */
+  private record Reach(SortedMap<String, Long> throughBySite) {}
+
   FullHttpResponse summary(String account, String query, long nowMillis)
       throws InvalidRequestException {
     var _ = new Parameters(query);
@@ -32,17 +36,9 @@ record AccountPages(Tables tables) {
     List<Lot> lots =
         tables.lots().leftAt(List.of(account), Long.MAX_VALUE).getOrDefault(account, List.of());
     int part = tables.identity().partOf(account);
-    Map<String, Long> throughBySite = new TreeMap<>();
-    tables
-        .coverage()
-        .cursors()
-        .forEach(
-            (name, cursor) -> {
-              var feed = FeedName.parse(name);
-              if (feed.part() == part && !cursor.isFenced()) {
-                throughBySite.put(feed.site(), cursor.throughMillis());
-              }
-            });
+    Reach reach =
+        tables.database().remembering("reach of part " + part, Reach.class, () -> reachOf(part));
+    Map<String, Long> throughBySite = new TreeMap<>(reach.throughBySite);
     long asOfMillis = throughBySite.values().stream().mapToLong(Long::longValue).min().orElse(0);
     throughBySite.values().removeIf(millis -> millis >= nowMillis - BEHIND_MILLIS);
     boolean isComplete = throughBySite.isEmpty() && tables.coverage().isReconciled(account);
@@ -60,6 +56,21 @@ record AccountPages(Tables tables) {
           out.writeNumberField("threshold", threshold);
           writePurchases(lots, out);
         });
+  }
+
+  private Reach reachOf(int part) {
+    SortedMap<String, Long> throughBySite = new TreeMap<>();
+    tables
+        .coverage()
+        .cursors()
+        .forEach(
+            (name, cursor) -> {
+              var feed = FeedName.parse(name);
+              if (feed.part() == part && !cursor.isFenced()) {
+                throughBySite.put(feed.site(), cursor.throughMillis());
+              }
+            });
+    return new Reach(throughBySite);
   }
 
   private static void writePurchases(List<Lot> lots, JsonGenerator out) throws IOException {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * An archive's thresholds, the balances of the accounts that have one, and their {@link Alert}s.
@@ -28,8 +29,8 @@ final class Alerts {
     }
     database.updateAll(
         "UPDATE thresholds SET remaining = remaining + column2 FROM (VALUES %s) WHERE account = column1",
-        batch.sums().entrySet().stream()
-            .map(sum -> new Object[] {sum.getKey(), sum.getValue().remaining()})
+        IntStream.range(0, batch.accounts().size())
+            .mapToObj(i -> new Object[] {batch.accounts().get(i), batch.sumOf(i).remaining()})
             .toList());
     database.updateAll(
         """
@@ -44,7 +45,7 @@ final class Alerts {
                     new Object[] {
                       firstPosition + each.index(),
                       each.event().account(),
-                      batch.millisOf(each.index())
+                      batch.columns().millisOf(each.index())
                     })
             .toList());
   }

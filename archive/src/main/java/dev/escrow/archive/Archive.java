@@ -23,6 +23,8 @@ final class Archive implements AutoCloseable {
   private final Folder folder;
   private final FileChannel lock;
   private final Tables tables;
+  private final RecentEvents recent;
+  private final Readers readers;
 
   /** It is fair, so that a site with a backlog keeps neither a commit nor another site waiting. */
   private final ReentrantLock turn = new ReentrantLock(true);
@@ -39,15 +41,21 @@ final class Archive implements AutoCloseable {
         throw new IllegalArgumentException("another archiver is using " + folder);
       }
       tables = Tables.forWriting(this.folder);
+      recent = tables.totals().load();
+      readers = new Readers(folder);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
   }
 
+  Folder folder() {
+    return folder;
+  }
+
   /** What has been committed, for slow reads. The caller closes it. */
   Tables snapshot() {
-    return new Tables(Database.besideItsWriter(folder.root()), folder);
+    return Tables.besideItsWriter(readers.take(), folder, recent, readers::giveBack);
   }
 
   /** A failure closes the connection, so that half of a change is never committed. */
@@ -93,6 +101,7 @@ final class Archive implements AutoCloseable {
   public void close() throws IOException {
     turn.lock();
     try (lock) {
+      readers.close();
       tables.close();
     } finally {
       turn.unlock();

@@ -55,7 +55,7 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
       return switch (page) {
         case "summary" -> pages.summary(account, query, System.currentTimeMillis());
         case "usage" -> pages.usage(account, query, System.currentTimeMillis());
-        default -> responseOf(statement(tables, account, query), tables.identity().parts());
+        default -> statement(tables, account, query);
       };
     } catch (InvalidRequestException e) {
       return Problems.of(e.problem());
@@ -86,25 +86,37 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
         });
   }
 
-  private static Statement statement(Tables tables, String account, String query)
+  private static FullHttpResponse statement(Tables tables, String account, String query)
       throws InvalidRequestException {
     var parameters = new Parameters(query, "since", "until", "from");
-    long sinceMillis = millis(parameters, "since").orElse(0);
+    long keptMillis = tables.events().catalogue().keptSinceMillis();
+    long sinceMillis = millis(parameters, "since").orElse(keptMillis);
     long untilMillis =
         millis(parameters, "until")
             .orElse(Math.max(sinceMillis, tables.coverage().throughMillis()));
+    String from = parameters.text("from");
+    Statement.Cursor cursor = from == null ? null : Statement.Cursor.parse(from);
+    long firstMillis =
+        cursor == null ? Math.min(sinceMillis, untilMillis) : cursor.after().millis();
+    if (keptMillis > 0 && firstMillis < keptMillis) {
+      return Problems.of(
+          new Reply.Problem(
+              Code.EXPIRED,
+              "the events before %s have been deleted; their usage by day remains"
+                  .formatted(EventJson.text(Instant.ofEpochMilli(keptMillis)))));
+    }
     if (untilMillis < sinceMillis) {
       throw new InvalidRequestException("until must not be before since");
     }
-    String from = parameters.text("from");
-    if (from == null) {
-      return Statement.of(tables, account, sinceMillis, untilMillis);
-    }
-    Statement.Cursor cursor = Statement.Cursor.parse(from);
-    if (cursor == null) {
+    if (from != null && cursor == null) {
       throw new InvalidRequestException("from must be the next of the page before");
     }
-    return Statement.at(tables, account, cursor);
+    return responseOf(
+        cursor == null
+            ? Statement.of(tables, account, sinceMillis, untilMillis)
+            : Statement.at(tables, account, cursor),
+        tables.identity().parts(),
+        keptMillis);
   }
 
   private static OptionalLong millis(Parameters parameters, String name)
@@ -115,7 +127,7 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
         : OptionalLong.of(EventJson.time(name, text).toEpochMilli());
   }
 
-  private static FullHttpResponse responseOf(Statement page, int parts) {
+  private static FullHttpResponse responseOf(Statement page, int parts, long keptMillis) {
     return Responses.json(
         out -> {
           out.writeNumberField("opening", page.cursor().opening());
@@ -124,6 +136,9 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
           out.writeBooleanField("complete", page.cursor().complete());
           out.writeStringField(
               "until", EventJson.text(Instant.ofEpochMilli(page.cursor().untilMillis())));
+          if (keptMillis > 0) {
+            out.writeStringField("kept_since", EventJson.text(Instant.ofEpochMilli(keptMillis)));
+          }
           if (page.next() != null) {
             out.writeStringField("next", page.next().text());
           }

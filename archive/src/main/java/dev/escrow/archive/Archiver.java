@@ -5,6 +5,7 @@ import dev.escrow.server.config.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public final class Archiver implements AutoCloseable {
    * @param expire whether to withdraw what is left of expired purchases
    * @param webhook where to post alerts, if anywhere
    * @param sameCluster the operator's word that this is the archive's cluster, for want of a proof
+   * @param keptDays for how many whole days it keeps events, or null for ever
    */
   public record Settings(
       Path folder,
@@ -45,10 +47,19 @@ public final class Archiver implements AutoCloseable {
       TokenCheck tokens,
       boolean expire,
       @Nullable URI webhook,
-      boolean sameCluster) {}
+      boolean sameCluster,
+      @Nullable Integer keptDays) {
+    public Settings {
+      if (keptDays != null && keptDays < Pruner.LEAST_DAYS) {
+        throw new IllegalArgumentException(
+            "events must be kept for at least " + Pruner.LEAST_DAYS + " days");
+      }
+    }
+  }
 
   private final Sources sources;
   private final Archive archive;
+  private final PageWriter writer;
   private final ArchiveListener listener;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -57,7 +68,7 @@ public final class Archiver implements AutoCloseable {
   /** It serves what it has at once, and copies once the sites prove to be the archive's own. */
   public Archiver(Directory directory, Settings settings) throws IOException {
     archive = new Archive(settings.folder);
-    var writer = new PageWriter(archive);
+    writer = new PageWriter(archive);
     var registrant =
         new Acknowledger.Registrant(new ArchiverName(settings.folder), directory.wantsEverySite());
     sources = new Sources(directory, archive, writer, registrant, this::repeat);
@@ -79,7 +90,7 @@ public final class Archiver implements AutoCloseable {
                 new Admission(sources.members(0), archive, settings.sameCluster).await();
             archive.commit();
             register(answering, registrant);
-            beginCopying(writer, settings.expire);
+            beginCopying(settings);
           }
           return sources.step();
         });
@@ -94,7 +105,7 @@ public final class Archiver implements AutoCloseable {
         .forEach(feed -> new Acknowledger(feed, archive, registrant).register());
   }
 
-  private void beginCopying(PageWriter writer, boolean expire) {
+  private void beginCopying(Settings settings) {
     sources.copyAll();
     sources.watchAll();
     List.of(
@@ -104,7 +115,11 @@ public final class Archiver implements AutoCloseable {
             new Reconciler(sources, archive),
             new Alerter(sources, archive, System::nanoTime))
         .forEach(this::repeat);
-    if (expire) {
+    if (settings.keptDays != null) {
+      repeat(
+          new Pruner(archive, sources::knowsTheOrder, InstantSource.system(), settings.keptDays));
+    }
+    if (settings.expire) {
       repeat(new Expirer(sources, archive));
     }
     isCopying = true;
@@ -150,6 +165,7 @@ public final class Archiver implements AutoCloseable {
     sources.close();
     threads.close();
     try (archive) {
+      writer.close();
       if (isCopying && !failure.isDone() && !archive.hasFailed()) {
         archive.commit();
       }

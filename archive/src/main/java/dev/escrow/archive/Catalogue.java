@@ -64,6 +64,12 @@ record Catalogue(Database database) {
     return database.number("SELECT last_position FROM catalogue");
   }
 
+  /** The time of the latest event. */
+  long lastMillis() {
+    return database.number(
+        "SELECT max(last_ms) FROM runs CROSS JOIN files USING (run) WHERE day = (SELECT max(day) FROM runs)");
+  }
+
   /** Returns the number of the new run, which has no files yet. */
   long addRun(long day, long events, long lastPosition) {
     database.update(
@@ -129,6 +135,24 @@ record Catalogue(Database database) {
     }
   }
 
+  /** The runs before that day that have both their totals and their events. */
+  List<Run> prunable(long day) {
+    return unprunedRuns().stream().filter(run -> run.day < day && run.hasTotals).toList();
+  }
+
+  /** The run keeps its totals. Its events' files are deleted once nobody reads them. */
+  void prune(Run run) {
+    database.update("INSERT INTO pruned VALUES (?, ?)", run.id, run.day);
+    database.update("INSERT INTO replaced SELECT path FROM files WHERE run = ?", run.id);
+    database.update("DELETE FROM files WHERE run = ?", run.id);
+    database.update("DELETE FROM run_feeds WHERE run = ?", run.id);
+  }
+
+  /** No event from this time on has been deleted. It is 0 if none at all has. */
+  long keptSinceMillis() {
+    return database.number("SELECT max(day) + 1 FROM pruned") * DAY_MILLIS;
+  }
+
   List<String> replacedPaths() {
     return database.list("SELECT path FROM replaced", row -> row.getString(1));
   }
@@ -139,8 +163,17 @@ record Catalogue(Database database) {
 
   /** Oldest first. */
   List<Run> runs() {
+    return runsWhere("true");
+  }
+
+  List<Run> unprunedRuns() {
+    return runsWhere("run NOT IN (SELECT run FROM pruned)");
+  }
+
+  private List<Run> runsWhere(String condition) {
     return database.list(
-        "SELECT run, day, events, last_position, totals_path NOT NULL FROM runs ORDER BY run",
+        "SELECT run, day, events, last_position, totals_path NOT NULL FROM runs WHERE %s ORDER BY run"
+            .formatted(condition),
         row ->
             new Run(
                 row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4), row.getBoolean(5)));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
@@ -53,6 +54,11 @@ final class Database implements AutoCloseable {
   private final Connection connection;
   private final Map<String, PreparedStatement> prepared = new HashMap<>();
   private long committedChanges = -1;
+
+  /** Of a reader that is used again, what it has found at that version of the file. */
+  private @Nullable Map<String, Object> remembered;
+
+  private long rememberedVersion;
 
   /** Of a file that is read without locks, when it was last changed. Otherwise null. */
   private final @Nullable Long unlockedAtMillis;
@@ -249,6 +255,12 @@ final class Database implements AutoCloseable {
 
   /** The first column of the first row, or 0 if that is null or there is none. */
   long number(String sql, Object... values) {
+    return values.length == 0
+        ? remembering(sql, Long.class, () -> firstNumber(sql))
+        : firstNumber(sql, values);
+  }
+
+  private long firstNumber(String sql, Object... values) {
     List<Long> numbers = list(sql, row -> row.getLong(1), values);
     return numbers.isEmpty() ? 0 : numbers.getFirst();
   }
@@ -265,6 +277,39 @@ final class Database implements AutoCloseable {
     } catch (SQLException e) {
       throw failure(e);
     }
+  }
+
+  /** A reader lets go of its snapshot. */
+  void endSnapshot() {
+    try {
+      connection.rollback();
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** From now on that reader sees the archive as of this moment. */
+  void beginSnapshot() {
+    long version = firstNumber("PRAGMA data_version");
+    if (remembered == null || version != rememberedVersion) {
+      remembered = new HashMap<>();
+      rememberedVersion = version;
+    }
+  }
+
+  /**
+   * What the query returns, which must follow from the key and the tables alone and never change.
+   */
+  <T> T remembering(String key, Class<T> type, Supplier<T> query) {
+    if (remembered == null) {
+      return query.get();
+    }
+    Object known = remembered.get(key);
+    if (known == null) {
+      known = query.get();
+      remembered.put(key, known);
+    }
+    return type.cast(known);
   }
 
   /** Drops whatever has not been committed. */

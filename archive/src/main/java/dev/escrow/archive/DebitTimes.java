@@ -19,6 +19,11 @@ record DebitTimes(Map<String, Long> stamps, List<Skew> skews) {
 
   /** For the accounts of that part. */
   static DebitTimes of(Database database, int part) {
+    return database.remembering(
+        "times of part " + part, DebitTimes.class, () -> read(database, part));
+  }
+
+  private static DebitTimes read(Database database, int part) {
     Map<String, Long> stamps = new HashMap<>();
     new Identity(database)
         .stamps()

@@ -5,26 +5,22 @@ import static java.util.stream.Collectors.joining;
 import dev.escrow.api.Event;
 import dev.escrow.api.Parts;
 import dev.escrow.archive.Catalogue.Span;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 
 /**
  * An archive's events, as one connection sees them. New ones go into Parquet files at the next
  * commit or query.
  */
 final class Events {
-  private static final int MOST_OPEN_DAYS = 64;
-
   private final Database database;
   private final Folder folder;
-  private final Map<Long, NewRun> unwritten = new TreeMap<>();
-  private long lastUnwritten;
+  private final List<NewRuns.Placed> unwritten = new ArrayList<>();
 
   Events(Database database, Folder folder) {
     this.database = database;
@@ -42,13 +38,13 @@ final class Events {
   }
 
   long lastPosition() {
-    return unwritten.isEmpty() ? new Catalogue(database).lastPosition() : lastUnwritten;
+    return unwritten.isEmpty()
+        ? new Catalogue(database).lastPosition()
+        : unwritten.getLast().lastPosition();
   }
 
-  /**
-   * @param positions by the events' places in the batch. They rise from after the last
-   */
-  void append(Batch batch, IntToLongFunction positions) {
+  /** The batch's positions rise by one from that, which is after the last. */
+  void append(Batch batch, long firstPosition) {
     var undoingWithdrawals = new BitSet();
     for (Batch.Notable notable : batch.notables()) {
       Event event = notable.event();
@@ -59,26 +55,27 @@ final class Events {
         undoingWithdrawals.set(notable.index());
       }
     }
-    for (int i = 0; i < batch.size(); i++) {
-      lastUnwritten = positions.applyAsLong(i);
-      unwritten
-          .computeIfAbsent(Catalogue.dayOf(batch.millisOf(i)), _ -> new NewRun(folder))
-          .add(batch, i, lastUnwritten, undoingWithdrawals.get(i));
-      // A migration or a long backlog may have events of many days, and each keeps a file open.
-      if (unwritten.size() > MOST_OPEN_DAYS) {
-        write();
-      }
+    if (batch.size() > 0) {
+      unwritten.add(new NewRuns.Placed(batch, firstPosition, undoingWithdrawals));
     }
   }
 
   /** Makes a durable run of each day's new events. The catalogue's next commit makes them count. */
   void write() {
-    unwritten.forEach((day, run) -> run.publish(day, new Catalogue(database)));
-    unwritten.clear();
+    if (!unwritten.isEmpty()) {
+      write(new NewRuns(folder, unwritten));
+    }
   }
 
-  void abandonUnwritten() {
-    unwritten.values().forEach(NewRun::abandon);
+  /** The same with drafts that were made beforehand, unless they have any other rows. */
+  void write(NewRuns drafts) {
+    if (drafts.batches().equals(unwritten)) {
+      drafts.publish(new Catalogue(database));
+      unwritten.clear();
+    } else {
+      drafts.abandon();
+      write();
+    }
   }
 
   /** A condition that only those accounts' rows meet. It lets DuckDB skip groups of rows. */

@@ -24,9 +24,12 @@ import org.slf4j.LoggerFactory;
 final class Expirer implements Task {
   private static final Logger LOG = LoggerFactory.getLogger(Expirer.class);
 
-  private static final int ACCOUNTS_PER_STEP = 1_000;
+  // Each step waits once for the feeds, so steps grow for as long as the cluster answers quickly.
+  private static final int LEAST_ACCOUNTS_PER_STEP = 1_000;
+  private static final int MOST_ACCOUNTS_PER_STEP = 16_000;
+  private static final Duration QUICK = Duration.ofSeconds(2);
+
   private static final Duration PAUSE = Duration.ofMillis(250);
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final long LEAST_WAIT_MILLIS = 1_500;
 
   /** An archive that is further behind might hold far more than is due. */
@@ -35,6 +38,7 @@ final class Expirer implements Task {
   private final Sources sources;
   private final Archive archive;
   private String lastAccount = "";
+  private int accountsPerStep = LEAST_ACCOUNTS_PER_STEP;
   private int turn;
   private final Set<Code> logged = ConcurrentHashMap.newKeySet();
 
@@ -50,25 +54,28 @@ final class Expirer implements Task {
             tables ->
                 tables
                     .lots()
-                    .accountsDue(
-                        tables.coverage().throughMillis(), lastAccount, ACCOUNTS_PER_STEP));
-    lastAccount = accounts.size() < ACCOUNTS_PER_STEP ? "" : accounts.getLast();
+                    .accountsDue(tables.coverage().throughMillis(), lastAccount, accountsPerStep));
+    boolean isFull = accounts.size() == accountsPerStep;
+    lastAccount = isFull ? accounts.getLast() : "";
     List<EscrowClient> sites = sources.serving();
     if (accounts.isEmpty()
         || sites.isEmpty()
         || !(sources.hasCaughtUpWith(System.nanoTime() - LATELY.toNanos())
-            || sources.catchUp(PATIENCE))) {
+            || sources.catchUp(Sources.PATIENCE))) {
       return PAUSE;
     }
     EscrowClient site = sites.get(turn++ % sites.size());
+    long begunNanos = System.nanoTime();
     List<Expiry> expiries = hold(call -> ask(site, call), archive, accounts);
-    // In a cut the sites cannot compare their clocks, so the debits' order may not be known yet.
-    boolean isKnown =
-        sources.catchUp(PATIENCE)
-            && site.call(Call.balance(accounts.get(turn % accounts.size())))
-                instanceof Reply.Balance;
+    boolean isQuick = System.nanoTime() - begunNanos < QUICK.toNanos();
+    boolean isKnown = sources.knowsTheOrder(site, accounts.get(turn % accounts.size()));
     finish(archive, expiries, isKnown ? dueLots(archive, accounts) : Map.of());
-    return PAUSE;
+    accountsPerStep =
+        Math.clamp(
+            isFull && isKnown && isQuick ? 4 * accountsPerStep : accountsPerStep / 2,
+            LEAST_ACCOUNTS_PER_STEP,
+            MOST_ACCOUNTS_PER_STEP);
+    return isFull && isKnown ? Duration.ZERO : PAUSE;
   }
 
   /** A token that lacks the role is no reason to stop the copying. */
@@ -137,8 +144,18 @@ final class Expirer implements Task {
     return archive.snapshot();
   }
 
-  /** Replays the accounts' events on a snapshot, so that the feeds are copied meanwhile. */
+  /**
+   * Makes final what the events so far have left of the accounts' lots. The {@link Pruner} does so
+   * too, and neither's older result may replace the other's.
+   */
   static Map<String, List<Lot>> dueLots(Archive archive, List<String> accounts) {
+    synchronized (archive) {
+      return settle(archive, accounts);
+    }
+  }
+
+  /** Replays the accounts' events on a snapshot, so that the feeds are copied meanwhile. */
+  private static Map<String, List<Lot>> settle(Archive archive, List<String> accounts) {
     long throughMillis;
     long gaps;
     Map<String, List<Lot>> left;

@@ -106,16 +106,18 @@ final class FeedCopier implements Task {
       return noteFailure(((FeedReply.Failure) reply).problem());
     }
     isAtEnd = page.next() == seq;
+    boolean hasMore = page.more();
     unstoredPages.incrementAndGet();
     size.noteRead(page.events().size(), Duration.ofNanos(System.nanoTime() - begunNanos));
-    handOver(
-        page,
-        () -> {
-          unstoredPages.decrementAndGet();
-          if (!page.more()) {
-            caughtUpNanos = begunNanos;
-          }
-        });
+    PageWriter.Page news =
+        newsOf(
+            page,
+            () -> {
+              unstoredPages.decrementAndGet();
+              if (!hasMore) {
+                caughtUpNanos = begunNanos;
+              }
+            });
     if (!page.events().isEmpty()) {
       seqMillis = page.events().getLast().time().toEpochMilli();
     } else if (page.next() != seq) {
@@ -124,7 +126,9 @@ final class FeedCopier implements Task {
     seq = page.next();
     verifiedAt = addresses;
     lastFailure = null;
-    return page.more() ? Duration.ZERO : GATHERING;
+    // This may wait, so it comes once the page's many objects can be collected.
+    writer.add(news);
+    return hasMore ? Duration.ZERO : GATHERING;
   }
 
   private static boolean hasCode(FeedReply reply, Code code) {
@@ -186,7 +190,7 @@ final class FeedCopier implements Task {
   }
 
   /** It leaves out the event that was read again, and any that were archived before a rewind. */
-  private void handOver(FeedReply.Events page, Runnable onStored) throws InterruptedException {
+  private PageWriter.Page newsOf(FeedReply.Events page, Runnable onStored) {
     List<Event> news = page.events().stream().filter(event -> event.seq() > seq).toList();
     List<Event> fresh =
         seq >= lastRewoundSeq
@@ -201,7 +205,7 @@ final class FeedCopier implements Task {
             page.clockErrors(),
             page.stamp());
     var batch = new Batch(fresh.stream().map(each -> each.at(dating.apply(each.time()))).toList());
-    writer.add(new PageWriter.Page(site, ends, batch, fresh.size() < news.size(), onStored));
+    return new PageWriter.Page(site, ends, batch, fresh.size() < news.size(), onStored);
   }
 
   /** Only this copier's rewinds change these, so it need not wait for the writer at each page. */

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Hands over many accounts' histories. A query takes milliseconds, so it fetches the events of many
- * at once, each from its own time on.
+ * Hands over many accounts' histories. A query takes milliseconds, so unless they are {@link
+ * RecentEvents} it fetches the events of many at once, each from its own time on.
  */
 final class Histories {
   private static final int ACCOUNTS_PER_QUERY = 20_000;
@@ -18,11 +18,17 @@ final class Histories {
   private final Tables tables;
   private final Map<String, Long> sinceMillis;
   private final Consumer<History> action;
+  private final List<String> all;
 
-  private Histories(Tables tables, Map<String, Long> sinceMillis, Consumer<History> action) {
+  /** They are read once any is asked for, which a replay from a checkpoint does not do. */
+  private final Map<String, Totals.Sum> totals = new HashMap<>();
+
+  private Histories(
+      Tables tables, Map<String, Long> sinceMillis, Consumer<History> action, List<String> all) {
     this.tables = tables;
     this.sinceMillis = sinceMillis;
     this.action = action;
+    this.all = all;
   }
 
   /** The action may append no event. */
@@ -30,8 +36,38 @@ final class Histories {
     List<String> accounts = sinceMillis.keySet().stream().sorted().toList();
     for (int first = 0; first < accounts.size(); first += ACCOUNTS_PER_QUERY) {
       int end = Math.min(accounts.size(), first + ACCOUNTS_PER_QUERY);
-      new Histories(tables, sinceMillis, action).handOver(accounts.subList(first, end));
+      new Histories(tables, sinceMillis, action, accounts.subList(first, end)).handOverAll();
     }
+  }
+
+  private void handOverAll() {
+    RecentEvents recent = tables.totals().recent();
+    long lastPosition = tables.events().lastPosition();
+    List<String> unknown = new ArrayList<>();
+    for (String account : all) {
+      List<Event> events =
+          recent == null ? null : recent.eventsOf(account, sinceOf(account), lastPosition);
+      if (events == null) {
+        unknown.add(account);
+      } else {
+        handOver(account, events);
+      }
+    }
+    if (!unknown.isEmpty()) {
+      handOver(unknown);
+    }
+  }
+
+  private void handOver(String account, List<Event> events) {
+    var fetched = new History.Fetched(() -> remainingOf(account), sinceOf(account), events);
+    action.accept(new History(tables, account, Long.MAX_VALUE, fetched));
+  }
+
+  private long remainingOf(String account) {
+    if (totals.isEmpty()) {
+      totals.putAll(tables.totals().of(all));
+    }
+    return totals.getOrDefault(account, Totals.Sum.ZERO).remaining();
   }
 
   /** An account with too many events to keep in memory is left to read them as it goes. */
@@ -74,21 +110,7 @@ final class Histories {
         byAccount.computeIfAbsent(event.account(), _ -> new ArrayList<>()).add(event);
       }
     }
-    // A replay that goes on from a checkpoint asks for no balance.
-    Map<String, Totals.Sum> totals = new HashMap<>();
-    for (String account : accounts) {
-      var fetched =
-          new History.Fetched(
-              () -> {
-                if (totals.isEmpty()) {
-                  totals.putAll(tables.totals().of(accounts));
-                }
-                return totals.getOrDefault(account, Totals.Sum.ZERO).remaining();
-              },
-              sinceOf(account),
-              byAccount.getOrDefault(account, List.of()));
-      action.accept(new History(tables, account, Long.MAX_VALUE, fetched));
-    }
+    accounts.forEach(account -> handOver(account, byAccount.getOrDefault(account, List.of())));
   }
 
   private long sinceOf(String account) {

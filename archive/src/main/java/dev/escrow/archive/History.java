@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import dev.escrow.api.Event;
 import dev.escrow.archive.Catalogue.Slice;
 import dev.escrow.archive.Catalogue.Span;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -74,15 +75,23 @@ final class History {
     return lastPosition;
   }
 
-  /** The sum of all the events before that time. It reads the side that has fewer files. */
+  /**
+   * The sum of all the events before that time. It reads the side that has fewer files, if both are
+   * whole.
+   */
   long balanceAt(long millis) {
     if (fetched != null && millis >= fetched.sinceMillis) {
       return fetched.remaining.getAsLong() - changeSince(millis);
     }
     List<Slice> before = slices(Long.MIN_VALUE, millis - 1);
-    return before.size() <= slices(millis, Long.MAX_VALUE).size()
+    return keptSinceMillis() == 0 && before.size() <= slices(millis, Long.MAX_VALUE).size()
         ? sumOf(before, "time_ms < " + millis)
         : tables.totals().of(account).remaining() - changeSince(millis);
+  }
+
+  /** Some earlier events have been deleted, unless this is 0. */
+  long keptSinceMillis() {
+    return tables.events().catalogue().keptSinceMillis();
   }
 
   /** The sum of all the events from that time on. */
@@ -171,8 +180,13 @@ final class History {
     }
   }
 
-  /** The same with whole events, which takes several times as long. */
+  /** The same with whole events, which takes several times as long. None may have been deleted. */
   void forEachWhole(long sinceMillis, long untilMillis, Consumer<Event> action) {
+    if (sinceMillis < keptSinceMillis()) {
+      throw new IllegalArgumentException(
+          "this needs events of %s from before %s, which --keep-events has deleted"
+              .formatted(account, Instant.ofEpochMilli(keptSinceMillis())));
+    }
     for (Place after = Place.before(sinceMillis); ; ) {
       List<Entry> batch = entries(after, untilMillis, EVENTS_PER_PAGE);
       batch.forEach(entry -> action.accept(entry.event()));

@@ -32,8 +32,8 @@ record LotCheckpoints(Database database) {
 
   /** Lost debits have no times, so they count from the start of a replay. */
   void follow(Batch batch) {
-    if (batch.firstMillis() < database.number("SELECT horizon_ms FROM sweep")) {
-      batch.sums().keySet().forEach(this::drop);
+    if (batch.columns().firstMillis() < database.number("SELECT horizon_ms FROM sweep")) {
+      batch.accounts().forEach(this::drop);
     }
     for (Batch.Notable notable : batch.notables()) {
       if (LotReplay.lostBy(notable.event()) > 0) {

@@ -51,7 +51,13 @@ record LotPremises(List<Lot> lots, long unheard, boolean hasGaps, DebitTimes tim
     for (long firstMillis = sinceMillis; ; ) {
       var replay = new LotReplay(this, firstMillis, balance);
       if (firstMillis < sinceMillis) {
-        history.forEach(firstMillis, sinceMillis, replay::observe);
+        long keptMillis = history.keptSinceMillis();
+        if (keptMillis > 0 && firstMillis < keptMillis) {
+          replay.observeDeleted(keptMillis, history.balanceAt(keptMillis));
+          history.forEach(keptMillis, sinceMillis, replay::observe);
+        } else {
+          history.forEach(firstMillis, sinceMillis, replay::observe);
+        }
       }
       history.forEach(sinceMillis, untilMillis, replay::apply);
       if (replay.hasHadEnough()) {

@@ -177,6 +177,14 @@ final class LotReplay {
     }
   }
 
+  /**
+   * The events before that time are deleted, and left that balance. It is taken to have come as
+   * late as it can have, so that an expiry may take too little but never too much.
+   */
+  void observeDeleted(long untilMillis, long left) {
+    inflows.add(untilMillis - 1, Math.max(0, left));
+  }
+
   void apply(Event event) {
     observe(event);
     openBackdatedBefore(event.time().toEpochMilli());

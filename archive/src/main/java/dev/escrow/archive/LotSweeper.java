@@ -1,5 +1,6 @@
 package dev.escrow.archive;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,14 @@ final class LotSweeper implements Task {
     this.archive = archive;
   }
 
-  /** An account costs the same for one event as for many, so a long sweep earns a long pause. */
+  /**
+   * An account costs the same for one event as for many, so a costly sweep earns a long pause. One
+   * that has only waited for a processor earns none, or the next would find that its events are no
+   * longer {@link RecentEvents}.
+   */
   @Override
   public Duration step() throws InterruptedException {
-    long begunNanos = System.nanoTime();
+    long begunNanos = cpuNanos();
     long untilMillis = archive.call(LotSweeper::begin);
     archive.commit();
     try (Tables snapshot = archive.snapshot()) {
@@ -38,8 +43,12 @@ final class LotSweeper implements Task {
       }
     }
     archive.change(tables -> tables.lots().checkpoints().endSweep(untilMillis));
-    long tookMillis = Duration.ofNanos(System.nanoTime() - begunNanos).toMillis();
-    return Duration.ofMillis(Math.clamp(2 * tookMillis, LEAST_PAUSE_MILLIS, MOST_PAUSE_MILLIS));
+    long tookMillis = Duration.ofNanos(cpuNanos() - begunNanos).toMillis();
+    return Duration.ofMillis(Math.clamp(tookMillis, LEAST_PAUSE_MILLIS, MOST_PAUSE_MILLIS));
+  }
+
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   /**
@@ -55,6 +64,7 @@ final class LotSweeper implements Task {
                     "SELECT max(most_ms) FROM clock_errors WHERE until_ms >= ?",
                     throughMillis - MOST_PAUSE_MILLIS);
     tables.lots().checkpoints().beginSweep(untilMillis);
+    tables.totals().load().forgetBefore(tables.lots().checkpoints().sweptMillis());
     return untilMillis;
   }
 }

@@ -57,6 +57,18 @@ final class Lots {
         most);
   }
 
+  /** So many of the accounts whose whole replay would start before that time. */
+  List<String> accountsReplayedFromBefore(long millis, int most) {
+    return database.list(
+        """
+        SELECT account FROM lot_lives WHERE coalesce(as_of_ms, first_ms) < ?1
+        UNION SELECT account FROM written_off_lots WHERE as_of_ms < ?1 LIMIT ?2
+        """,
+        row -> row.getString(1),
+        millis,
+        most);
+  }
+
   /** The account is not due before that time. */
   void postpone(String account, long untilMillis) {
     database.update("REPLACE INTO postponements VALUES (?, ?)", account, untilMillis);

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,10 +119,16 @@ final class Merge {
     }
   }
 
-  /** Puts the new run in the place of the old ones. */
+  /**
+   * Puts the new run in the place of the old ones, unless one of them has been pruned meanwhile.
+   */
   void install(Tables tables) {
     long lastPosition = runs.stream().mapToLong(Run::lastPosition).max().orElseThrow();
     Catalogue catalogue = tables.events().catalogue();
+    if (!Set.copyOf(catalogue.unprunedRuns()).containsAll(runs)) {
+      abandon();
+      return;
+    }
     long run = merged.publish(day(), events(), lastPosition, catalogue);
     if (totals != null) {
       catalogue.addTotals(run, folder.publish(totals, Folder.TOTALS, day(), Long.toString(run)));
@@ -135,5 +142,8 @@ final class Merge {
   void abandon() {
     merged.abandon();
     draftTotals.forEach(file -> folder.delete(file.path()));
+    if (totals != null) {
+      folder.delete(totals.path());
+    }
   }
 }

@@ -102,7 +102,7 @@ final class Merger implements Task {
     Set<Long> taken = new HashSet<>(resting);
     merges.forEach(merge -> merge.runs().forEach(run -> taken.add(run.id())));
     Map<Long, List<Run>> byDay =
-        tables.events().catalogue().runs().stream()
+        tables.events().catalogue().unprunedRuns().stream()
             .filter(run -> !taken.contains(run.id()))
             .collect(groupingBy(Run::day));
     byDay.forEach(

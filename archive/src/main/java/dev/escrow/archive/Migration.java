@@ -64,9 +64,13 @@ final class Migration {
             Entry::read,
             tables.events().lastPosition(),
             most);
-    tables
-        .events()
-        .append(new Batch(batch.stream().map(Entry::event).toList()), i -> batch.get(i).position());
+    for (int first = 0, end = 1; first < batch.size(); end++) {
+      if (end == batch.size() || batch.get(end).position() != batch.get(end - 1).position() + 1) {
+        var stretch = new Batch(batch.subList(first, end).stream().map(Entry::event).toList());
+        tables.events().append(stretch, batch.get(first).position());
+        first = end;
+      }
+    }
     tables.events().write();
     database.commit();
     return !batch.isEmpty();

@@ -5,8 +5,13 @@ import dev.escrow.api.FeedReply;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -15,15 +20,26 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores the pages that the {@link FeedCopier}s have read, and commits. Pages gather while it
  * works, so batches grow with the load, and each event of a larger batch costs less.
+ *
+ * <p>Writing the files is most of the work, so that is done outside the archive's turn, and under
+ * load for several groups of pages at once. It guesses the events' positions. If anybody else has
+ * appended an event meanwhile, the files are written again.
  */
-final class PageWriter implements Task {
+final class PageWriter implements Task, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PageWriter.class);
   private static final int MOST_WAITING_EVENTS = 400_000;
+
+  /** So many are worth a group of their own, though others are still being written. */
+  private static final int FULL_GROUP_EVENTS = 300_000;
+
+  private static final int MOST_GROUPS = 3;
 
   /** A page with fewer events counts as so many. */
   private static final int LEAST_WEIGHT = 200;
 
   private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration WHILE_DRAFTING = Duration.ofMillis(10);
+  private static final Duration MOST_YIELDING = Duration.ofSeconds(1);
 
   /**
    * What is new in a page of a feed.
@@ -39,7 +55,15 @@ final class PageWriter implements Task {
     }
   }
 
+  /** It has no drafts if they could not be written. The turn then meets that failure itself. */
+  private record Group(List<Page> pages, CompletableFuture<Optional<NewRuns>> drafts) {}
+
   private final Archive archive;
+
+  /** The full ones that are being drafted. The writer is busy while there are any. */
+  private final Deque<Group> groups = new ConcurrentLinkedDeque<>();
+
+  private final Backlogs backlogs = new Backlogs();
   private final BlockingQueue<Page> waiting = new LinkedBlockingQueue<>();
   private final Semaphore room = new Semaphore(MOST_WAITING_EVENTS, true);
 
@@ -47,21 +71,85 @@ final class PageWriter implements Task {
     this.archive = archive;
   }
 
-  /** Waits if the archive is behind. A site's pages must come in order. */
+  /**
+   * Waits if the archive is behind, or is busy with feeds that are further behind. A site's pages
+   * must come in order.
+   */
   void add(Page page) throws InterruptedException {
     room.acquire(page.weight());
     waiting.put(page);
+    long begunNanos = System.nanoTime();
+    backlogs.note(page.site, page.batch.columns().lastMillis(), page.content.more(), begunNanos);
+    while (!groups.isEmpty()
+        && backlogs.isAhead(page.site, System.nanoTime())
+        && System.nanoTime() - begunNanos < MOST_YIELDING.toNanos()) {
+      Thread.sleep(WHILE_DRAFTING);
+    }
   }
 
   @Override
   public Duration step() {
+    boolean isFull = waitingEvents() >= FULL_GROUP_EVENTS;
+    if (groups.isEmpty() || (isFull && groups.size() < MOST_GROUPS)) {
+      Group group = draftWaiting();
+      if (!isFull) {
+        store(group);
+        return waitingEvents() > MOST_WAITING_EVENTS / 2 ? Duration.ZERO : PAUSE;
+      }
+      groups.add(group);
+    }
+    if (!groups.getFirst().drafts.isDone()) {
+      return WHILE_DRAFTING;
+    }
+    store(groups.removeFirst());
+    return Duration.ZERO;
+  }
+
+  private int waitingEvents() {
+    return MOST_WAITING_EVENTS - room.availablePermits();
+  }
+
+  private Group draftWaiting() {
     List<Page> pages = new ArrayList<>();
     waiting.drainTo(pages);
     room.release(pages.stream().mapToInt(Page::weight).sum());
-    archive.change(tables -> pages.forEach(page -> store(page, tables)));
+    long position =
+        archive.call(tables -> tables.events().lastPosition())
+            + groups.stream()
+                .flatMap(group -> group.pages.stream())
+                .mapToLong(page -> page.batch.size())
+                .sum();
+    List<NewRuns.Placed> guess = new ArrayList<>();
+    for (Page page : pages) {
+      if (page.batch.size() > 0) {
+        guess.add(new NewRuns.Placed(page.batch, position + 1, new BitSet()));
+        position += page.batch.size();
+      }
+    }
+    return new Group(
+        pages,
+        CompletableFuture.supplyAsync(
+                () -> Optional.of(new NewRuns(archive.folder(), guess)),
+                task -> Thread.ofPlatform().name("drafts").start(task))
+            .exceptionally(_ -> Optional.empty()));
+  }
+
+  private void store(Group group) {
+    Optional<NewRuns> drafts = group.drafts.join();
+    archive.change(
+        tables -> {
+          tables.events().write();
+          group.pages.forEach(page -> store(page, tables));
+          drafts.ifPresent(tables.events()::write);
+        });
     archive.commit();
-    pages.forEach(page -> page.onStored.run());
-    return room.availablePermits() < MOST_WAITING_EVENTS / 2 ? Duration.ZERO : PAUSE;
+    group.pages.forEach(page -> page.onStored.run());
+  }
+
+  /** It must follow the last step. The pages that are not stored will be read again. */
+  @Override
+  public void close() {
+    groups.forEach(group -> group.drafts.join().ifPresent(NewRuns::abandon));
   }
 
   private static void store(Page page, Tables tables) {

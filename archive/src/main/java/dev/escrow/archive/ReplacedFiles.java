@@ -17,7 +17,7 @@ final class ReplacedFiles {
 
   ReplacedFiles(Archive archive) {
     this.archive = archive;
-    folder = archive.call(tables -> tables.events().folder());
+    folder = archive.folder();
   }
 
   void deleteUnread() {

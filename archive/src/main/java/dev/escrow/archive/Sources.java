@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Sources implements Task, Alerter.Cluster, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
+  static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Archiver.Directory directory;
   private final Archive archive;
@@ -200,6 +201,20 @@ final class Sources implements Task, Alerter.Cluster, AutoCloseable {
       Thread.sleep(50);
     }
     return true;
+  }
+
+  /**
+   * Whether the archive knows the order of every debit so far. In a cut the sites cannot compare
+   * their clocks, so it also asks for a balance that takes them all.
+   */
+  boolean knowsTheOrder(EscrowClient site, String anyAccount) throws InterruptedException {
+    return catchUp(PATIENCE) && site.call(Call.balance(anyAccount)) instanceof Reply.Balance;
+  }
+
+  /** The same, by asking any site. */
+  boolean knowsTheOrder(String anyAccount) throws InterruptedException {
+    List<EscrowClient> serving = serving();
+    return !serving.isEmpty() && knowsTheOrder(serving.getFirst(), anyAccount);
   }
 
   @Override

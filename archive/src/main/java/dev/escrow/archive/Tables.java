@@ -6,18 +6,32 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An archive's tables and files, through one connection. */
 final class Tables implements AutoCloseable {
   private final Database database;
   private final Events events;
   private final Totals totals;
-  private boolean isTemporary;
+  private Consumer<Database> closing = Database::close;
 
   Tables(Database database, Folder folder) {
+    this(database, folder, null);
+  }
+
+  private Tables(Database database, Folder folder, @Nullable RecentEvents recent) {
     this.database = database;
     events = new Events(database, folder);
-    totals = new Totals(database, events);
+    totals = new Totals(database, events, recent);
+  }
+
+  /** A snapshot in the writer's process, which hands its connection back as it is closed. */
+  static Tables besideItsWriter(
+      Database database, Folder folder, RecentEvents recent, Consumer<Database> closing) {
+    var tables = new Tables(database, folder, recent);
+    tables.closing = closing;
+    return tables;
   }
 
   /** Makes the archive if there is none, and migrates that of an earlier release. */
@@ -30,7 +44,7 @@ final class Tables implements AutoCloseable {
         new Migration(tables).run();
       }
       tables.database.shrinkIfMostlyFree();
-      tables.totals.load();
+      var _ = tables.totals.load();
       return tables;
     } catch (IOException | RuntimeException e) {
       tables.close();
@@ -51,7 +65,7 @@ final class Tables implements AutoCloseable {
         Database.copy(folder, copy.root().resolve(Database.FILE));
         Migration.forgetFiles(copy.root());
         Tables tables = forWriting(copy);
-        tables.isTemporary = true;
+        tables.closing = tables.closing.andThen(_ -> copy.deleteAll());
         return tables;
       } catch (IOException | RuntimeException e) {
         copy.deleteAll();
@@ -65,8 +79,8 @@ final class Tables implements AutoCloseable {
   /** Adds the events, and the work that they call for. */
   void append(Batch batch) {
     long first = events.lastPosition() + 1;
-    events.append(batch, index -> first + index);
-    totals.add(batch.sums());
+    events.append(batch, first);
+    totals.load().add(batch, first);
     alerts().follow(batch, first);
     lots().checkpoints().follow(batch);
     batch.notables().forEach(notable -> follow(notable.event()));
@@ -168,10 +182,8 @@ final class Tables implements AutoCloseable {
 
   @Override
   public void close() {
-    events.abandonUnwritten();
-    database.close();
-    if (isTemporary) {
-      events.folder().deleteAll();
-    }
+    Consumer<Database> once = closing;
+    closing = _ -> {};
+    once.accept(database);
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,21 @@ public interface TokenCheck {
   Reply.@Nullable Problem objection(
       @Nullable String authorization, @Nullable String account, Predicate<String> isFenced);
 
-  /** Uses the nodes' file of keys, and so works while no node does. */
+  /**
+   * Uses the nodes' file of keys, and so works while no node does. Like them, it reads the file
+   * again after a second.
+   */
   static TokenCheck withKeys(Path keys) {
     var guard = new Guard(keys, InstantSource.system());
+    var checkers = ThreadLocal.withInitial(guard::newChecker);
+    var reloadNanos = new AtomicLong(System.nanoTime());
     return (authorization, account, _) -> {
-      guard.reload();
-      Access access = guard.newChecker().check(authorization);
+      long due = reloadNanos.get();
+      long now = System.nanoTime();
+      if (now - due >= 0 && reloadNanos.compareAndSet(due, now + Duration.ofSeconds(1).toNanos())) {
+        guard.reload();
+      }
+      Access access = checkers.get().check(authorization);
       return account == null
           ? access.objectionToWatching()
           : access.objection(Call.balance(account));

@@ -12,12 +12,15 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each account's events come to. The table {@code totals} is a checkpoint. The writer keeps
- * the sums of later events in memory, and anybody else finds them in the newest files.
+ * What each account's events come to. The table {@code totals} is a checkpoint. The sums of later
+ * events come from the {@link RecentEvents}, or else from the newest files.
  */
 final class Totals {
   /** A checkpoint of so few accounts is made at every commit. */
   private static final int FEW_ACCOUNTS = 2_000;
+
+  /** The sums of so many take 300 MB. */
+  private static final int MOST_ACCOUNTS = 3_000_000;
 
   /** A start reads up to so many events again. */
   private static final long MOST_UNTOTALLED = 16_000_000;
@@ -41,43 +44,37 @@ final class Totals {
     }
   }
 
-  /** It changes in place, since a new object for each change would have to outlive collections. */
-  private static final class Growing {
-    long purchased;
-    long remaining;
-
-    Sum sum() {
-      return new Sum(purchased, remaining);
-    }
-  }
-
   private final Database database;
   private final Events events;
 
-  /** The sums since the checkpoint, once all accounts' have been read. */
-  private @Nullable Map<String, Growing> untotalled;
+  /** The writer's, if it is in this process. */
+  private @Nullable RecentEvents recent;
 
-  Totals(Database database, Events events) {
+  Totals(Database database, Events events, @Nullable RecentEvents recent) {
     this.database = database;
     this.events = events;
+    this.recent = recent;
   }
 
   private long totalledPosition() {
     return database.number("SELECT totalled_position FROM progress");
   }
 
-  /** Reads all the events since the checkpoint, so that no later call has to. */
-  void load() {
-    var _ = untotalled();
+  /** Reads all the events since the checkpoint, unless that has been done. */
+  RecentEvents load() {
+    if (recent == null) {
+      recent =
+          new RecentEvents(
+              totalledPosition(),
+              events.lastPosition(),
+              untotalledBetween("", Catalogue.LAST_ACCOUNT, "true"),
+              events.catalogue().lastMillis());
+    }
+    return recent;
   }
 
-  private Map<String, Growing> untotalled() {
-    if (untotalled == null) {
-      Map<String, Growing> sums = new HashMap<>();
-      addTo(sums, untotalledBetween("", Catalogue.LAST_ACCOUNT, "true"));
-      untotalled = sums;
-    }
-    return untotalled;
+  @Nullable RecentEvents recent() {
+    return recent;
   }
 
   private Map<String, Sum> untotalledBetween(String first, String last, String condition) {
@@ -87,36 +84,14 @@ final class Totals {
         "position > %d AND %s".formatted(position, condition));
   }
 
-  /** Takes the sums of events that have just been appended. {@link #load} must have come first. */
-  void add(Map<String, Sum> news) {
-    addTo(untotalled(), news);
-  }
-
-  private static void addTo(Map<String, Growing> sums, Map<String, Sum> news) {
-    news.forEach(
-        (account, more) -> {
-          Growing sum = sums.computeIfAbsent(account, _ -> new Growing());
-          sum.purchased += more.purchased;
-          sum.remaining += more.remaining;
-        });
-  }
-
   Sum of(String account) {
     return of(List.of(account)).getOrDefault(account, Sum.ZERO);
   }
 
   Map<String, Sum> of(List<String> accounts) {
-    Map<String, Growing> later = untotalled;
-    if (later == null) {
-      later = new HashMap<>();
-      addTo(
-          later,
-          untotalledBetween(
-              Collections.min(accounts), Collections.max(accounts), Events.ofAccounts(accounts)));
-    }
-    Map<String, Sum> sums = new HashMap<>();
+    Map<String, Sum> sums = untotalledOf(accounts);
     for (String account : accounts) {
-      sums.put(account, later.getOrDefault(account, new Growing()).sum());
+      sums.putIfAbsent(account, Sum.ZERO);
       database.forEach(
           "SELECT purchased, remaining FROM totals WHERE account = ?",
           row -> new Sum(row.getLong(1), row.getLong(2)),
@@ -126,10 +101,31 @@ final class Totals {
     return sums;
   }
 
-  /** Hands over every account that has had an event or a comparison, in order. */
+  private Map<String, Sum> untotalledOf(List<String> accounts) {
+    long totalled = totalledPosition();
+    long last = events.lastPosition();
+    Map<String, Sum> sums = new HashMap<>();
+    if (totalled == last) {
+      return sums;
+    }
+    for (String account : accounts) {
+      Sum sum = recent == null ? null : recent.sumOf(account, totalled, last);
+      if (sum == null) {
+        return untotalledBetween(
+            Collections.min(accounts), Collections.max(accounts), Events.ofAccounts(accounts));
+      }
+      sums.put(account, sum);
+    }
+    return sums;
+  }
+
+  /**
+   * Hands over every account that has had an event or a comparison, in order. It is not for a
+   * snapshot in the writer's process.
+   */
   void forEach(BiConsumer<String, Sum> action) {
     var later = new TreeMap<String, Sum>();
-    untotalled().forEach((account, sum) -> later.put(account, sum.sum()));
+    load().forEachUntotalled(later::put);
     database.forEach(
         "SELECT account, purchased, remaining FROM totals WHERE account != '' ORDER BY account",
         row -> Map.entry(row.getString(1), new Sum(row.getLong(2), row.getLong(3))),
@@ -181,7 +177,8 @@ final class Totals {
 
   /** Under load a checkpoint rewrites most of the table, so it is rare then. */
   void checkpointIfDue() {
-    if (untotalled().size() <= FEW_ACCOUNTS
+    if (load().untotalledAccounts() <= FEW_ACCOUNTS
+        || load().untotalledAccounts() > MOST_ACCOUNTS
         || events.lastPosition() - totalledPosition() > MOST_UNTOTALLED) {
       checkpoint();
     }
@@ -195,18 +192,13 @@ final class Totals {
   }
 
   void checkpoint() {
-    if (untotalled().isEmpty()) {
+    if (load().untotalledAccounts() == 0) {
       return;
     }
     List<Object[]> rows = new ArrayList<>();
-    untotalled().entrySet().stream()
-        .sorted(Map.Entry.comparingByKey())
-        .forEach(
-            sum ->
-                rows.add(
-                    new Object[] {
-                      sum.getKey(), sum.getValue().remaining, sum.getValue().purchased
-                    }));
+    load()
+        .forEachUntotalled(
+            (account, sum) -> rows.add(new Object[] {account, sum.remaining, sum.purchased}));
     database.updateAll(
         """
         INSERT INTO totals VALUES %s ON CONFLICT DO UPDATE
@@ -214,6 +206,6 @@ final class Totals {
         """,
         rows);
     database.update("UPDATE progress SET totalled_position = ?", events.lastPosition());
-    untotalled = new HashMap<>();
+    load().noteTotalled(events.lastPosition());
   }
 }

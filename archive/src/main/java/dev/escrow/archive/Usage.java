@@ -1,7 +1,5 @@
 package dev.escrow.archive;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import dev.escrow.archive.Catalogue.Run;
 import dev.escrow.archive.Catalogue.Span;
 import java.nio.file.Path;
@@ -74,11 +72,7 @@ public record Usage(long purchased, long redeemed, long refunded, long withdrawn
               .incompleteSites(firstDay * Catalogue.DAY_MILLIS, endDay * Catalogue.DAY_MILLIS))) {
         return;
       }
-      List<Run> runs =
-          tables.events().catalogue().runs().stream()
-              .filter(run -> run.day() >= firstDay && run.day() < endDay)
-              .toList();
-      sumsOf(tables, runs, Span.ofAccounts("", Catalogue.LAST_ACCOUNT), "account")
+      sumsOf(tables, firstDay, endDay, Span.ofAccounts("", Catalogue.LAST_ACCOUNT), "account")
           .forEach(out::accept);
     }
   }
@@ -87,25 +81,31 @@ public record Usage(long purchased, long redeemed, long refunded, long withdrawn
   static SortedMap<LocalDate, Map<String, Usage>> ofAccount(
       Tables tables, String account, long firstDay, long endDay) {
     SortedMap<LocalDate, Map<String, Usage>> days = new TreeMap<>();
-    tables.events().catalogue().runs().stream()
-        .filter(run -> run.day() >= firstDay && run.day() < endDay)
-        .collect(groupingBy(Run::day))
+    sumsOf(
+            tables,
+            firstDay,
+            endDay,
+            Span.ofAccounts(account, account),
+            "regexp_extract(filename, 'day=([^/]*)/[^/]*$', 1) || ' ' || site")
         .forEach(
-            (day, runs) ->
-                days.put(
-                    LocalDate.ofEpochDay(day),
-                    sumsOf(tables, runs, Span.ofAccounts(account, account), "site")));
-    days.values().removeIf(Map::isEmpty);
+            (key, usage) -> {
+              String[] dayAndSite = key.split(" ", 2);
+              days.computeIfAbsent(LocalDate.parse(dayAndSite[0]), _ -> new TreeMap<>())
+                  .put(dayAndSite[1], usage);
+            });
     return days;
   }
 
-  /** By that column, in order. A run that has totals is read from those. */
+  /** By that expression, in order. A run that has totals is read from those. */
   private static Map<String, Usage> sumsOf(
-      Tables tables, List<Run> runs, Span accounts, String key) {
+      Tables tables, long firstDay, long endDay, Span accounts, String key) {
     Catalogue catalogue = tables.events().catalogue();
     List<StoredFile> totals = new ArrayList<>();
     List<StoredFile> events = new ArrayList<>();
-    for (Run run : runs) {
+    for (Run run : catalogue.runs()) {
+      if (run.day() < firstDay || run.day() >= endDay) {
+        continue;
+      }
       StoredFile summed = catalogue.totalsOf(run);
       if (summed == null) {
         events.addAll(Catalogue.filesOf(catalogue.slicesOf(run), accounts));

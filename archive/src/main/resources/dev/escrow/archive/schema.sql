@@ -40,6 +40,13 @@ CREATE TABLE IF NOT EXISTS replaced (
   path TEXT PRIMARY KEY -- A merge has replaced this file, but somebody may still be reading it.
 ) STRICT, WITHOUT ROWID;
 
+CREATE TABLE IF NOT EXISTS pruned (
+  run INTEGER PRIMARY KEY, -- Its events are deleted. It keeps its row in runs, and its totals.
+  day INTEGER NOT NULL
+) STRICT;
+
+CREATE INDEX IF NOT EXISTS pruned_by_day ON pruned (day);
+
 CREATE TABLE IF NOT EXISTS withdrawals (
   ref TEXT PRIMARY KEY -- A duplicate with this reference undoes no redemption.
 ) STRICT, WITHOUT ROWID;

@@ -31,13 +31,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
 /** The program of testing/tools/archive-rate. */
 final class ArchiveRate {
-  private static final List<String> SITES =
+  static final List<String> SITES =
       List.of("iad", "ord", "sjc", "gru", "dub", "fra", "jnb", "dxb", "pnq", "sin", "nrt", "syd");
   private static final long FIRST_MILLIS = Instant.parse("2027-01-05T10:00:00Z").toEpochMilli();
   private static final int PEAK_PER_MILLI = 400;
@@ -195,7 +197,7 @@ final class ArchiveRate {
   }
 
   /** Returns the seconds until every event is stored and swept, and no merge is due. */
-  private double copy(Archive archive) throws InterruptedException {
+  private double copy(Archive archive) throws InterruptedException, ExecutionException {
     archive.change(tables -> tables.coverage().copyOnly(Set.copyOf(SITES)));
     long begunNanos = System.nanoTime();
     Duration begunCpu = cpu();
@@ -215,8 +217,11 @@ final class ArchiveRate {
       System.out.printf("Stored after %.1f s%n", (System.nanoTime() - begunNanos) / 1e9);
       isDone = true;
     }
-    while (merger.step().isZero()) {}
-    var _ = sweeper.step();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      Future<Duration> sweep = threads.submit(sweeper::step);
+      while (merger.step().isZero()) {}
+      var _ = sweep.get();
+    }
     double seconds = (System.nanoTime() - begunNanos) / 1e9;
     System.out.printf(
         "Merged and swept after %.1f s, with %.1f µs of processor time for each event%n",
@@ -232,7 +237,7 @@ final class ArchiveRate {
       while (!isDone) {
         long dueNanos = task.step().toNanos() + System.nanoTime();
         while (!isDone && dueNanos - System.nanoTime() > 0) {
-          Thread.sleep(20);
+          Thread.sleep(5);
         }
       }
     } catch (InterruptedException | RuntimeException e) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lots that advance by checkpoints come out as those of a {@link WholeReplay}. */
 @Tag("long")
@@ -42,6 +43,7 @@ class LotCheckpointsTest {
   private long throughMillis;
   private int refs;
   private int resumed;
+  private boolean dies = true;
 
   LotCheckpointsTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -63,6 +65,18 @@ class LotCheckpointsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void inRandomHistories(int seed) throws Exception {
+    play(seed);
+  }
+
+  /** Most replays then take their events from memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12})
+  void inRandomHistoriesWithoutKills(int seed) throws Exception {
+    dies = false;
+    play(seed);
+  }
+
+  private void play(int seed) throws Exception {
     random = new SplittableRandom(seed);
     if (seed % 2 == 0) {
       archive.change(tables -> tables.coverage().noteGap("west", nowMillis));
@@ -196,8 +210,10 @@ class LotCheckpointsTest {
       archive.commit();
     }
     var _ = new Merger(archive, new Merger.Shape(1_000, 3, 1 << 20, 1 << 20)).step();
-    archive.close();
-    archive = new Archive(folder);
+    if (dies) {
+      archive.close();
+      archive = new Archive(folder);
+    }
   }
 
   private void hearOfTrouble() {
@@ -289,8 +305,10 @@ class LotCheckpointsTest {
         .containsExactly(965L);
   }
 
-  @Test
-  void anAccountWithMoreEventsThanOneQueryTakesIsReplayedWhole() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAccountWithMoreEventsThanOneQueryTakesIsReplayedWhole(boolean isFromFiles)
+      throws IOException {
     var east = new FakeFeed("east");
     east.add(
         10,
@@ -318,6 +336,11 @@ class LotCheckpointsTest {
                           0))
               .toList();
       archive.change(tables -> tables.append(events));
+    }
+    if (isFromFiles) {
+      archive.commit();
+      archive.close();
+      archive = new Archive(folder);
     }
 
     assertThat(

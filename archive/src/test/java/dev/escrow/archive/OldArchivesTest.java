@@ -90,7 +90,7 @@ class OldArchivesTest {
         assertThat(migration.copy(10)).isTrue();
       }
       if (leavesAFile) {
-        tables.events().append(new Batch(east.events.subList(20, 21)), _ -> 21);
+        tables.events().append(new Batch(east.events.subList(20, 21)), 21);
         tables.events().write();
       }
     }

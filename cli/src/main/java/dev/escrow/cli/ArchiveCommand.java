@@ -100,6 +100,15 @@ final class ArchiveCommand implements Callable<Void>, Archiver.Directory {
       description = "Vouch that this is the archive's cluster, if the archiver can find no proof.")
   boolean sameCluster;
 
+  // Bounds the disk, which grows by 1.3 TB a day at the peak. It is off because deleted events are
+  // gone for good. Turn it on if old days' totals are enough. See journal/archive-in-parquet.md.
+  @Option(
+      names = "--keep-events",
+      paramLabel = "DAYS",
+      description =
+          "Delete events after so many whole days, at least 3, and keep their totals (default: never).")
+  @Nullable Integer keptDays;
+
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
   /** The sites that are asked about readers' tokens, at their latest addresses. */
@@ -116,7 +125,7 @@ final class ArchiveCommand implements Callable<Void>, Archiver.Directory {
     }
     var settings =
         new Archiver.Settings(
-            folder, address, tlsFor(address), tokenCheck(), expire, webhook, sameCluster);
+            folder, address, tlsFor(address), tokenCheck(), expire, webhook, sameCluster, keptDays);
     var archiver = new Archiver(this, settings);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(archiver)));
     System.out.printf(

@@ -53,7 +53,7 @@ final class ArchiveBugsIT {
   @Test
   @ExpectedToFail(withExceptions = KnownBug.class)
   void manyPurchasesWithOneExpiryTimeAllExpireWithinTenSeconds() throws Exception {
-    sell(50_000, "2020-01-01T00:00:00.000Z");
+    sell(100_000, "2020-01-01T00:00:00.000Z");
     String listen = "127.0.0.1:" + FreePorts.take(1).getFirst();
     Process archiver =
         Run.escrowCommand(
@@ -71,7 +71,7 @@ final class ArchiveBugsIT {
       SharedDemo.await("the first has expired", () -> remaining("a00000") == 0);
       Thread.sleep(Duration.ofSeconds(10)); // The time that is promised.
 
-      long left = remaining("a49999");
+      long left = remaining("a99999");
       KnownBug.showsIf(left == 100, "the last can still be spent");
       assertThat(left).isZero();
     } finally {

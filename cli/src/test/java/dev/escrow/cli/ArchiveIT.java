@@ -3,10 +3,13 @@ package dev.escrow.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Code;
 import dev.escrow.archive.Archiver;
 import dev.escrow.archive.Balances;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.demo.Demo;
+import dev.escrow.client.ArchiveClient;
+import dev.escrow.client.ArchiveReply;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.local.Folders;
 import dev.escrow.local.Layout;
@@ -15,6 +18,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +156,7 @@ class ArchiveIT {
         .doesNotContain("007");
     URI archiver = requireNonNull(demo.file().archive());
     checkThatTheRoleWithdrawGetsAStatement(archiver, first);
+    checkTheLibrarysPages(archiver, demo.file().token());
     assertThat(new Http(archiver, "").get("/v1/accounts/acme/statement").status()).isEqualTo(401);
     for (String query :
         List.of(
@@ -220,7 +226,8 @@ class ArchiveIT {
             (_, _, _) -> null,
             false,
             null,
-            false);
+            false,
+            null);
     try (var archiver = new Archiver(directory, settings)) {
       var reader = new Http(archiver.uri(), "");
       SharedDemo.await(
@@ -305,5 +312,25 @@ class ArchiveIT {
       process.destroy();
       process.waitFor();
     }
+  }
+
+  private static void checkTheLibrarysPages(URI archiver, String token) throws Exception {
+    var archive = new ArchiveClient(archiver, token);
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    var usage =
+        (ArchiveReply.Usage) archive.usage("acme", today.minusDays(1), today.plusDays(1), true);
+
+    assertThat(((ArchiveReply.Summary) archive.summary("acme")).remaining()).isEqualTo(988);
+    assertThat(usage.usage()).map(ArchiveReply.DayUsage::site).contains("sin");
+    assertThat(((ArchiveReply.BalancePage) archive.balances(990, "a")).accounts())
+        .contains(new ArchiveReply.AccountBalance("acme", 988));
+    assertThat(((ArchiveReply.BalancePage) archive.balances(Long.MAX_VALUE, null)).accounts())
+        .map(ArchiveReply.AccountBalance::account)
+        .containsExactlyInAnyOrderElementsOf(ACCOUNTS);
+    assertThat(
+            ((ArchiveReply.Failure) new ArchiveClient(archiver, "stale").summary("acme"))
+                .problem()
+                .code())
+        .isEqualTo(Code.UNAUTHENTICATED);
   }
 }

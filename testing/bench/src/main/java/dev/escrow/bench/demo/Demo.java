@@ -48,7 +48,8 @@ public final class Demo implements AutoCloseable {
             TokenCheck.withKeys(folder.resolve(LocalCluster.TOKEN_KEYS)),
             true,
             null,
-            false);
+            false,
+            null);
     var sites =
         new Archiver.Directory() {
           @Override
