@@ -1358,6 +1358,7 @@ components:
         state: {type: string, enum: [captured, released, timed_out], description: "Only with `closed`: how the hold was closed."}
         within_s: {type: integer, description: "Only with a lookup's `not_found`: how many seconds back the answer holds for a caller's own ID."}
         oldest: {type: integer, description: "Only with the feed's `expired`: the least `after` that works."}
+        steward_busy: {type: boolean, description: "Only with `overloaded`: the call needs its account's steward, which is asked for more than it can decide."}
 
   responses:
     Receipt:

@@ -193,6 +193,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Founding a cluster with parts](founding-with-parts.md) | Stands |
 | [The vault: fragments in place of whole copies on a majority](the-vault.md) | A design with a model. No node runs it yet |
 | [One budget at each leader](one-budget.md) | Stands |
+| [Credits for senders](credits.md) | Stands |
 | [Admitting calls for a steward before the log](admission-for-stewards.md) | Stands |
 | [One site on real one-core machines](one-core-machines.md) | A record |
 | [Cutting the packets of a large site's leader](the-leaders-packets.md) | Stands |

@@ -1,6 +1,6 @@
 # A library that keeps sending, however many calls wait
 
-Status: current. The variant that sends the newest retry first is kept as [a patch](library-queue-newest-first.patch).
+Status: current, but [credits](credits.md) have replaced `TurnedAway`. The variant that sends the newest retry first is kept as [a patch](library-queue-newest-first.patch).
 
 **The problem.** Give one Java client 2 million calls that are retried for ever, and its site decides next to nothing, with idle nodes. `Inbox.drain` starts all waiting attempts in one task, each unsent attempt sits in a map and in queues that every tick walks, and overdue timers run before any new task. Once a round takes a second, every attempt expires unsent and comes back.
 

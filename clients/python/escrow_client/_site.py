@@ -5,7 +5,9 @@ import threading
 import time
 from collections import Counter
 from dataclasses import replace
+from itertools import compress
 
+from ._credit import Credit
 from ._node import Members, Node, Request
 from ._nodes import Nodes
 from ._standings import Standings
@@ -13,6 +15,7 @@ from ._tokens import Tokens
 from .results import Problem
 
 _TOKEN_REFUSALS = ("unauthenticated", "forbidden")
+_NO_CREDIT = Problem("overloaded", "the account's steward is busy, so this call was not sent", steward_busy=True)
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
 """It is also what an overloaded node asks for in Retry-After."""
@@ -57,6 +60,7 @@ class Site:
         self._standings = Standings()
         self._tokens = tokens
         self._budget = RetryBudget(time.monotonic())
+        self._credit = Credit(time.monotonic())
 
     def call(self, request: Request, deadline: float) -> Members | Problem:
         self._budget.note_call()
@@ -64,10 +68,12 @@ class Site:
         in_doubt: Problem | None = None  # The answer to an attempt that may have counted.
         tried: Counter[Node] = Counter()
         may_seek_second_opinion = True
+        needs_credit = False
         retries = 0
         pause_s = _FIRST_PAUSE_S
         while (now := time.monotonic()) < deadline:
-            if last is None or self._budget.take(now):
+            needs_credit = self._credit.is_needed(request, now)
+            if self._credit.take() if needs_credit else last is None or self._budget.take(now):
                 self._nodes.refresh(deadline, is_retry=last is not None)
                 if nodes := self._nodes.all():
                     node = self._standings.pick(nodes, tried)
@@ -75,6 +81,7 @@ class Site:
                     answer = self._attempt(node, request, deadline)
                 else:
                     answer = Problem("unavailable", self._nodes.why_none())
+                self._credit.note(request, answer, time.monotonic())
                 retries += last is not None
                 if not (isinstance(answer, Problem) and answer.undecided):
                     self._budget.note_decided_after(retries)
@@ -97,10 +104,22 @@ class Site:
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
         if in_doubt is not None:
             return in_doubt
-        return Problem("unavailable", "the call's time was up") if last is None else last
+        if last is not None:
+            return last
+        return _NO_CREDIT if needs_credit else Problem("unavailable", "the call's time was up")
 
     def attempt_all(self, requests: list[Request], deadline: float) -> list[Members | Problem | None]:
         """Makes one attempt at each, in one batch. An answer is None if that attempt cannot have been made."""
+        now = time.monotonic()
+        admitted = [not self._credit.is_needed(request, now) or self._credit.take() for request in requests]
+        sent = list(compress(requests, admitted))
+        answers = self._send_all(sent, deadline) if sent else []
+        for request, answer in zip(sent, answers):
+            self._credit.note(request, answer, time.monotonic())
+        in_order = iter(answers)
+        return [next(in_order) if was_sent else None for was_sent in admitted]
+
+    def _send_all(self, requests: list[Request], deadline: float) -> list[Members | Problem | None]:
         self._nodes.refresh(deadline, is_retry=False)
         if not (nodes := self._nodes.all()) or time.monotonic() >= deadline:
             return [None] * len(requests)

@@ -18,6 +18,8 @@ class Problem:
     """How many seconds back a lookup's `not_found` holds."""
     oldest: int | None = None
     """The least `after` that works, if a feed's events have `expired`."""
+    steward_busy: bool = False
+    """Whether the call was `overloaded` because it needs a steward that is asked for too much."""
 
     @property
     def undecided(self) -> bool:

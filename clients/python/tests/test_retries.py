@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from escrow_client import Cancellation, Client, Problem
+from escrow_client import Cancellation, Client, Problem, _credit
 from escrow_client._site import RetryBudget
 
 
@@ -52,6 +52,7 @@ class Handler(BaseHTTPRequestHandler):
             "ended": {"cancelled": True, "units": 0, "site": self.server.site},
             "paid": {"cancelled": False, "units": 1, "site": "iad"},
             "proxy": {"code": "gateway"},
+            "busy": {"type": "urn:escrow:problem:overloaded", "code": "overloaded", "detail": "", "steward_busy": True},
         }
         problem = {"type": f"urn:escrow:problem:{code}", "code": code, "detail": ""}
         self.send_response_only(200 if code in ("yes", "ended", "paid") else 503)
@@ -98,6 +99,19 @@ class Retries(unittest.TestCase):
         with Client({"iad": node.urls}) as escrow:
             self.assertTrue(escrow.redeem("acme", "job", 1) and escrow.redeem("acme", "next", 1))
         self.assertEqual(node.retry_marks, [None, "true", "true", None])
+
+    def test_an_account_whose_steward_is_busy_needs_credit_until_it_has_a_yes(self) -> None:
+        node = self.node("busy")
+        two_credits = mock.patch.multiple(_credit, _MOST_SAVED=2, _PER_SECOND=0)
+        with two_credits, Client({"iad": node.urls}, timeout_s=0.9) as escrow:
+            self.assertEqual({outcome(escrow.redeem("acme", f"job-{n}", 5)) for n in range(5)}, {"overloaded"})
+            self.assertEqual(node.ids, ["job-0", "job-1", "job-2"])
+            call = {"op": "redeem", "account": "acme", "id": "in-a-batch", "units": 5}
+            self.assertEqual([outcome(each) for each in escrow.batch([call])], ["overloaded"])
+            node.answers = ["yes"]
+            self.assertTrue(escrow.redeem("other", "elsewhere", 5) and escrow.redeem("acme", "smaller", 4))
+            self.assertTrue(all(escrow.redeem("acme", f"next-{n}", 5) for n in range(5)))
+        self.assertNotIn("in-a-batch", node.ids)
 
     def test_a_cancel_asks_twelve_sites_at_once(self) -> None:
         nodes, all_asked = [self.node("ended") for _ in range(12)], threading.Barrier(12, timeout=10)

@@ -18,7 +18,7 @@ export interface Request {
   id?: string;
   body?: object;
   /** The same as a call of a batch, if it may be merged with others. */
-  inBatch?: object;
+  inBatch?: { op: string; account: string; id: string; units?: number };
   /** The only site that can decide it, if there is one. */
   site?: string;
   /** For how many seconds a node may work on one attempt; 1 by default. */

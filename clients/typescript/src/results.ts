@@ -22,6 +22,8 @@ export interface Problem {
   within_s?: number;
   /** The least `after` that works, if a feed's events have `expired`. */
   oldest?: number;
+  /** Set if the call was `overloaded` because it needs a steward that is asked for too much. */
+  steward_busy?: boolean;
 }
 
 export function problem(code: Code, detail: string): Problem {

@@ -1,6 +1,7 @@
 // Picks a site's nodes, and retries there until a call is decided or its time is up.
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { Credit } from "./credit.js";
 import type { Node, Request } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import { type Problem, type Result, problem } from "./results.js";
@@ -11,6 +12,8 @@ const FIRST_PAUSE_MS = 20;
 
 /** It is also what an overloaded node asks for in Retry-After. */
 const LONGEST_PAUSE_MS = 1_000;
+
+const NO_CREDIT: Problem = { ...problem("overloaded", "the account's steward is busy, so this call was not sent"), steward_busy: true };
 
 const RETRIES_PER_CALL = 0.1;
 const RETRIES_PER_MS = 0.01;
@@ -48,6 +51,7 @@ function refusesToken({ code }: Problem): boolean {
 export class Site {
   readonly #standings = new Standings();
   readonly #budget = new RetryBudget();
+  readonly #credit = new Credit();
 
   constructor(private readonly nodes: Nodes, private readonly tokens: Tokens) {}
 
@@ -56,13 +60,16 @@ export class Site {
     let last: Problem | undefined;
     let inDoubt: Problem | undefined; // The answer to an attempt that may have counted.
     let maySeekSecondOpinion = true;
+    let needsCredit = false;
     let retries = 0;
     const tried = new Set<Node>();
     for (let pauseMs = FIRST_PAUSE_MS; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
-      if (!last || this.#budget.take()) {
+      needsCredit = this.#credit.isNeeded(request);
+      if (needsCredit ? this.#credit.take() : !last || this.#budget.take()) {
         await this.nodes.refresh(deadline, last !== undefined);
         const nodes = this.nodes.all;
         const answer = await this.#attempt(this.#standings.pick(nodes, tried), request, deadline);
+        this.#credit.note(request, answer);
         if (last) retries++;
         if (answer.ok || !answer.undecided) this.#budget.noteDecidedAfter(retries);
         if (answer.ok) return answer;
@@ -81,7 +88,7 @@ export class Site {
       }
       await sleep(Math.max(1, Math.min(pauseMs * (1 + Math.random() / 2), deadline - performance.now())));
     }
-    return inDoubt ?? last ?? problem("unavailable", "the call's time was up");
+    return inDoubt ?? last ?? (needsCredit ? NO_CREDIT : problem("unavailable", "the call's time was up"));
   }
 
   close(): void {

@@ -25,6 +25,7 @@ async function scriptedNode(...answers: string[]): Promise<{ urls: string[]; ids
       "ended-at-fra": { cancelled: true, site: "fra" },
       paid: { cancelled: false },
       proxy: { code: "gateway" },
+      busy: { type: "urn:escrow:problem:overloaded", code: "overloaded", detail: "", steward_busy: true },
     };
     response.writeHead(["yes", "ended", "ended-at-fra", "paid"].includes(code) ? 200 : 503, { Connection: "close" });
     response.end(JSON.stringify(bodies[code] ?? { type: `urn:escrow:problem:${code}`, code, detail: "" }));
@@ -66,6 +67,19 @@ for (const line of readFileSync(process.env.ESCROW_SCENES ?? "../scenes.txt", "u
     escrow.close();
   });
 }
+
+test("an account whose steward is busy needs credit until it has a yes", async () => {
+  const node = await scriptedNode("busy");
+  const escrow = new Client({ sites: { iad: node.urls }, timeoutMs: 900 });
+  await escrow.redeem("acme", "first", 5);
+  const results = await Promise.all(Array.from({ length: 1000 }, (_, n) => escrow.redeem("acme", `job-${n}`, 5)));
+  assert.ok(results.filter((result) => !result.ok && result.detail.endsWith("was not sent")).length > 500);
+  node.answers.splice(0, Infinity, "yes");
+  assert.ok((await escrow.redeem("acme", "smaller", 4)).ok);
+  const later = await Promise.all(Array.from({ length: 1000 }, (_, n) => escrow.redeem("acme", `next-${n}`, 5)));
+  assert.ok(later.every((result) => result.ok || !result.steward_busy));
+  escrow.close();
+});
 
 test("a cancel names the last listed site though it replies first", async () => {
   const [iad, fra] = [await scriptedNode("unavailable", "ended"), await scriptedNode("ended-at-fra")];

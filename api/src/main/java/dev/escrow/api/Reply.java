@@ -78,6 +78,12 @@ public sealed interface Reply {
                 + Call.MAX_UNITS
                 + " units in all");
 
+    /** Unlike other {@code overloaded}s, it is what the account's next calls would be told too. */
+    public static final Problem STEWARD_BUSY =
+        new Problem(
+            Code.OVERLOADED,
+            "this call needs the account's steward, which is asked for more than it can decide");
+
     public Problem(Code code, String detail) {
       this(code, detail, null);
     }

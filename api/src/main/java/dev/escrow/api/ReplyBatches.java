@@ -66,6 +66,7 @@ public final class ReplyBatches {
                 .setCodeBytes(ByteString.copyFromUtf8(problem.code().text()))
                 .setDetailBytes(ByteString.copyFromUtf8(problem.detail()))
                 .setHoldState(problem.state() == null ? "" : problem.state().text())
+                .setStewardBusy(problem.equals(Reply.Problem.STEWARD_BUSY))
                 .build();
       }
       return lastEncoded;
@@ -150,10 +151,12 @@ public final class ReplyBatches {
     return switch (message.getOutcomeCase()) {
       case RECEIPT -> Messages.toReply(message.getReceipt());
       case PROBLEM ->
-          new Reply.Problem(
-              Code.ofText(message.getProblem().getCode()),
-              message.getProblem().getDetail(),
-              HoldState.ofText(message.getProblem().getHoldState()));
+          message.getProblem().getStewardBusy()
+              ? Reply.Problem.STEWARD_BUSY
+              : new Reply.Problem(
+                  Code.ofText(message.getProblem().getCode()),
+                  message.getProblem().getDetail(),
+                  HoldState.ofText(message.getProblem().getHoldState()));
       case HOLD -> HoldMessages.toReply(message.getHold());
       case REFUND -> Messages.toReply(message.getRefund());
       case CANCEL -> Messages.toReply(message.getCancel());

@@ -2,6 +2,9 @@ package dev.escrow.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How many calls a sender may have open at a node: a client at its door, or a follower at its
  * leader. The rest wait at the sender, or are turned away there, since a node that has to read a
@@ -25,6 +28,12 @@ public final class Window {
   /** Enough that the node never runs out of work, and little enough that a yes is in time. */
   private static final long TARGET_NANOS = MILLISECONDS.toNanos(50);
 
+  /**
+   * Where both priorities wait in one queue, as at a door, retries give way at a third of the
+   * target. If they kept that queue at the target, the fresh calls' window would narrow to nothing.
+   */
+  private static final int FRESH_WEIGHT = 3;
+
   /** The window changes by at most a factor of e in this time. */
   private static final double AGILITY_NANOS = MILLISECONDS.toNanos(100);
 
@@ -41,6 +50,10 @@ public final class Window {
 
   private final Priority priority;
   private final int narrowest;
+
+  /** While that window holds calls back, this one is at its narrowest. */
+  private @Nullable Window before;
+
   private double size;
   private int openCalls;
   private long steeredNanos;
@@ -49,6 +62,14 @@ public final class Window {
   private boolean holding;
   private long holdingSinceNanos;
   private long standingUntilNanos;
+
+  /** One for each priority, in their order. */
+  public static List<Window> forEachPriority(long nowNanos) {
+    var fresh = new Window(Priority.FRESH, nowNanos);
+    var overdue = new Window(Priority.OVERDUE, nowNanos);
+    overdue.before = fresh;
+    return List.of(fresh, overdue);
+  }
 
   public Window(Priority priority, long nowNanos) {
     this.priority = priority;
@@ -66,7 +87,7 @@ public final class Window {
     if (priority == Priority.FRESH) {
       steerFresh(node.freshNanos(), steps, nowNanos);
     } else {
-      steerOverdue(node.overdueNanos(), steps);
+      steerOverdue(Math.max(node.overdueNanos(), FRESH_WEIGHT * node.freshNanos()), steps);
     }
   }
 
@@ -118,11 +139,15 @@ public final class Window {
 
   /** How many more calls may be sent, if it {@link #hasRoom}. */
   public int room() {
-    return (int) Math.ceil(size - openCalls);
+    return (int) Math.ceil(usable() - openCalls);
   }
 
   public boolean hasRoom() {
-    return openCalls < size;
+    return openCalls < usable();
+  }
+
+  private double usable() {
+    return before != null && before.holding ? narrowest : size;
   }
 
   /** Follows each round of sending: whether any call was left behind for want of room. */

@@ -48,7 +48,6 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.TrustManager;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A caller's way into a cluster, through its home site. Make one for the process, and share it
@@ -507,14 +506,12 @@ public final class EscrowClient implements AutoCloseable {
 
   private final class SingleAttempt implements Runnable, AttemptListener {
     private final Call call;
-    private final @Nullable String problem;
     private final int pinnedNode;
     private final long deadlineNanos;
     private final AttemptListener listener;
 
     SingleAttempt(Call call, int pinnedNode, long deadlineNanos, AttemptListener listener) {
-      this.call = call;
-      this.problem = call.problem();
+      this.call = Objects.requireNonNull(call);
       this.pinnedNode = pinnedNode;
       this.deadlineNanos = deadlineNanos;
       this.listener = listener;
@@ -522,6 +519,8 @@ public final class EscrowClient implements AutoCloseable {
 
     @Override
     public void run() {
+      // This thread reads the call's text next anyway, and a retry's has left every cache.
+      String problem = call.problem();
       if (problem == null) {
         // A pinned call would otherwise need a stream to its node for each part.
         Dispatcher dispatcher =

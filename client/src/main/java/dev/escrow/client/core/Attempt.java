@@ -42,11 +42,11 @@ final class Attempt extends Alarms.Alarm {
   /** Whether the node is to be told that it is a retry. */
   boolean isRetry;
 
+  /** What {@link Unresolved#find} gave when it began. */
+  long knownHash;
+
   /** Whether its time has been stopped, to begin again when it is sent. */
   boolean isParked;
-
-  /** Whether it is a retry that a token of a {@link RetryBudget} has paid for. */
-  boolean isPaid;
 
   boolean ended;
 

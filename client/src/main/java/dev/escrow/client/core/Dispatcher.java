@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Makes single attempts at one site: picks the node, sends in batches, and ends each attempt once,
  * by a few milliseconds after its deadline. It never sends an attempt twice.
  *
- * <p>Only the room in a node's {@link Window} decides how much is sent. The rest waits in {@link
- * Queues}, where it costs nothing until it is sent or its time is up, and is then answered {@code
- * overloaded}. No task works through those that wait, so their number never stops the sending.
+ * <p>Only the room in a node's {@link Window} and the {@link Credit} decide how much is sent. The
+ * rest waits in {@link Queues}, where it costs nothing until it is sent or its time is up, and is
+ * then answered {@code overloaded}. No task works through those that wait, so their number never
+ * stops the sending.
  */
 public final class Dispatcher {
   /** In place of a node: let the dispatcher pick. */
@@ -62,7 +63,7 @@ public final class Dispatcher {
   private final Line expiring = new Line();
 
   private final Unresolved unresolved = new Unresolved();
-  private final TurnedAway turnedAway;
+  private final Credit credit;
 
   /** Where the unpinned attempts were to go in the last round of sending, if anywhere. */
   private @Nullable Link chosen;
@@ -86,7 +87,7 @@ public final class Dispatcher {
     this.nextFlushNanos = timers.nanos();
     this.lastExpiryNanos = nextFlushNanos;
     this.alarms = new Alarms(timers);
-    this.turnedAway = new TurnedAway(timers, this::enqueue);
+    this.credit = new Credit(timers, this::enqueue);
     this.connector = connector;
     growTo(nodeCount);
     this.router = new Router(links, timers, random.nextInt(nodeCount));
@@ -113,10 +114,7 @@ public final class Dispatcher {
     if (closed) {
       listener.unanswered(node == ANY_NODE ? router.lastTried() : node, Silence.NOT_SENT);
     } else {
-      Attempt attempt = open(call, node, deadlineNanos, deadlineNanos, deadlineNanos, listener);
-      if (!turnedAway.withholds(attempt)) {
-        enqueue(attempt);
-      }
+      var unused = attempt(call, node, deadlineNanos, deadlineNanos, deadlineNanos, listener);
     }
   }
 
@@ -135,27 +133,19 @@ public final class Dispatcher {
       long awaitedUntilNanos,
       long promisedNanos,
       AttemptListener listener) {
-    Attempt attempt = open(call, node, deadlineNanos, awaitedUntilNanos, promisedNanos, listener);
-    enqueue(attempt);
-    return attempt;
-  }
-
-  private Attempt open(
-      Call call,
-      int node,
-      long deadlineNanos,
-      long awaitedUntilNanos,
-      long promisedNanos,
-      AttemptListener listener) {
     var attempt = new Attempt(nextTag++, call, promisedNanos, listener, onAlarm);
     attempt.startedNanos = timers.nanos();
     attempt.deadlineNanos = deadlineNanos;
     attempt.awaitedUntilNanos = awaitedUntilNanos;
-    attempt.isRetry = unresolved.contains(call);
+    attempt.knownHash = unresolved.find(call);
+    attempt.isRetry = attempt.knownHash != Unresolved.ABSENT;
     expireAfter(deadlineNanos, attempt);
     if (node != ANY_NODE) {
       assign(attempt, links.get(node));
       links.get(node).openSoon();
+    }
+    if (!credit.withholds(attempt)) {
+      enqueue(attempt);
     }
     return attempt;
   }
@@ -184,7 +174,9 @@ public final class Dispatcher {
   /** From now on no attempt waits beyond its own time. */
   void stopParking() {
     parks = false;
-    for (Attempt attempt : unpinned.copy()) {
+    List<Attempt> unsent = unpinned.copy();
+    unsent.addAll(credit.withheld());
+    for (Attempt attempt : unsent) {
       if (attempt.isParked) {
         abandon(attempt, Silence.NOT_SENT);
       }
@@ -207,7 +199,7 @@ public final class Dispatcher {
   private List<Attempt> openAt(List<Link> some, boolean withUnpinned) {
     List<Attempt> open = sent.copy();
     open.addAll(expiring.copy());
-    open.addAll(turnedAway.withheld());
+    open.addAll(credit.withheld());
     open.removeIf(attempt -> attempt.link == null ? !withUnpinned : !some.contains(attempt.link));
     some.forEach(link -> open.addAll(link.pinned.copy()));
     if (withUnpinned) {
@@ -244,7 +236,7 @@ public final class Dispatcher {
     timers.schedule(TICK_NANOS, this::tick);
     adjustPace();
     unresolved.forgetOld(timers.nanos());
-    turnedAway.tick();
+    credit.tick();
     router.maintain(!unpinned.isEmpty());
     for (Link link : links) {
       if (!link.pinned.isEmpty()) {
@@ -344,8 +336,10 @@ public final class Dispatcher {
   }
 
   private void demote(Attempt attempt) {
-    queuesOf(attempt).demote(attempt);
-    attempt.isRetry = attempt.call.writes();
+    if (!credit.holds(attempt)) {
+      queuesOf(attempt).demote(attempt);
+    }
+    attempt.isRetry = attempt.isRetry || attempt.call.writes();
     if (mayPark(attempt)) {
       attempt.isParked = true;
       alarms.set(attempt, Alarms.rounded(attempt.promisedNanos));
@@ -413,7 +407,7 @@ public final class Dispatcher {
     } else if (mayPark(attempt)) {
       demote(attempt);
       scheduleFlush();
-    } else if (link != null && (link.isHolding() || turnedAway.holds(attempt))) {
+    } else if (link != null && (link.isHolding() || credit.holds(attempt))) {
       answer(attempt, link, NO_ROOM);
     } else {
       abandon(attempt, Silence.NOT_SENT);
@@ -423,7 +417,7 @@ public final class Dispatcher {
   private void answer(Attempt attempt, Link from, Reply reply) {
     if (end(attempt)) {
       if (reply instanceof Reply.Problem problem && problem.code().unresolved()) {
-        unresolved.add(attempt.call, timers.nanos());
+        noteUnresolved(attempt);
       }
       attempt.listener.answered(from.node, reply);
     }
@@ -431,9 +425,17 @@ public final class Dispatcher {
 
   private void abandon(Attempt attempt, Silence ifSent) {
     if (end(attempt)) {
-      unresolved.add(attempt.call, timers.nanos());
+      noteUnresolved(attempt);
       int node = attempt.link == null ? router.lastTried() : attempt.link.node;
       attempt.listener.unanswered(node, attempt.isSent() ? ifSent : Silence.NOT_SENT);
+    }
+  }
+
+  private void noteUnresolved(Attempt attempt) {
+    if (attempt.knownHash == Unresolved.ABSENT) {
+      unresolved.add(attempt.call, timers.nanos());
+    } else {
+      unresolved.add(attempt.knownHash, timers.nanos());
     }
   }
 
@@ -444,7 +446,6 @@ public final class Dispatcher {
     }
     attempt.ended = true;
     alarms.cancel(attempt);
-    turnedAway.ended(attempt);
     Line.leave(attempt);
     if (attempt.link != null) {
       attempt.link.attempts--;
@@ -478,7 +479,7 @@ public final class Dispatcher {
       if (attempt != null && attempt.link == link) {
         quickestThisTickNanos =
             Math.min(quickestThisTickNanos, link.heardNanos() - attempt.startedNanos);
-        turnedAway.answered(attempt, reply);
+        credit.answered(attempt.call, reply);
         answer(attempt, link, reply);
       }
       if (link.isHolding()) {

@@ -84,7 +84,7 @@ final class Link {
     this.timers = timers;
     this.events = events;
     this.number = node;
-    this.windows = newWindows();
+    this.windows = Window.forEachPriority(timers.nanos());
     this.reopenAtNanos = timers.nanos();
     this.failedNanos = reopenAtNanos - MIN_REOPEN_NANOS;
   }
@@ -154,10 +154,6 @@ final class Link {
     return window(Priority.FRESH).isHolding() || window(Priority.OVERDUE).isHolding();
   }
 
-  private List<Window> newWindows() {
-    return Priority.ALL.stream().map(priority -> new Window(priority, timers.nanos())).toList();
-  }
-
   /** Whether it is silent, and can have been at work after that time. */
   boolean wasLostAfter(long nanos) {
     return everLost && hint() == null && lostNanos - nanos > 0;
@@ -173,7 +169,7 @@ final class Link {
       return false;
     }
     stream = new Stream();
-    windows = newWindows();
+    windows = Window.forEachPriority(timers.nanos());
     usedNanos = timers.nanos();
     return true;
   }

@@ -12,10 +12,14 @@ import dev.escrow.api.Call;
  * displaces join the backlog, so an overload would outlast its cause.
  */
 final class Unresolved {
+  static final long ABSENT = 0;
+
   private static final long GENERATION_NANOS = SECONDS.toNanos(10);
 
   /** A generation of so many takes 32 MB. */
   private static final int GENERATION_HASHES = 1 << 21;
+
+  private static final long GOLDEN = 0x9e3779b97f4a7c15L;
 
   private Hashes young = new Hashes();
   private Hashes old = new Hashes();
@@ -23,19 +27,25 @@ final class Unresolved {
 
   void add(Call call, long nowNanos) {
     if (call.writes()) {
-      if (isEmpty() || young.size == GENERATION_HASHES) {
-        turn(nowNanos);
-      }
-      young.add(hashOf(call));
+      add(hashOf(call), nowNanos);
     }
   }
 
-  boolean contains(Call call) {
+  /** The same for a call that was {@linkplain #find found}, whose text need not be read again. */
+  void add(long hash, long nowNanos) {
+    if (isEmpty() || young.size == GENERATION_HASHES) {
+      turn(nowNanos);
+    }
+    young.add(hash);
+  }
+
+  /** Returns the call's hash, or {@link #ABSENT}. */
+  long find(Call call) {
     if (isEmpty() || !call.writes()) {
-      return false;
+      return ABSENT;
     }
     long hash = hashOf(call);
-    return young.contains(hash) || old.contains(hash);
+    return young.contains(hash) || old.contains(hash) ? hash : ABSENT;
   }
 
   void forgetOld(long nowNanos) {
@@ -56,14 +66,17 @@ final class Unresolved {
 
   private static long hashOf(Call call) {
     // A capture or a refund is no retry of the call whose ID it has.
-    return mix(mix(call.kind().name().hashCode(), call.account()), call.id()) | 1;
+    return mix(
+            ((long) call.account().hashCode() << Byte.SIZE | call.kind().ordinal()) * GOLDEN,
+            call.id())
+        | 1;
   }
 
   /** Multiplying by the golden ratio spreads similar IDs over the high bits (Fibonacci hashing). */
   private static long mix(long seed, String text) {
     long hash = seed + text.length();
     for (int i = 0; i < text.length(); i++) {
-      hash = (Long.rotateLeft(hash, 5) ^ text.charAt(i)) * 0x9e3779b97f4a7c15L;
+      hash = (Long.rotateLeft(hash, 5) ^ text.charAt(i)) * GOLDEN;
     }
     return hash;
   }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two clients that retry as the workloads do, at a node for which a refusal costs what a yes does.
@@ -24,6 +26,7 @@ class RetryStormTest {
       Stream.generate(() -> new Dispatcher("iad", 3, site, site, random)).limit(2).toList();
   private int started;
   private int served;
+  private int inTime;
   private boolean ownIds;
 
   RetryStormTest() {
@@ -39,6 +42,23 @@ class RetryStormTest {
 
     offer(CAPACITY_PER_MILLI / 2, 25_000);
     assertThat(started - served).isLessThan(100);
+  }
+
+  /** Both kinds wait in one queue here, as they do at a node whose door or only core is full. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freshCallsAreInTimeWhileABacklogFillsTheNode(boolean backlogIsAnotherClients) {
+    ownIds = true;
+    offer(4 * CAPACITY_PER_MILLI, 5_000, backlogIsAnotherClients ? clients.subList(0, 1) : clients);
+    List<Dispatcher> senders = backlogIsAnotherClients ? clients.subList(1, 2) : clients;
+    offer(7, 2_000, senders);
+    int startedBefore = started;
+    inTime = 0;
+    offer(7, 5_000, senders);
+    assertThat(inTime).isGreaterThan((started - startedBefore) * 99 / 100);
+    assertThat(served)
+        .isGreaterThan(12_000 * CAPACITY_PER_MILLI * 9 / 10)
+        .isLessThan(started - 50_000);
   }
 
   @Test
@@ -75,9 +95,13 @@ class RetryStormTest {
   }
 
   private void offer(int perMilli, int millis) {
+    offer(perMilli, millis, clients);
+  }
+
+  private void offer(int perMilli, int millis, List<Dispatcher> senders) {
     for (int milli = 0; milli < millis; milli++) {
       for (int i = 0; i < perMilli; i++) {
-        new Job(clients.get(started++ % clients.size())).attempt();
+        new Job(senders.get(started++ % senders.size())).attempt();
       }
       site.runMillis(1);
     }
@@ -86,6 +110,7 @@ class RetryStormTest {
   private final class Job implements AttemptListener {
     private final Dispatcher client;
     private final String id = ownIds ? "job-" + started : "job";
+    private final long dueNanos = site.nanos();
     private long backoffNanos = 100 * MS;
 
     Job(Dispatcher client) {
@@ -100,6 +125,7 @@ class RetryStormTest {
     public void answered(int node, Reply reply) {
       if (reply instanceof Reply.Yes) {
         served++;
+        inTime += site.nanos() - dueNanos <= 500 * MS ? 1 : 0;
       } else {
         retry();
       }

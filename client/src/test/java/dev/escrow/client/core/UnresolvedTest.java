@@ -19,7 +19,7 @@ class UnresolvedTest {
 
     assertThat(known(0, 50_000)).isGreaterThan(45_000);
     assertThat(known(50_000, 100_000)).isLessThan(50);
-    assertThat(unresolved.contains(Call.lookup("acme", "job-49999"))).isFalse();
+    assertThat(knows(Call.lookup("acme", "job-49999"))).isFalse();
   }
 
   @Test
@@ -35,7 +35,7 @@ class UnresolvedTest {
     Supplier<Call> next = () -> Call.redeem("acme", Long.toHexString(random.nextLong()), 1);
     Stream.generate(next).limit(500_000).forEach(call -> unresolved.add(call, 0));
 
-    assertThat(Stream.generate(next).limit(500_000).filter(unresolved::contains)).isEmpty();
+    assertThat(Stream.generate(next).limit(500_000).filter(this::knows)).isEmpty();
   }
 
   @Test
@@ -48,10 +48,12 @@ class UnresolvedTest {
     assertThat(known(0, 1)).isZero();
   }
 
+  private boolean knows(Call call) {
+    return unresolved.find(call) != Unresolved.ABSENT;
+  }
+
   private long known(int fromJob, int toJob) {
-    return IntStream.range(fromJob, toJob)
-        .filter(job -> unresolved.contains(redemption(job)))
-        .count();
+    return IntStream.range(fromJob, toJob).filter(job -> knows(redemption(job))).count();
   }
 
   private static Call redemption(int job) {

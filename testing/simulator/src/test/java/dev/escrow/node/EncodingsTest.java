@@ -205,7 +205,8 @@ class EncodingsTest {
         return true;
       }
     }
-    if (value != null && value.getClass().getSimpleName().equals("Compares")) {
+    if (value == Answer.No.STEWARD_BUSY
+        || (value != null && value.getClass().getSimpleName().equals("Compares"))) {
       return version < 13;
     }
     return value instanceof Answer.No no

@@ -181,7 +181,7 @@ final class Story {
     this(_ -> {}, settings, Topology.DEFAULT_RETENTION_SECONDS, parts, nodes, sites);
   }
 
-  private Story(
+  Story(
       Consumer<World> setUp,
       Node.Settings settings,
       long retentionSeconds,

@@ -95,7 +95,9 @@ public sealed interface Answer {
     TOO_MANY_ARCHIVERS,
     NO_SUCH_ARCHIVER,
     /** Another copy of the archive has acknowledged events under the same name. */
-    ARCHIVER_CLONED;
+    ARCHIVER_CLONED,
+    /** From version 13: the leader has no room for another call that needs this steward. */
+    STEWARD_BUSY;
 
     static final No[] ALL = values();
   }

@@ -163,7 +163,7 @@ final class Admission {
 
   private boolean turnAway(Attempt attempt) {
     boolean isSilent = !view.get().up(stewardOf(attempt));
-    attempts.answer(attempt, isSilent ? Answer.No.UNDECIDED : Answer.No.OVERLOADED);
+    attempts.answer(attempt, isSilent ? Answer.No.UNDECIDED : Answer.No.STEWARD_BUSY);
     return false;
   }
 

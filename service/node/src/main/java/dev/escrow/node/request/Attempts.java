@@ -154,6 +154,7 @@ public final class Attempts {
     // An earlier copy may have been charged, so it is not known to be turned away.
     boolean turnedAway =
         answer == Answer.No.OVERLOADED
+            || answer == Answer.No.STEWARD_BUSY
             || answer == Answer.No.DISKS_FULL
             || answer == Answer.No.TOO_MANY_HOLDS;
     Answer outcome = turnedAway && attempt.isResent() ? Answer.No.UNDECIDED : answer;

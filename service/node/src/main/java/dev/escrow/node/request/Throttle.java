@@ -29,10 +29,12 @@ public final class Throttle {
 
   public Throttle(Attempts attempts, long nowNanos) {
     this.attempts = attempts;
+    List<Window> modest = Window.forEachPriority(nowNanos);
+    List<Window> others = Window.forEachPriority(nowNanos);
     flows =
         Priority.ALL.stream()
-            .flatMap(p -> Stream.of(p, p))
-            .map(p -> new Flow(new Window(p, nowNanos), new ArrayDeque<>()))
+            .flatMap(p -> Stream.of(modest.get(p.ordinal()), others.get(p.ordinal())))
+            .map(window -> new Flow(window, new ArrayDeque<>()))
             .toList();
   }
 

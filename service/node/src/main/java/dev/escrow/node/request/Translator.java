@@ -323,6 +323,7 @@ public final class Translator {
       case OVERLOADED ->
           new Reply.Problem(
               Code.OVERLOADED, "the site is over its capacity, or this account is over its share");
+      case STEWARD_BUSY -> Reply.Problem.STEWARD_BUSY;
       case DISKS_FULL ->
           new Reply.Problem(
               Code.OVERLOADED,

@@ -144,6 +144,9 @@ public final class Problems {
       if (problem.state() != null) {
         out.writeStringField("state", problem.state().text());
       }
+      if (problem.equals(Reply.Problem.STEWARD_BUSY)) {
+        out.writeBooleanField("steward_busy", true);
+      }
     };
   }
 }
