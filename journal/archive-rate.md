@@ -33,7 +33,7 @@ So more cores did not help, since the file and the sweep each had one thread to 
 
 ## Each step
 
-Each row is one profiled run of 20 million events on three cores. The first three ran on a crowded machine, and the others on quiet cores.
+Each row is one profiled run of 20 million events on three cores. The fourth and fifth ran side by side on quiet cores, and the others on a crowded machine.
 
 | Version | Stored after | Merged and swept after | µs for each event | The collector's seconds |
 |---|--:|--:|--:|--:|
@@ -42,19 +42,20 @@ Each row is one profiled run of 20 million events on three cores. The first thre
 | Purchases as bytes, lines without a `StringBuilder` and with nine fields for 14, no page kept by a waiting copier, and the parallel collector with half of the heap young and huge pages | 50.5 s | 76.4 s | 9.6 | 13 |
 | The feeds in step | 48.8 s | 71.0 s | 9.2 | |
 | The same, sorted in Java | 48.1 s | 70.8 s | 9.1 | 15 |
+| Without that sort, with a sweep on three threads that pauses by its processor time, and with the last sweep beside the last merge | 58.5 s | 67.2 s | 9.6 | |
 
-That is 210,000 events a second before and 282,000 after. The version that sorts in Java gave 438,000 on six cores, where it had stored everything after 30.2 s and ended after 45.7.
+That is 210,000 events a second before, and 282,000 after. The last row gave 297,000, but its sweep on three threads is only in `wip/archive.patch`, which has passed the module's tests and has yet to be linted. That row's third change is one of the tool, which used to end them one after the other. The version that sorts in Java gave 438,000 on six cores, where it had stored everything after 30.2 s and ended after 45.7.
 
-A run of 30 million merges 85% of its events, against 64% in one of 20. Two such runs side by side, with the nodes' limits on inlining, gave 263,000 and 270,000 at 10.4 and 10.7 µs. Those limits seemed to slow the copiers by more than they saved the compiler, so the archiver does not have them. The version before was not timed at that size.
+A run of 30 million merges 85% of its events, against 64% in one of 20. Two such runs side by side, with one thread for the sweep and the nodes' limits on inlining, gave 263,000 and 270,000 at 10.4 and 10.7 µs. One on six cores had stored everything after 40.1 s and ended after 60.0, which is 500,000 a second. Those limits seemed to slow the copiers by more than they saved the compiler, so the archiver does not have them. The version before was not timed at that size.
 
-**Three cores allow 7.5 µs, so no scheduling reaches the target.** About half of what is left is DuckDB's: 2.6 µs to write an event and 1.5 for each merge, of which a day at the peak has three. The copiers take 1.4, the sweeps 1 to 1.3 and the collector 0.7. On full cores the sweeper still gets too small a share, and then reads part of its events from the files. The next steps are:
+**Three cores allow 7.5 µs, so no scheduling reaches the target.** About half of what is left is DuckDB's: 2.6 µs to write an event and 1.5 for each merge, of which a day at the peak has three. The copiers take 1.4, the sweeps 1 to 1.3 and the collector 0.7. On full cores a sweep on one thread got too small a share, and read part of its events from the files. The sweep on several threads has not been timed on six cores. The next steps are:
 
 1. Write the first files from the batches' columns with a Parquet library, which saves the text and its parsing.
-2. Sweep several ranges of accounts at once, which also shortens the 15 s that end a run on six cores.
+2. Write a merge's files side by side, and take a sweep's list of accounts from memory, which saves 0.25 µs.
 
 ## What failed
 
-- **Sorting in Java.** DuckDB's sort costs 1.0 µs of a file's 2.6, and almost nothing if its input is sorted. But to rank 70,000 account names and copy the lines in that order missed the cache as often, and cost 0.8 µs. The last two rows above ran side by side. The code is in [a patch](archive-presort.patch).
+- **Sorting in Java.** DuckDB's sort costs 1.0 µs of a file's 2.6, and almost nothing if its input is sorted. But to rank 70,000 account names and copy the lines in that order missed the cache as often, and cost 0.8 µs. The fourth and fifth rows above ran side by side. The code is in [a patch](archive-presort.patch).
 - **DuckDB's settings.** On three threads a file cost 2.80 µs an event. With no compression it cost 2.80, with small dictionaries 2.74, and with smaller buffers 2.80. Fewer fields gave 2.61, and one thread 2.56. Only the fewer fields were kept.
 - **Memory was first never used.** A million purchases as objects filled it, and then the feeds drifted apart, and then the sweeper paused for twice as long as its last sweep had taken. On full cores most of that time was waiting, so the pause now follows its processor time. Each of these only showed in a profile, since the files gave the right answer.
 - **One query for each account.** A sweep whose snapshot was older than the totals' checkpoint asked the files for each new lot's balance by itself, and did not end in two minutes. It again asks for 20,000 at once.
