@@ -2,6 +2,7 @@ package dev.escrow.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.host.Disk;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.vault.Fragments;
@@ -386,6 +387,50 @@ class VaultTest {
     assertThat(site.log(11).shortOfDisk()).isFalse();
     List.of(9, 10, 11).forEach(node -> site.disk(node).setCapacity(1L << 40));
     awaitWhole(site);
+  }
+
+  /** A site that is out of space makes entries only while its log is trimmed. */
+  @Test
+  void aSiteWorksThroughNearlyFullDisks() {
+    Site site = unfounded(23, 7);
+    site.settings = new RaftLog.Settings(256 << 10, 32 << 10, 64 << 10, 0);
+    site.found().loaded = false;
+    for (int node : site.founders) {
+      site.disk(node).setCapacity(4 << 20);
+      try (Disk.File filler = site.disk(node).open("filler")) {
+        filler.write(0, ByteBuffer.allocate((int) site.disk(node).freeBytes() - (320 << 10)));
+      }
+    }
+    IntStream.range(0, TEAM_NODES).forEach(node -> site.tally(node).cannotWaitForSpace = true);
+    int before = site.history.length();
+
+    for (int turn = 0; turn < 4_000; turn++) {
+      site.runMillis(5);
+      site.loaded = site.tally(site.primary(0)).log.isTrimmed();
+      assertThat(site.founders).noneMatch(node -> site.log(node).shortOfDisk());
+    }
+
+    assertThat((site.history.length() - before) * 600).isGreaterThan(1 << 20);
+    assertDecodesAfterLosingHalf(site, site.wanted());
+  }
+
+  @Test
+  void theLargestMinorityOfSixtyIsDestroyedAgainWhileItIsBeingMended() {
+    Site site = trimmed(24, 60);
+    Set<Integer> minority = Site.range(0, 29);
+    destroy(site, minority);
+    site.start(minority);
+    site.awaitMillis("a repair has begun", () -> !fragmentsOn(site, 28).isEmpty());
+    assertThat(site.ready(28)).isFalse();
+
+    destroy(site, minority);
+
+    for (int part = 0; part < PARTS; part++) {
+      assertThat(new Fragments(part, Site.range(30, 60), site::disk).rebuild(0)).isTrue();
+    }
+    site.start(minority);
+    site.awaitRecovery();
+    assertDecodesAfterLosingHalf(site, site.wanted());
   }
 
   private static void changeMembers(Site site, Set<Integer> goal) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Membership;
 import dev.escrow.raft.vault.Coding;
@@ -54,7 +53,7 @@ final class Curator {
       long team,
       long staying,
       long floor,
-      DiskSpace space,
+      boolean isTight,
       IntUnaryOperator duties,
       long nowNanos) {
     Members members() {
@@ -212,8 +211,7 @@ final class Curator {
   private boolean hasGrown(long sealedIndex, int keeper, Site site) {
     return isNeeded(site)
         && folded.hasMarkWithin(sealedIndex, roll.saved(keeper, part))
-        && (site.space != DiskSpace.AMPLE
-            || folded.intervalsAfter(sealedIndex) >= INTERVALS_PER_SPREAD);
+        && (site.isTight || folded.intervalsAfter(sealedIndex) >= INTERVALS_PER_SPREAD);
   }
 
   /** The last one, unless it is unfit or keeps failing. Returns -1 if no node can be. */

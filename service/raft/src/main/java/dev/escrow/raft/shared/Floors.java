@@ -1,6 +1,5 @@
 package dev.escrow.raft.shared;
 
-import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.shared.Item.Floor;
@@ -61,9 +60,10 @@ final class Floors {
   }
 
   /**
+   * @param isTight whether the disks have little room for more log
    * @param duties how much other work a node has
    */
-  void tick(DiskSpace space, IntUnaryOperator duties, long nowNanos) {
+  void tick(boolean isTight, IntUnaryOperator duties, long nowNanos) {
     ticks++;
     raise();
     // One part is looked at in each tick.
@@ -80,7 +80,7 @@ final class Floors {
               // Rule 19 already keeps those that are leaving the site.
               team.where(node -> teams.stays(node, part) || !goal.contains(node)).bits(),
               floor,
-              space,
+              isTight,
               node -> duties.applyAsInt(node) + Long.bitCount(keptBy(node)),
               nowNanos);
       curators

@@ -236,7 +236,7 @@ final class Sequencer {
       staff();
     }
     ticks++;
-    floors.tick(space, this::dutiesOf, now);
+    floors.tick(isTight(), this::dutiesOf, now);
     settle();
   }
 
@@ -325,6 +325,11 @@ final class Sequencer {
               proposals.add(it);
               proposals.hurry();
             });
+  }
+
+  /** Whether the log should be trimmed as often as it can be, lest callers be turned away. */
+  private boolean isTight() {
+    return space != DiskSpace.AMPLE || log.bytesUntilLow() < log.marginBytes();
   }
 
   /** Leading weighs as much as being a front twice over. */

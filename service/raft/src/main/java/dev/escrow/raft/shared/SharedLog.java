@@ -126,7 +126,7 @@ public final class SharedLog {
     bulletins = new Bulletins(host.loop(), this::publish);
     views = new SiteViews(log, folded, committed, settings);
     // A node that its fragments took below the reserve would never apply the seal that frees room.
-    long reserveBytes = settings.reserveBytes() + settings.checkpointBytes();
+    long reserveBytes = settings.reserveBytes() + settings.segmentBytes();
     vault =
         new Vault(
             host, parts, reserveBytes, new VaultSurroundings(host.loop(), log, folded, feeds));
@@ -644,9 +644,11 @@ public final class SharedLog {
       return false;
     }
 
+    /** A part that runs elsewhere may be unable to wait, and this node would not know. */
     @Override
     public boolean cannotWaitForSpace() {
-      return anyPart(status -> status.burden().cannotWaitForSpace());
+      return anyPart(status -> status.burden().cannotWaitForSpace())
+          || (feeds.size() < parts && log.bytesUntilLow() <= 0);
     }
 
     @Override
