@@ -364,6 +364,18 @@ class VaultTest {
   }
 
   @Test
+  void aSpreadDoesNotWaitForEachAnswerOfAFarNode() {
+    Site site = unfounded(25, 9);
+    site.bulk = new Tally.Bulk(1_000, 1 << 20, 200);
+    site.world.wires().setDelays((from, to) -> from.number() == 8 ? 100_000_000 : 200_000);
+    site.found();
+
+    long millis = site.awaitMillis("it is sealed", () -> vault(site, 0).sealed() == 0b11);
+
+    assertThat(millis).isLessThan(200 * 100 / 3);
+  }
+
+  @Test
   void anotherKeeperTakesOver() {
     Site site = trimmed(17, 9);
 
@@ -380,10 +392,14 @@ class VaultTest {
     List.of(9, 10, 11).forEach(node -> site.disk(node).setCapacity(900 << 10));
     site.entryBytes = 50;
 
-    awaitTrimming(site.found());
+    site.found();
 
-    assertDecodesAfterLosingHalf(site, site.wanted());
-    assertThat(fragmentsOn(site, 11)).isEmpty();
+    for (int millis = 0; millis < 10_000; millis++) {
+      site.runMillis(1);
+      assertThat(site.disk(11).list(Vault.FOLDER)).as("it begins nothing").isEmpty();
+    }
+
+    assertDecodesAfterLosingHalf(awaitTrimming(site), site.wanted());
     assertThat(site.log(11).shortOfDisk()).isFalse();
     List.of(9, 10, 11).forEach(node -> site.disk(node).setCapacity(1L << 40));
     awaitWhole(site);

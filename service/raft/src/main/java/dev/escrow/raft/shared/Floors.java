@@ -5,11 +5,14 @@ import dev.escrow.raft.model.Replica;
 import dev.escrow.raft.shared.Item.Floor;
 import dev.escrow.raft.shared.Item.OfVault;
 import dev.escrow.raft.vault.Custody;
+import dev.escrow.raft.vault.Deed;
 import dev.escrow.raft.vault.Deed.Seal;
 import dev.escrow.raft.vault.Slack;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A sequencer's care for the floor: every part has a checkpoint at or beyond it that outlives the
@@ -17,6 +20,7 @@ import java.util.stream.IntStream;
  * Rules 16 and 19 of journal/shared-log.md, and 1 and 5 of journal/the-vault.md.
  */
 final class Floors {
+  private static final Logger LOG = LoggerFactory.getLogger(Floors.class);
   private static final int WANT_CHECKPOINTS_TICKS = 40;
 
   private final Replica replica;
@@ -87,7 +91,19 @@ final class Floors {
           .get(part)
           .next(custody(part), site)
           .filter(deed -> proposals.tryAtOnce(new OfVault(deed)))
-          .ifPresent(_ -> deedIndexes[part] = replica.lastIndex());
+          .ifPresent(this::logged);
+    }
+  }
+
+  private void logged(Deed deed) {
+    deedIndexes[deed.part()] = replica.lastIndex();
+    if (deed instanceof Seal seal) {
+      LOG.info(
+          "Part {} is sealed in the vault at entry {}, with {} bytes; any {} nodes rebuild its new files",
+          seal.part(),
+          seal.index(),
+          seal.bytes(),
+          seal.freshK());
     }
   }
 

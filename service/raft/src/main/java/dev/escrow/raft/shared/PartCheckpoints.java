@@ -138,6 +138,8 @@ final class PartCheckpoints {
         checkpoints.hasten();
       }
       source.serve(from, request);
+    } else if (message instanceof Message.WantEntries want && isLacking()) {
+      peers.send(from, new Message.Nothing(want.ticket()));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.escrow.raft.vault.Deed.Seal;
 import dev.escrow.raft.vault.Parcel.Lacks;
 import dev.escrow.raft.vault.Parcel.LentCatalogue;
 import dev.escrow.raft.vault.Parcel.LentPiece;
+import dev.escrow.raft.vault.Parcel.Listing;
 import dev.escrow.raft.vault.Parcel.Piece;
 import dev.escrow.raft.vault.Parcel.Stored;
 import dev.escrow.raft.vault.Parcel.WantPiece;
@@ -27,11 +28,24 @@ import org.slf4j.LoggerFactory;
 final class Shelf {
   private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
 
-  /** Those who ask for pieces ask again. */
+  /** Those who send or ask for pieces do so again. */
   private static final int MAX_JOBS = 32;
 
   /** A catalogue that is on the disk, and the files of it that have no fragment here. */
   private record Kept(Catalogue catalogue, Set<Coding> lacking) {}
+
+  /** What one spread is sending this node. */
+  private static final class Delivery {
+    final long pass;
+    final Digest catalogue;
+    long taken;
+    long written;
+
+    Delivery(long pass, Digest catalogue) {
+      this.pass = pass;
+      this.catalogue = catalogue;
+    }
+  }
 
   private final Host host;
   private final ShelfFiles files;
@@ -45,9 +59,8 @@ final class Shelf {
   private Custody custody;
   private boolean isLoaded;
   private boolean mayHaveLitter = true;
-  private boolean isWriting;
-  private @Nullable Coding incoming;
-  private long incomingStripes;
+  private @Nullable Delivery delivery;
+  private int writes;
   private long heldBytes;
   private long damagedFiles;
 
@@ -130,7 +143,7 @@ final class Shelf {
   void tick(Custody now, boolean isCurrent) {
     mayHaveLitter |= !now.equals(custody);
     custody = now;
-    if (mayHaveLitter && isCurrent && isLoaded && !isWriting) {
+    if (mayHaveLitter && isCurrent && isLoaded && writes == 0) {
       mayHaveLitter = false;
       sweep();
     }
@@ -154,15 +167,11 @@ final class Shelf {
       sizes.keySet().stream().filter(name -> !named.contains(name)).forEach(litter::add);
     }
     litter.forEach(this::forget);
-    boolean endsDraft = incoming != null && !isWanted(incoming);
+    boolean endsDraft = delivery != null && !catalogues.containsKey(delivery.catalogue);
     if (endsDraft || !litter.isEmpty()) {
-      incoming = endsDraft ? null : incoming;
+      delivery = endsDraft ? null : delivery;
       files.delete(litter, endsDraft);
     }
-  }
-
-  private boolean isWanted(Coding file) {
-    return any(kept -> kept.lacking.contains(file));
   }
 
   private boolean any(Predicate<Kept> test) {
@@ -174,72 +183,73 @@ final class Shelf {
   }
 
   /** A node that could not take all of its fragments begins none. */
-  void take(int keeper, Catalogue catalogue) {
-    if (!isLoaded || isWriting || !custody.mayNeed(catalogue)) {
+  void take(int keeper, Listing listing) {
+    Catalogue catalogue = listing.catalogue();
+    if (!isLoaded || writes > 0 || !custody.mayNeed(catalogue)) {
       return;
     }
     if (catalogues.containsKey(catalogue.id())) {
+      if (delivery == null || delivery.pass != listing.pass()) {
+        delivery = new Delivery(listing.pass(), catalogue.id());
+      }
       BitSet lacking = new BitSet();
       for (int at = 0; at < catalogue.files().size(); at++) {
         lacking.set(at, !has(catalogue.files().get(at)));
       }
-      post.send(1L << keeper, new Lacks(catalogue.id(), lacking));
+      post.send(1L << keeper, new Lacks(listing.pass(), lacking));
     } else if (hasRoomFor(lackingOf(catalogue).stream().mapToLong(Coding::fragmentBytes).sum())) {
-      incoming = null;
-      write(
-          0,
-          catalogue.encode(),
-          ShelfFiles.nameOf(catalogue),
+      delivery = null;
+      Runnable written =
           () -> {
             add(catalogue);
-            take(keeper, catalogue);
-          });
+            take(keeper, listing);
+          };
+      write(ShelfFiles.nameOf(catalogue), 0, catalogue.encode(), true, written);
     }
   }
 
   void take(int keeper, Piece piece) {
+    Delivery going = delivery;
     Coding file = piece.file();
-    long stripe = piece.stripe();
-    long next = stripe > 0 && file.equals(incoming) ? incomingStripes : 0;
-    Runnable reply = () -> post.send(1L << keeper, new Stored(file, stripe));
-    if (has(file) || stripe < next) {
+    if (going == null || going.pass != piece.pass()) {
+      return;
+    }
+    Runnable reply = () -> post.send(1L << keeper, new Stored(going.pass, going.written));
+    if (piece.turn() < going.written) {
       reply.run();
-    } else if (stripe == next
-        && !isWriting
-        && isWanted(file)
+    } else if (piece.turn() == going.taken
+        && files.jobs() < MAX_JOBS
+        && any(kept -> kept.lacking.contains(file))
         && hasRoomFor(piece.bytes().length)
-        && Coder.isSound(file, stripe, host.self().number(), piece.bytes())) {
-      boolean isLast = stripe == file.stripes() - 1;
-      incoming = file;
-      incomingStripes = stripe;
-      write(
-          file.pieceOffset(stripe),
-          piece.bytes(),
-          isLast ? file.fragmentName() : null,
+        && Coder.isSound(file, piece.stripe(), host.self().number(), piece.bytes())) {
+      going.taken++;
+      boolean isLast = piece.stripe() == file.stripes() - 1;
+      Runnable written =
           () -> {
-            incomingStripes++;
+            going.written++;
             if (isLast) {
-              incoming = null;
               add(file.fragmentName(), file.fragmentBytes());
               catalogues.values().forEach(kept -> kept.lacking.remove(file));
             }
             reply.run();
-          });
+          };
+      write(file.fragmentName(), file.pieceOffset(piece.stripe()), piece.bytes(), isLast, written);
     }
   }
 
-  private void write(long offset, byte[] bytes, @Nullable String name, Runnable written) {
-    isWriting = true;
+  private void write(String name, long offset, byte[] bytes, boolean isLast, Runnable written) {
+    writes++;
     files.write(
+        name,
         offset,
         bytes,
-        name,
+        isLast,
         succeeded -> {
-          isWriting = false;
+          writes--;
           if (succeeded) {
             written.run();
           } else {
-            incoming = null;
+            delivery = null;
             files.delete(List.of(), true);
           }
         });

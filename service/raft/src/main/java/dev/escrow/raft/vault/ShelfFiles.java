@@ -50,6 +50,8 @@ final class ShelfFiles {
   /** Open until it is synced, since a later handle might not hear of a failure. */
   private Disk.@Nullable File draft;
 
+  private String draftName = "";
+
   ShelfFiles(Host host, int part) {
     this.host = host;
     disk = host.disk();
@@ -119,18 +121,14 @@ final class ShelfFiles {
     return found;
   }
 
-  /**
-   * Adds to the one file that is being written, or begins it at offset 0.
-   *
-   * @param name the file's, if this is its end
-   */
-  void write(long offset, byte[] bytes, @Nullable String name, Consumer<Boolean> succeeded) {
+  /** Adds to the one file that is being written, or begins it at offset 0. */
+  void write(String name, long offset, byte[] bytes, boolean isLast, Consumer<Boolean> succeeded) {
     Runnable done = () -> end(() -> succeeded.accept(true));
     Runnable failed = () -> succeeded.accept(false);
     run(
-        () -> append(offset, bytes),
+        () -> append(name, offset, bytes),
         file -> {
-          if (name != null) {
+          if (isLast) {
             file.sync(() -> work(() -> publish(name), _ -> disk.syncNames(done), failed));
           } else if ((offset + bytes.length) / SYNC_EVERY_BYTES > offset / SYNC_EVERY_BYTES) {
             file.sync(done);
@@ -141,13 +139,14 @@ final class ShelfFiles {
         failed);
   }
 
-  private Disk.File append(long offset, byte[] bytes) {
+  private Disk.File append(String name, long offset, byte[] bytes) {
     if (offset == 0) {
       closeDraft();
       draft = disk.create(folder + DRAFT);
+      draftName = name;
     }
     Disk.File file = draft;
-    if (file == null || file.size() != offset) {
+    if (file == null || !name.equals(draftName) || file.size() != offset) {
       throw new MalformedException("the beginning of a fragment is gone");
     }
     file.write(offset, ByteBuffer.wrap(bytes));

@@ -6,26 +6,22 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.host.Disk;
 import dev.escrow.host.Host;
 import dev.escrow.raft.model.Manifest;
-import dev.escrow.raft.model.Members;
 import dev.escrow.raft.vault.Deed.Commission;
 import dev.escrow.raft.vault.Deed.Seal;
 import dev.escrow.raft.vault.Lender.Loan;
 import dev.escrow.raft.vault.Parcel.Lacks;
-import dev.escrow.raft.vault.Parcel.Listing;
-import dev.escrow.raft.vault.Parcel.Piece;
 import dev.escrow.raft.vault.Parcel.Stored;
 import dev.escrow.raft.wal.Files;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -38,24 +34,23 @@ import org.slf4j.LoggerFactory;
 /**
  * A keeper's work on one commission. It digests a checkpoint's new files, sends every target the
  * catalogue, and then the fragments that the target lacks, so the same pass mends an emptied node.
- * Each file is read once for all targets, a stripe at a time. A target that holds the rest up is
- * left out, and the sequencer has it served by a later spread.
+ * Each file is read once for all targets, a stripe at a time.
  */
 final class Spread {
   private static final Logger LOG = LoggerFactory.getLogger(Spread.class);
   private static final int DIGEST_STEP_BYTES = 1 << 20;
-  private static final int RESEND_TICKS = 20;
-  private static final int PATIENCE_TICKS = 6 * RESEND_TICKS;
 
   /** As for a node's other background writes, a step is allowed in this many of the log's syncs. */
   private static final int SYNCS_PER_STEP = 4;
 
   private static final long MAX_PAUSE_NANOS = 100_000_000;
 
+  private record Wait(BooleanSupplier isOver, Runnable then) {}
+
   final Commission commission;
   private final Host host;
   private final Lender lender;
-  private final Parcel.Post post;
+  private final Targets targets;
   private final LongSupplier syncNanos;
   private final LongConsumer countSent;
   private final Coder coder = new Coder();
@@ -64,16 +59,12 @@ final class Spread {
   private final Map<String, Coding> inheritable = new HashMap<>();
 
   private final List<Coding> files = new ArrayList<>();
-  private final Map<Integer, BitSet> lacksByTarget = new TreeMap<>();
   private final Queue<Integer> unsent = new ArrayDeque<>();
   private @Nullable Loan loan;
   private @Nullable Seal draft;
   private boolean isOver;
 
-  // What has been sent and not yet answered.
-  private final Map<Integer, Parcel> unanswered = new TreeMap<>();
-  private Runnable onceAnswered = () -> {};
-  private int waitedTicks;
+  private @Nullable Wait waiting;
 
   /**
    * @param sealed the catalogue of the latest seal, if there is one and this node has it
@@ -89,7 +80,7 @@ final class Spread {
     this.host = host;
     this.commission = commission;
     this.lender = lender;
-    this.post = post;
+    targets = new Targets(host.loop().random().nextLong(), post);
     this.syncNanos = syncNanos;
     this.countSent = countSent;
     for (int at = 0; sealed != null && at < sealed.files().size(); at++) {
@@ -123,7 +114,8 @@ final class Spread {
   void end(boolean isDamaged) {
     if (!isOver) {
       isOver = true;
-      unanswered.clear();
+      targets.clear();
+      waiting = null;
       lender.giveBack(isDamaged);
     }
   }
@@ -173,9 +165,10 @@ final class Spread {
     Catalogue catalogue = Catalogue.of(commission.number(), manifest(), List.copyOf(files));
     Set<Coding> inherited = new HashSet<>(inheritable.values());
     Predicate<Coding> isFresh = file -> !inherited.contains(file);
+    Set<Coding> seen = new HashSet<>();
     for (Predicate<Coding> turn : List.of(isFresh, isFresh.negate())) {
       for (int at = 0; at < files.size(); at++) {
-        if (turn.test(files.get(at))) {
+        if (turn.test(files.get(at)) && seen.add(files.get(at))) {
           unsent.add(at);
         }
       }
@@ -189,10 +182,8 @@ final class Spread {
             maxKOf(isFresh),
             maxKOf(_ -> true),
             manifest().bytes());
-    Parcel listing = new Listing(catalogue);
-    Members.ofBits(commission.targets()).nodes().forEach(node -> unanswered.put(node, listing));
-    post.send(commission.targets(), listing);
-    await(this::sendNextFile);
+    targets.announce(commission.targets(), catalogue);
+    await(targets::haveAnswered, this::sendNextFile);
   }
 
   /** The catalogue itself is a fresh file that each node has whole. */
@@ -203,24 +194,17 @@ final class Spread {
   private void sendNextFile() {
     while (!unsent.isEmpty()) {
       int at = unsent.remove();
-      if (!lackersOf(at).isEmpty()) {
+      if (!targets.lacking(at).isEmpty()) {
         send(at, 0, Digest.begin());
         return;
       }
     }
-    end(false);
-  }
-
-  private List<Integer> lackersOf(int at) {
-    return lacksByTarget.entrySet().stream()
-        .filter(target -> target.getValue().get(at))
-        .map(Map.Entry::getKey)
-        .toList();
+    await(targets::haveAnswered, () -> end(false));
   }
 
   private void send(int at, long stripe, MessageDigest digest) {
     Coding file = files.get(at);
-    List<Integer> rows = lackersOf(at);
+    List<Integer> rows = targets.lacking(at);
     if (stripe == file.stripes() || rows.isEmpty()) {
       sendNextFile();
       return;
@@ -236,10 +220,9 @@ final class Spread {
           return coder.cut(file, stripe, bytes, rows);
         },
         pieces -> {
-          pieces.forEach((row, piece) -> unanswered.put(row, new Piece(file, stripe, piece)));
+          pieces.forEach((row, piece) -> targets.send(row, file, stripe, piece));
           countSent.accept((long) rows.size() * file.pieceBytes(stripe));
-          sendUnanswered();
-          await(() -> send(at, stripe + 1, digest));
+          await(targets::haveRoom, () -> send(at, stripe + 1, digest));
         });
   }
 
@@ -273,52 +256,38 @@ final class Spread {
         });
   }
 
-  private void sendUnanswered() {
-    unanswered.forEach((node, parcel) -> post.send(1L << node, parcel));
+  private void await(BooleanSupplier condition, Runnable then) {
+    waiting = new Wait(condition, then);
+    goOnIfDue();
   }
 
-  private void await(Runnable next) {
-    onceAnswered = next;
-    waitedTicks = 0;
+  private void goOnIfDue() {
+    Wait due = waiting;
+    if (due != null && due.isOver.getAsBoolean()) {
+      waiting = null;
+      due.then.run();
+    }
   }
 
   void hear(int node, Lacks lacks) {
-    if (unanswered.get(node) instanceof Listing sent
-        && sent.catalogue().id().equals(lacks.catalogue())) {
-      lacksByTarget.put(node, lacks.files());
-      answered(node);
-    }
+    targets.hear(node, lacks);
+    goOnIfDue();
   }
 
   void hear(int node, Stored stored) {
-    if (unanswered.get(node) instanceof Piece sent
-        && stored.equals(new Stored(sent.file(), sent.stripe()))) {
-      answered(node);
-    }
-  }
-
-  private void answered(int node) {
-    unanswered.remove(node);
-    if (unanswered.isEmpty()) {
-      onceAnswered.run();
-    }
+    targets.hear(node, stored);
+    goOnIfDue();
   }
 
   void tick() {
-    if (unanswered.isEmpty() || ++waitedTicks % RESEND_TICKS != 0) {
-      return;
+    List<Integer> silent = targets.tick();
+    if (!silent.isEmpty()) {
+      LOG.info(
+          "{} spreads part {} without nodes {}, which do not take their fragments",
+          host.self(),
+          commission.part(),
+          silent);
+      goOnIfDue();
     }
-    if (waitedTicks < PATIENCE_TICKS) {
-      sendUnanswered();
-      return;
-    }
-    LOG.info(
-        "{} spreads part {} without nodes {}, which do not take their fragments",
-        host.self(),
-        commission.part(),
-        unanswered.keySet());
-    lacksByTarget.keySet().removeAll(unanswered.keySet());
-    unanswered.clear();
-    onceAnswered.run();
   }
 }

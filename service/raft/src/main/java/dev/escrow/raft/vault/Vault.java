@@ -215,7 +215,7 @@ public final class Vault {
 
     void receive(int from, Parcel parcel) {
       switch (parcel) {
-        case Listing it -> shelf.take(from, it.catalogue());
+        case Listing it -> shelf.take(from, it);
         case Piece it -> shelf.take(from, it);
         case WantCatalogue it -> shelf.lend(from, it.id());
         case WantPiece it -> shelf.lend(from, it);
