@@ -3,6 +3,7 @@ package dev.escrow.raft.shared;
 import static dev.escrow.base.Invariants.check;
 import static dev.escrow.raft.RaftLog.TICK_NANOS;
 import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
+import static java.util.Objects.requireNonNull;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
@@ -155,12 +156,12 @@ public final class SharedLog {
     check(part >= 0 && part < parts, "only a part of this site is opened");
     Loop partLoop = partHost.loop();
     var own = new AtomicReference<Feed>();
-    var link = new SiteLink(host.loop(), () -> portOf(own.get()));
+    var link = new SiteLink(host.loop(), () -> portOf(requireNonNull(own.get())));
     var opened =
         new PartLog(
             partHost, part, machine, others, settings, link, SiteView.blank(founders, parts));
     own.set(new Feed(part, partLoop, opened.port(), committed));
-    host.loop().execute(() -> attach(own.get()));
+    host.loop().execute(() -> attach(requireNonNull(own.get())));
     return opened;
   }
 
