@@ -11,10 +11,13 @@ import dev.escrow.ledger.model.Units;
 import dev.escrow.ledger.placement.Layered;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Notes;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LayeredTest {
@@ -109,6 +112,48 @@ class LayeredTest {
       assertThat(waits(WEST, 1)).isZero();
       pass(5_000);
     }
+  }
+
+  /** Each account is bought in the east, and has one request in the west and one at that site. */
+  private void teach(int accounts, int secondSite) {
+    pass(1);
+    List<Key> keys = IntStream.range(0, accounts).mapToObj(i -> Sites.key("other" + i)).toList();
+    sendEach(STEWARD, keys, key -> new Request.Purchase(key, "other", own("o" + key), 12, EAST));
+    sendEach(WEST, keys, key -> new Request.Redeem(key, own("a" + key), 1));
+    sendEach(secondSite, keys, key -> new Request.Redeem(key, own("b" + key), 1));
+  }
+
+  private void sendEach(int site, List<Key> accounts, Function<Key, Request> request) {
+    sites.sendAll(site, accounts.stream().map(request).toList());
+    IntStream.range(0, 8).forEach(_ -> pass(1_000));
+  }
+
+  private long heldInTheWestAfterOneRequestThere() {
+    buy(EAST, 16);
+    waits(WEST, 1);
+    pass(1_000);
+    return held(WEST);
+  }
+
+  @Test
+  void rightsFollowAFirstRequestOnceOtherAccountsHaveStayedWhereTheyBegan() {
+    teach(600, WEST);
+    sites.reload(STEWARD);
+    assertThat(heldInTheWestAfterOneRequestThere()).isGreaterThanOrEqualTo(7);
+  }
+
+  @Test
+  void rightsStayWithTheBuyerIfOtherAccountsHaveComeBackToIt() {
+    teach(600, EAST);
+    assertThat(heldInTheWestAfterOneRequestThere()).isLessThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 13", "600, 12"})
+  void aStewardLearnsNothingFromAFewAccountsOrUnderAnEarlierVersion(int accounts, int version) {
+    sites.version = version;
+    teach(accounts, WEST);
+    assertThat(heldInTheWestAfterOneRequestThere()).isBetween(3L, 6L);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.escrow.ledger.placement;
 
 import dev.escrow.ledger.steward.Book;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +138,45 @@ final class Demand {
     return shares;
   }
 
+  /** The same for the next few requests, by what other accounts did after as many. */
+  private double[] outlook() {
+    var loyalty = new Loyalty(book, requests());
+    if (!loyalty.isKnown()) {
+      return habit();
+    }
+    double[] shares = popularity();
+    double[] weights = weightsOfGuesses(loyalty);
+    double requests = requests();
+    for (int site = 0; site < shares.length; site++) {
+      shares[site] =
+          weights[Loyalty.OWN_SITES] * habitRequests[site] / requests
+              + weights[Loyalty.POPULAR_SITES] * shares[site];
+    }
+    shares[book.buyer()] += weights[Loyalty.BUYER];
+    return shares;
+  }
+
+  /** Until the steward has learnt better ones, they are in the proportions of the habit's. */
+  private double[] weightsOfGuesses(Loyalty loyalty) {
+    double[] weights = {requests(), BUYER_REQUESTS / (1 + requests()), STRAY_REQUESTS};
+    if (loyalty.isKnown()) {
+      Arrays.setAll(weights, loyalty::weightOf);
+    }
+    return weights;
+  }
+
+  /** Has the steward learn from where the account has turned up, before that is added. */
+  void teach(int site) {
+    var loyalty = new Loyalty(book, requests());
+    if (loyalty.applies()) {
+      double[] chances = weightsOfGuesses(loyalty);
+      chances[Loyalty.OWN_SITES] *= habitRequests[site] / requests();
+      chances[Loyalty.BUYER] *= site == book.buyer() ? 1 : 0;
+      chances[Loyalty.POPULAR_SITES] *= popularity()[site];
+      loyalty.learn(chances);
+    }
+  }
+
   /** Where accounts in general turn up. Every site starts with ten sightings. */
   private double[] popularity() {
     double[] shares = new double[book.sites()];
@@ -154,10 +194,10 @@ final class Demand {
   double[] odds() {
     double habitWeight = TELLING_REQUESTS * requestUnits();
     double all = Shares.sum(paceUnits) + habitWeight;
-    double[] habit = habit();
-    double[] odds = new double[habit.length];
+    double[] outlook = outlook();
+    double[] odds = new double[outlook.length];
     for (int site = 0; site < odds.length; site++) {
-      odds[site] = (paceUnits[site] + habitWeight * habit[site]) / all;
+      odds[site] = (paceUnits[site] + habitWeight * outlook[site]) / all;
     }
     return odds;
   }

@@ -79,6 +79,9 @@ public final class Layered implements Placement {
       book.sighted(site);
       demand.reviewedMillis = book.nowMillis();
     }
+    if (requests > 0) {
+      demand.teach(site);
+    }
     demand.add(site, requests, units);
     demand.save();
   }

@@ -151,6 +151,20 @@ public final class Book {
     return books.notes.sightings(holder);
   }
 
+  /** Whether the protocol's version has {@linkplain #commonNote common notes}. */
+  public boolean keepsCommonNotes() {
+    return site.upgrade.active() >= ProtocolVersion.THIRD;
+  }
+
+  /** One of the few words that placement keeps on all of the steward's accounts. It starts as 0. */
+  public long commonNote(int word) {
+    return books.notes.common(word);
+  }
+
+  public void setCommonNote(int word, long value) {
+    books.notes.setCommon(word, value);
+  }
+
   /** Whether a site in reach has yet to answer a recall. */
   public boolean recalling() {
     return (row.get(RECALLING) & site.upSites()) != 0;

@@ -24,6 +24,7 @@ public final class Notes {
 
   private final long[] sightings = new long[Topology.MAX_SITES];
   private final IntSupplier words;
+  private long[] common = {};
   private long turnedMillis;
 
   public Notes(IntSupplier words) {
@@ -69,6 +70,17 @@ public final class Notes {
     return sightings[site];
   }
 
+  long common(int word) {
+    return word < common.length ? common[word] : 0;
+  }
+
+  void setCommon(int word, long value) {
+    if (word >= common.length) {
+      common = Arrays.copyOf(common, word + 1);
+    }
+    common[word] = value;
+  }
+
   public void advance(long nowMillis) {
     if (young.size() >= GENERATION_ROWS || nowMillis - turnedMillis >= GENERATION_MILLIS) {
       old = young;
@@ -80,10 +92,12 @@ public final class Notes {
   void save(BooksState.Builder state) {
     state.setNotesTurnedMillis(turnedMillis);
     Arrays.stream(sightings).forEach(state::addSightings);
+    Arrays.stream(common).forEach(state::addCommonNotes);
   }
 
   void load(BooksState state) {
     turnedMillis = state.getNotesTurnedMillis();
     Arrays.setAll(sightings, state::getSightings);
+    common = state.getCommonNotesList().stream().mapToLong(Long::longValue).toArray();
   }
 }
