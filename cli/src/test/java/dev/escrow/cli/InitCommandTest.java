@@ -47,7 +47,7 @@ class InitCommandTest {
   }
 
   @Test
-  void theBusiestSitesAreSparedWhileFourOthersAreCentral() throws Exception {
+  void theBusiestSitesAreSparedWhileFiveOthersAreCentral() throws Exception {
     String demand = "iad=20,ord=8,sjc=12,gru=4,dub=9,fra=15,jnb=2,dxb=2,pnq=6,sin=9,nrt=8,syd=5";
     List<String> words = new ArrayList<>(List.of("--trial", "--wan=../workloads/wan-12.json"));
     Stream.of(demand.split(","))
@@ -57,7 +57,7 @@ class InitCommandTest {
     assertThat(run(words.toArray(String[]::new))).isZero();
 
     assertThat(ClusterFile.read(secrets.resolve("cluster.json")).stewards())
-        .containsExactly("ord", "sjc", "dub", "dxb");
+        .containsExactly("ord", "sjc", "dub", "fra", "dxb");
   }
 
   @Test

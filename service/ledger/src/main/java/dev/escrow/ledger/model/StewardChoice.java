@@ -15,9 +15,6 @@ import java.util.stream.IntStream;
 public final class StewardChoice {
   private static final int MOST_STEWARDS = 5;
 
-  /** With fewer, each would gain more work than a busy site sheds. */
-  private static final int FEWEST_FOR_SPARING = 4;
-
   /** A site is busy if it has this many times the mean demand. */
   private static final double BUSY = 1.5;
 
@@ -30,14 +27,15 @@ public final class StewardChoice {
 
   /**
    * Spares the busiest sites while enough others are central, since a steward's leader has half as
-   * much again to do.
+   * much again to do. It never chooses fewer stewards for that, since each would then have more of
+   * a burst of refusals. See journal/sparing-the-busiest-sites.md.
    *
    * @param demand each site's redemptions, in any unit
    */
   public static List<Integer> of(int[][] rttMillis, double[] demand) {
     List<Integer> chosen = new ArrayList<>(central(rttMillis));
     double busy = BUSY * Arrays.stream(demand).average().orElseThrow();
-    while (chosen.size() > FEWEST_FOR_SPARING) {
+    while (chosen.size() > MOST_STEWARDS) {
       Integer busiest = Collections.max(chosen, Comparator.comparingDouble(site -> demand[site]));
       if (demand[busiest] <= busy) {
         break;
