@@ -295,7 +295,9 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Where the peak's tail comes from](the-tail-at-the-peak.md) | Stands |
 | [Shortening the stewards' loops](the-stewards-loop.md) | Stands |
 | [The benchmark's driver kept the peak collapsed](a-fair-benchmark.md) | Stands |
-| [The busiest sites need not be stewards](sparing-the-busiest-sites.md) | Stands |
+| [The busiest sites need not be stewards](sparing-the-busiest-sites.md) | Stands, but five stewards are now kept |
+| [Where a call's time goes at the peak, and why the slowest were slowest](the-disk-in-the-tail.md) | Stands |
+| [Learning how loyal accounts are](learning-loyalty.md) | Stands |
 | [Three seams: the flat batch, the budget and a part's log](seams-of-the-redesign.md) | A plan |
 | [Plain redemptions travel as flat batches](flat-batches.md) | A batch's header is one attempt, divided where its calls fare differently |
 | [Overload: the sender holds the excess](overload.md) | Stands |

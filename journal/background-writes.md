@@ -41,7 +41,7 @@ The second run of the old build stalled 66 s into the load, about when its index
 | A merge in an index that is searched | 2 million rows a second | To 500,000 |
 | Any other merge | Eight times as fast as its rows arrived | To twice as fast as they arrived, and never below 5 MB a second |
 | A merge in an index that has too many runs | None | To 32 MB a second |
-| A spool's spill, of 4 MB | None | Not at all, but the others pay for it |
+| A spool's spill, of 4 MB | None | At first not at all, and [now](the-disk-in-the-tail.md) to 32 MB a second |
 
 | Option | Verdict |
 |---|---|

@@ -42,3 +42,11 @@ In the simulator, where work takes no time, the drains took 119 to 412 ms, with 
 On real processes with [the warm-up](warming-up.md) and a quiet host, two audits had 149 and about 930 late answers. The examples that they printed were right answers after 513 and 516 ms.
 In a third run the host kept the cores waiting, and we logged every call. All twelve sites had late drains, and the drains' medians were 433 to 515 ms. The late ones came in spells, and the first 0.9 s had none.
 So we infer queues on a full machine, and not one slow route or cold code. The audit's pace and checks are unchanged.
+
+## A later look at the opening
+
+At `b8699f99` the opening took 57 to 75 s, against a target of 25. In one such run the first 15 s opened a tenth of the accounts, while the nodes compiled, and the rest came at about 31,000 a second.
+We profiled 12 sites of one node as they opened 25,000 accounts a second on eight cores. A steward's loop took about 19 µs for each of the cluster's purchases, and the smallest site's loop 8. No method had over 5% of either.
+
+If followers cost as much, 36 nodes' loops need about 840 CPU seconds for 2 million accounts, which is 26 s of all 32 cores before any compiler, listener or driver (computed).
+A fifth of the small site's loop applies copies of sales, and about as much again decodes messages. So storing the copies unopened would save at most a quarter of the whole, and cannot meet the target by itself. It was not built.
