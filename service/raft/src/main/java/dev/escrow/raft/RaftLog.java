@@ -261,7 +261,14 @@ public final class RaftLog implements SiteLog {
     peers.onPulse(elections::feltPulse);
     peers.onExit(this::peerExited);
     host.loop().schedule(host.loop().random().nextLong(TICK_NANOS), this::tick);
-    load(() -> true, recovery::begin);
+    long begunNanos = host.loop().nanos();
+    load(
+        () -> true,
+        () -> {
+          long millis = (host.loop().nanos() - begunNanos) / 1_000_000;
+          LOG.info("{} has read its checkpoint and log in {} ms", host.self(), millis);
+          recovery.begin();
+        });
   }
 
   @Override

@@ -232,6 +232,10 @@ public final class Recovery {
   }
 
   private void prove() {
+    LOG.info(
+        "Node {} counts again, by {}",
+        peers.self(),
+        floor == null ? "its leader's word" : "a roll call");
     proven = true;
     provenAt = replica.last();
     forgetLossOnceSynced();
