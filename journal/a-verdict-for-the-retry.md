@@ -31,7 +31,8 @@ The model fails without it (`QUICK_PACKET`). A reply whose round trip seems 15 m
 It would take a route with over three quarters of its delay on the way back, or a stopped clock that a delay of the same length hides, and a top-up at that member in those milliseconds.
 
 ## Results
-In the simulator, with all 12 sites, three nodes each and four different stewards, all 48 callers learned `insufficient` within three attempts (`ImpatientCallersTest`). It was not run on real processes.
+In the simulator, with all 12 sites, three nodes each and four different stewards, all 48 callers learned `insufficient` within three attempts (`ImpatientCallersTest`).
+On real processes with the Java library, at `iad`, `sjc`, `gru` and `sin` with one node each, all 80 such requests were refused, the slowest after 1,288 ms with its pauses. Before, 2 of 40 had been after 10 s. That is one run each.
 A repeated refusal took 273 to 292 ms at `gru` and `sin`, which leaves about 55 ms for slower commits.
 
 The oracle already judged each refusal as of its own attempt's sending, so it only had to learn to count the repeated ones. Its games gained callers who retry amid top-ups, refunds, releases, cuts, moves and reloads. In 400 games it judged 796 repeated refusals, 177 of them amid holds, and none was wrong.

@@ -52,6 +52,32 @@ The load driver, which also plays the network, took 685. The machine was only a 
 The failovers that we saw fell into two groups: up to 1.3 s, and 7 s or more. We infer that the long ones are sites that lost their majority, as a site of three does whenever the workload cuts the power of two nodes.
 The simulator has no JVM to start. It played the first 102 s of the same file with one late answer, and local waits of up to 11 s, before we stopped it. So we take most of the rest to be the cost of starting on shared cores. The longest failovers and the late answers are not traced.
 
+## The long failovers, traced
+
+We added two lines to a node's log, for when it has read its log and when it counts again, and ran the same workload once on a build of version 13. The 32 cores were shared with builds, and under 2% idle from about the 75th second.
+
+| | Target | Result |
+|---|--:|--:|
+| Wrong answers, and unsettled | 0 | 0 |
+| Late under load, of 1.8 million | 180 | **969,** of which 771 came in one second, just after a site's return |
+| Late in the closing audit | | **8,594** |
+| The 24 short failovers, ms | 150 | 50 to **781;** 12 were within 150, and 23 within 264 |
+| The 18 long ones, s | | 7.9 to 20.7 |
+| From a whole site's power to its leader, s | 10 | 6 and 7 |
+
+**A long failover is a chain of faults, and no single wait.** In each that we followed, the site had lost its majority. A site of three then needs [all three nodes at once](bug-two-intact-nodes-of-three-wait.md), and the workload killed the third while the other two were starting.
+At `pnq`, two nodes lost power at 36 s and had read their logs by 42. By then the third was down. It was back at 48, when another had been killed, and the site had a leader at 54, a second after that one had read its log.
+So a silence lasts until a gap between faults is longer than a start. Reading the log took 1.4 s while cores were free and up to 12.8 s once they were full, with a median of 3.1 s over 80 starts. We infer that the 39 s was a longer chain of this kind.
+The simulator has no starts to pay for. At a hundredth of the scale it passed both `churn` and `faults` with no late answer. At a tenth, `churn` filled a heap of 7 GB after 87 s with one late answer. The 24 s of `faults` was not run again on real processes.
+
+With three sites of three on eight quiet cores and 5,000 calls a second, in two runs, a killed leader's site answered again in 54 to 83 ms, two nodes' return took 3.6 and 3.9 s, and a whole site's 5.1 and 6.2 s.
+Those runs had 65 and 3 late answers under load, and 25,648 and 39,610 in the audit, most of them `overloaded`.
+
+**One wait was needless.** A node listens for 20 ticks of 50 ms before its roll call, and each tick waited for slices of the replay, of 256 KiB each. So that second took 2.1 to 2.6 s, and ended 0.12 to 0.55 s after the replay, in five starts.
+With slices of 16 KiB it ended before the replay in nearly all of the 80 starts above. Those were other starts on other cores, so the gain of up to half a second is inferred.
+
+**Not traced.** In six restarts of a whole site, the last node counted only 4 to 6 s after the site had its leader. The figure is so steady that we suspect a timeout in catching up. A fault in those seconds lengthens the chain.
+
 ## Wrong trails
 
 - One site waited for a minute for another to vouch for it, which looked like a stall in the protocol. But two of the three sites were down, and it started within a second of the other's return.
