@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.host.Network.Channel;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,22 @@ class TurnsTest {
       assertThat(packets[follower]).isBetween(125, 130);
       assertThat(site.tally(leader).count - site.tally(follower).count).isLessThanOrEqualTo(3);
     }
+  }
+
+  /** Callers wait for its sync, and nobody waits for its copy of the last two commits. */
+  @Test
+  void aFollowerWritesItsEntriesBeforeItAppliesTheEarlierOnes() {
+    List<Integer> unapplied = new ArrayList<>();
+    site.onWrite =
+        node -> {
+          if (node != leader) {
+            unapplied.add(site.history.length() - site.tally(node).count);
+          }
+        };
+
+    site.runMillis(100);
+
+    assertThat(unapplied).hasSize(25).containsOnly(2);
   }
 
   @ParameterizedTest
