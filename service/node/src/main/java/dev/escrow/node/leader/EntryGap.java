@@ -20,10 +20,12 @@ public final class EntryGap {
   /** A request that needs other sites waits for several entries, so the gap has a limit. */
   private static final long LONGEST_NANOS = Millis.toNanos(8);
 
-  /** A large site's leader that is nearly full goes beyond that limit, to get this much rest. */
+  /** A longer gap would save a small site little: see journal/where-the-peak-goes.md. */
+  private static final long SMALL_SITES_LONGEST_NANOS = Millis.toNanos(4);
+
+  /** A leader that is nearly full goes up to twice as far as its limit, to get this much rest. */
   private static final long LEAST_REST_NANOS = Millis.toNanos(1);
 
-  private static final long OVERLOADED_LONGEST_NANOS = Millis.toNanos(16);
   private static final double THRIFTY_IDLE_PROCESSORS = 0.9;
   private static final int LARGE_SITE_NODES = 8;
   private static final long BRISK_NANOS_PER_NODE = 80_000;
@@ -66,11 +68,9 @@ public final class EntryGap {
   }
 
   private long restfulNanos(double idleProcessors) {
+    long limitNanos = isLarge() ? LONGEST_NANOS : SMALL_SITES_LONGEST_NANOS;
     long longestNanos =
-        isLarge()
-            ? Math.clamp(
-                (long) (LEAST_REST_NANOS / idleProcessors), LONGEST_NANOS, OVERLOADED_LONGEST_NANOS)
-            : LONGEST_NANOS;
+        Math.clamp((long) (LEAST_REST_NANOS / idleProcessors), limitNanos, 2 * limitNanos);
     return Math.clamp((long) (REST_NANOS / idleProcessors), SHORTEST_NANOS, longestNanos);
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turns {
   /** Entries that are further apart are no stream, and a follower would wait long for the next. */
-  private static final long STREAM_GAP_NANOS = 12_000_000;
+  private static final long STREAM_GAP_NANOS = 16_000_000;
 
   /** A larger entry takes longer to send and sync than a packet's fixed cost is worth. */
   private static final int MOST_BYTES = 64 << 10;
@@ -35,12 +35,13 @@ final class Turns {
   private static final int WARY_ENTRIES = 64;
 
   // If more than one turn in so many is overdue, until the debt is so high, they pause for so long.
-  private static final int TURNS_PER_OVERDUE = 4;
+  private static final int TURNS_PER_OVERDUE = 3;
   private static final int MOST_DEBT = 48;
   private static final int PAUSED_ENTRIES = 256;
 
-  private static final long LEAST_PATIENCE_NANOS = 1_000_000;
-  private static final long MOST_PATIENCE_NANOS = 6_000_000;
+  // A commit is overdue after two and a half quick ones, which are taken to last within these.
+  private static final long QUICKEST_NANOS = 400_000;
+  private static final long SLOWEST_NANOS = 2_400_000;
 
   private record Withheld(int node, EntryBatch batch) {}
 
@@ -57,8 +58,8 @@ final class Turns {
   private long offeredNanos;
   private boolean isTimed;
 
-  /** About a quarter of the commits take less. */
-  private long quickCommitNanos = LEAST_PATIENCE_NANOS;
+  /** About two fifths of the commits take less. */
+  private long quickCommitNanos = QUICKEST_NANOS;
 
   private int waryEntries = WARY_ENTRIES;
   private int overdueDebt;
@@ -148,9 +149,7 @@ final class Turns {
   private void withhold(Withheld entry) {
     withheld = entry;
     overdueDebt = Math.max(0, overdueDebt - 1);
-    long patienceNanos =
-        Math.clamp(2 * quickCommitNanos, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
-    loop.schedule(patienceNanos, () -> releaseIfOverdue(entry.batch.last()));
+    loop.schedule(quickCommitNanos * 5 / 2, () -> releaseIfOverdue(entry.batch.last()));
   }
 
   private void releaseIfOverdue(Position entry) {
@@ -168,10 +167,9 @@ final class Turns {
   void committed(long index) {
     if (isTimed && index >= offered.index()) {
       isTimed = false;
-      long step = quickCommitNanos / 64;
-      quickCommitNanos += loop.nanos() - offeredNanos > quickCommitNanos ? step : -3 * step;
-      quickCommitNanos =
-          Math.clamp(quickCommitNanos, LEAST_PATIENCE_NANOS / 2, MOST_PATIENCE_NANOS / 2);
+      long step = quickCommitNanos / 100;
+      quickCommitNanos += loop.nanos() - offeredNanos > quickCommitNanos ? 2 * step : -3 * step;
+      quickCommitNanos = Math.clamp(quickCommitNanos, QUICKEST_NANOS, SLOWEST_NANOS);
     }
   }
 
