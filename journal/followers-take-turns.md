@@ -19,9 +19,9 @@ Status: current.
 ## The rule
 
 - The node asks for turns only while under 0.9 of a processor is idle, and never with processors to spare, in a divided cluster, in a cut or after a fence (`EntryGap`, `Leader`).
-- They begin after 64 entries that are under 12 ms apart, and are for entries of up to 64 KiB.
+- They begin after 64 entries that are under 16 ms apart, and are for entries of up to 64 KiB.
 - An entry is withheld only if no other is in flight, and both the leader and the follower whose turn it is have synced all that they had been given.
-- A commit is overdue after twice the time of a quick one, which is the first quartile, and within 1 to 6 ms. If over a quarter are, turns pause for 256 entries.
+- A commit is overdue after two and a half times the 40th percentile, and within 1 to 6 ms. If over a third are, turns pause for 256 entries.
 - A follower that has had entries in the last 10 ms, and has answered in the last tick, gets no heartbeat. Otherwise heartbeats would add a third to its packets.
 - The duplicate index's messages to a follower wait for its turn, and share that packet.
 - The entry after a refusal goes to both, since a follower dates a retry by the commits that it has heard of.
@@ -38,11 +38,24 @@ Three sites of three ran on eight cores with TLS, at 50,000 calls a second and w
 | Turns | 25.3 | 3.5 | 19,700 | 4.9 | 9; 13 |
 | With the index's messages | 25.0 | 3.5 | 19,400 | 4.9 | 9; 15 |
 
-That is 220 µs for each entry of each site. We had expected 350.
+That is 220 µs for each entry of each site. We had expected 350. That run had the first rule, which is described below.
+
+The present rule ran with two sites at 19,000 calls a second, on three cores that were nearly full, seven times for each row. It withheld 87% of the entries that were offered, 8% of those were overdue, and it never paused.
+
+| | Loops, listeners and syncs, µs a call | Mean wait, ms | The slowest local call in 100 ms: median; ninth decile |
+|---|--:|--:|--:|
+| The old limit of 8 ms on the gap | 49.7 | 7.9 | 15; 27 |
+| With turns | 48.2 | 8.1 | 17; 37 |
+| [The limit of 4 ms](where-the-peak-goes.md#what-was-changed) | 54.9 | 5.7 | 14; 29 |
+| **With turns** | 52.0 | 6.3 | 14; 29 |
+| With turns that are overdue only after four quick commits | 50.7 | 5.8 | 14; 29 |
+
+So turns may add a few tenths of a millisecond to the mean, where the cores are full. The last row looks better still, but it lengthens what a stalled follower costs, and one run cannot tell it from the row above.
 
 ## What went wrong on the way
 
 - **A killed leader was replaced after 50 ms, and not at once,** whenever the first in line lacked the last entry. The other follower refused it, and then waited for its own time. It now stands as soon as it has refused a follower that is one entry behind (`Elections`).
-- **Our first pause was as short as the first wait,** so a site with one slow disk had a quarter of its commits delayed. It now has about a tenth.
+- **At full size the first rule seldom let turns run.** It called a commit overdue after twice the first quartile, paused if a quarter were, and ended a stream at a gap of 12 ms. The syncs' cost fell by 7% at a gap of 4 ms and not at all at 8 ms, where a third was possible. We did not count which of the three stopped them.
+- **Our first pause was as short as the first wait,** so a site with one slow disk had a quarter of its commits delayed. It now has under a fifth.
 
 `TurnsTest` tells those stories, and `BusySmallSiteTest` those of whole nodes. `RandomFaultsTest` plays 120 storms with turns.

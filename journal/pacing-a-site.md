@@ -35,7 +35,7 @@ No fixed gap suits both, and one machine applied entries four times as fast as a
 ## The gap
 If other work leaves *i* processors idle and an entry costs *c*, the rule settles at a gap of (3 ms + *c*) / *i*. So entries never take all that is left, and a second core halves the gap.
 The idle share is the operating system's (`IdleProcessors`), because packets, syncs and neighbours are most of the load, and the loop cannot see them.
-The gap stays between 2 and 8 ms, or 16 in a site of 8 or more, which also keeps three entries in flight. With four or more processors it [stays fixed](busy-site.md#pacing).
+The gap stays between 2 and 8 ms ([now mostly 4](where-the-peak-goes.md#what-was-changed)), or 16 in a site of 8 or more, which also keeps three entries in flight. With four or more processors it [stays fixed](busy-site.md#pacing).
 
 **On a crowded machine it is a trade.** These are `./escrow bench workloads/peak.json --nodes 3 --tls` on 32 idle cores, with the load cut short, old and new in turn.
 
