@@ -1310,7 +1310,8 @@ components:
           description: The numbers of the nodes that clients should call. It is empty in a site of under eight nodes.
         parts: {type: integer, description: How many parts the accounts are divided into. It is absent if they are undivided.}
         primaries: {type: array, items: {type: integer}, description: "In a divided cluster, the node that decides each part, or -1 if this node does not know."}
-        runs: {type: array, items: {type: integer}, description: "In a divided cluster, the parts that this node runs. The rest of the status speaks for those."}
+        runs: {type: array, items: {type: integer}, description: "In a divided cluster, the parts that this node runs. It passes the calls, reads and orders of the others on."}
+        unheard: {type: array, items: {type: integer}, description: "In a divided cluster, the parts of which this node has no news. The rest of the status speaks for all the others."}
         term: {type: integer}
         applied_index: {type: integer}
         newest_entry:

@@ -44,7 +44,7 @@ A whole `SiteRouter` for each part would have been fewer lines. But the first ca
 ## How many parts
 
 `init` takes a sixth of the largest site, at most four, and no more than the smallest site could give a node each with its largest minority down. **This is reasoned and not measured.**
-A third of a site is spared, and each part wants a spared primary and a spared front. The other two thirds pay every part's fixed cost, and the study computed that four parts carry the peak.
+A third of a site is spared, and each part wants a spared primary and a spared front. The other two thirds pay every part's fixed cost, and the study computed that four parts carry the peak. With [teams](teams.md) the most is eight.
 
 ## What real processes showed
 
@@ -62,7 +62,6 @@ Followers that run every part still apply every call. At 70% of a core for 169,0
 
 ## What is left
 
-- A spared node answers 503 to another part's feed, to listings and to orders. The libraries and commands go on to another node, but a plain HTTP caller behind a load balancer must retry.
 - A client has streams, and so connections, for each part. They could share connections.
 - The training run and the warm-up play an undivided cluster, so a node's shared log starts cold.
 - An order that one part has carried out and another refuses stays half done until it is repeated.

@@ -13,6 +13,8 @@ All figures here are in virtual time.
 
 ## Who runs which part
 
+[Teams](teams.md) have since replaced the spared nodes and the single deputy of this section and the next but one.
+
 Until there is a vault, a majority must keep every part's checkpoints. Primaries need room, so some nodes should run only one part. `Teams` *spares* nodes 8 to 11 and then every third, and deals the parts out to them in turn.
 
 | Option | Verdict |

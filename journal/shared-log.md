@@ -76,10 +76,10 @@ A primary sends heartbeats and echoes to other sites only while it is backed. It
 11. **Only the resignation of the present epoch, by a primary that has had a grant, ends that wait early.** The primary gives up its backing for good before it says so (`TRUST_HANG_UPS`, `TRUST_ANY_RESIGNATION`, `TRUST_OLD_RESIGNATIONS`, `BACKED_AFTER_RESIGNING`, `FIND_SEAMLESS_HAND_OVER`).
 
 The sequencer appoints when a part has no primary, or when that has resigned, has hung up or shows another run. It also does so when the primary's process has been silent for 250 ms, or the primary for 750 ms. A new sequencer counts the election towards that silence, and gives none to a primary that went with the last sequencer. It has one `Appoint` for a part under way at a time.
-It chooses the successor that was named, or else the best *volunteer*: a ready node that runs the part and is within 200 ms of the end of the log. The best has the fewest duties, where the sequencer's counts as one and so does a poor condition. Then come spared nodes, and then fast ones.
+It chooses the successor that was named, or else the best *volunteer*: a ready node that runs the part and is within 200 ms of the end of the log. The best has the fewest duties, where the sequencer's counts as one and so does a poor condition. Then come those that run the fewest parts, and then fast ones.
 
 A primary is asked to hand over if it is to leave, or if that spreads the duties better and the heir has been heard steadily for 5 s. For a stronger machine it is asked only once in ten minutes. It hands over by itself after 600 ms with a congested store, a full disk or 4 MB that its own log lacks.
-Unless it is to leave, it puts that off while another site has been away for between a second and an hour, since [only a primary that has reached a site can vouch for it](bug-old-images-overspend.md). Without that, two sites spread their primaries while a third had no power, and the third could not start by itself (`VouchingWithPartsTest`). Passing those times on in the briefing would cure it for every hand-over, but changes a rule of safety, and has no model yet.
+Its briefing [passes on when it last reached each site](teams.md#briefings-pass-on-what-was-reached), so that its heir can vouch for one that is away.
 A primary that hears the sequencer's bulletins but has had no answer for 500 ms resigns, which cures a link that works one way. One that hears nothing resigns after 1.5 s.
 Silence does not count while the sequencer itself is unbacked. If a primary that was replaced for its silence is heard within 750 ms, the part's next ones get 200 ms more for ten seconds, as in elections.
 
@@ -116,7 +116,7 @@ So a large change of members that does without a site waits until every part has
 18. **A node that has restarted counts as lost until its checkpoints reach the floor,** for every part that it runs. Raft lets it vote as today, but its status must not say ready (`WHOLE_BY_THE_LOG_ALONE`).
     Each report replaces the last, and the sequencer ignores those of a run that a `Rejoin` has superseded (`KEEP_OLD_REPORTS`).
 19. **A member joins or leaves only if the floor has its majority among the new members** (`WITHOUT_RECOUNT`). Members that are retired and silent count towards it, as the minority that is lost, if the floor has its majority among the goal too (`FIND_REPLACEMENT`).
-    While a change waits for that, every node whose checkpoint is below the floor saves one. A node never drops a part.
+    While a change waits for that, every node whose checkpoint is below the floor saves one.  A node drops a part only once [it has been dismissed](teams.md#stand-ins).
 
 A floor is logged only when it passes a mark, and a floor makes no mark, or an idle site would save checkpoints for ever.
 
@@ -129,9 +129,10 @@ An entry is an ordinary `Content.Data`, whose bytes are items up to its end.
 | Tag | Item | Fields |
 |--:|---|---|
 | 0 | `PartRecord` | count part, count epoch, count number, checksum previous, checksum digest, blob bytes |
-| 1 | `Facts` | count part, count epoch, count number, checksum previous, checksum digest, bits known, bits fenced, bits fenced by a minority, flag agreed, flag stopped |
+| 1 | `Facts` | count part, count epoch, count number, checksum previous, checksum digest, bits known, bits fenced, bits fenced by a minority, flag agreed, flag stopped, and for each site the bits of its departed nodes |
 | 2 | `Appoint` | count part, count epoch, count node, word run, flag inherited (the last primary named it) |
 | 3 | `Floor` | count index |
+| 4 | `Team` | count part, bits nodes, bits staying |
 
 Epochs begin at 1 and numbers at 0. The fold's checkpoint has the floor, and for each part the last `Appoint`, the next number, the digest and the facts.
 A part's checkpoint has today's files, and one named `fold` with the part's share of the fold, from which it replays. Its manifest names the entry and that term's leader. It is used only once the node's own log has reached that entry and shows the same leader.
@@ -181,7 +182,7 @@ Nodes keep their numbers in the site. "The site's" means that the call goes to t
 | `summaries` | The team's, in this epoch, with no bytes for the silent. **A primary may have heard no majority of its team,** so `ReplicaComparison` must then decide nothing |
 | `members`, `stayingMembers` | The site's that are in the team |
 | `followersInTouch` | The backups that the sequencer has heard lately |
-| `fronts`, `leaderIsBusy` | The sequencer gives each part of a large site three to seven fronts of its own. A primary is never called busy |
+| `fronts`, `leaderIsBusy` | The sequencer gives each part of a large site two to seven fronts of its own. A primary is never called busy |
 | `majoritySpace` | The site's, from the last grant |
 | `marginBytes`, `bytesUntilLow`, `syncNanos`, `shortOfDisk` | The site's. The parts on a node share its disk, so their `promisedBytes` and `imageBytes` are summed |
 | `isTrimmed` | The part's checkpoint is not due, and the shared log is within four short intervals |

@@ -173,9 +173,9 @@ class BillingRecorder(Recorder):
                 self.withdraw_in_a_race: 2, self.freeze_and_unfreeze: 3, self.freeze_overtakes_a_redemption: 2, self.read_a_statement: 4,
                 self.cancel_races_a_redemption: 8, self.cancel_races_a_capture: 1}
 
-    async def page(self, site: str, node: int, part: int | None, after: int, limit: int, **labels: bool) -> dict[str, Any]:
+    async def page(self, site: str, node: int, part: int | None, after: int, limit: int) -> dict[str, Any]:
         query = dict(after=after, limit=limit) | ({} if part is None else dict(part=part))
-        call = await self.wire.call("events", site, node, f"{self.name}.feed", query=query, keep=f"{self.name}.", **labels)
+        call = await self.wire.call("events", site, node, f"{self.name}.feed", query=query, keep=f"{self.name}.")
         return call.get("reply", {})
 
     async def follow_feed(self, site: str, part: int | None) -> None:
@@ -230,11 +230,10 @@ class BillingRecorder(Recorder):
         await self.read_again(account)
 
     async def read_whole_feed(self, place: tuple[str, int]) -> None:
-        runs = await self.wire.parts_run_by(*place)
         for part in self.wire.parts:
             page: dict[str, Any] = dict(next=0, more=True)
             while page.get("more"):
-                page = await self.page(*place, part, page["next"], LARGEST_PAGE, spared=part not in runs)
+                page = await self.page(*place, part, page["next"], LARGEST_PAGE)
 
     async def await_closing_balance(self, account: str) -> None:
         remaining = self.last_reads[account].get("reply", {}).get("remaining")

@@ -93,20 +93,19 @@ class Billing(unittest.TestCase):
 
     def test_each_part_has_a_feed_of_its_own(self) -> None:
         def divided(**changes: dict[str, Any]) -> set[str]:
-            """The account is in part 1, and another has the same numbers in part 0. The third node is spared part 1."""
+            """The account is in part 1, and another has the same numbers in part 0."""
             calls, ours = honest(), [each | dict(part=1) for each in EVENTS]
             read = calls.pop("feed") | dict(phase="resolved", query=dict(after=0, limit=9, part=1), reply=page(ours))
             calls["early"]["reply"], calls["last"]["reply"] = statement(ours[:2], 4), statement(ours, 5, END_OF_TIME)
             calls.update(page=read | dict(query=dict(after=0, limit=9, part=0), reply=page([EVENTS[0] | dict(part=0, account="x.other")])),
-                         first=read, second=read | dict(node=1), third=read | dict(node=2, spared=True, code="unavailable", status=503))
+                         first=read, second=read | dict(node=1), third=read | dict(node=2))
             return found({name: each | changes.get(name, {}) for name, each in calls.items()})
 
         self.assertEqual(divided(), set())
         self.assertIn("account_in_two_parts", divided(page=dict(reply=page([EVENTS[0] | dict(part=0)]))))
         self.assertIn("feeds_differ", divided(second=dict(query=dict(after=0, limit=9, part=0))))
-        self.assertIn("feed_unreadable", divided(third=dict(spared=False)))
+        self.assertIn("feed_unreadable", divided(third=dict(code="unavailable", status=503)))
         self.assertIn("feed_unreadable", divided(third=dict(status=0, code="timeout")))
-        self.assertIn("feed_unreadable", divided(second=dict(spared=True, code="unavailable", status=503)))
 
     def test_each_lie_is_found(self) -> None:
         lies: list[tuple[str, str, dict[str, Any]]] = [

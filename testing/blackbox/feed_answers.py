@@ -55,7 +55,6 @@ class Feeds:
         for feed in dict.fromkeys(map(feed_of, self.reads)):
             yield from self.pages_agree(feed)
             yield from self.never_goes_back(feed)
-            yield from self.most_nodes_have(feed)
         for name, calls in self.accounts.items():
             before_the_drain = [c for c in calls if c["phase"] != "drain"]
             if len(parts := {event.get("part") for event in self.by_account[name]}) > 1:
@@ -84,16 +83,10 @@ class Feeds:
                 yield "feed_omits_an_event", call, f"it ends at {page['next']}, though a later event had been acknowledged"
 
     def never_goes_back(self, feed: Feed) -> Findings:
-        """Every `after` is a number that the site has given out, and the audit finds every node ready. A node that is spared a part says 503."""
+        """Every `after` is a number that the site has given out, and the audit finds every node ready."""
         for call in (c for c in self.reads if feed_of(c) == feed and not is_yes(c)):
-            if call["status"] not in ((503,) if call.get("spared") else () if call["phase"] == "resolved" else (0, 429, 503)):
+            if call["status"] not in (() if call["phase"] == "resolved" else (0, 429, 503)):
                 yield "feed_unreadable", call, f"{call['code']} after {call['query']['after']}: {call.get('detail')}"
-
-    def most_nodes_have(self, feed: Feed) -> Findings:
-        audit = {c["node"]: c for c in self.reads if feed_of(c) == feed and c["phase"] == "resolved"}
-        spared = [call for call in audit.values() if call.get("spared")]
-        if spared and 2 * len(spared) >= len(audit):
-            yield "feed_unreadable", spared[0], f"{len(spared)} of the site's {len(audit)} nodes do not run this part"
 
     def events_match_answers(self, events: list[Event], calls: list[Call]) -> Findings:
         def names(call: Call) -> tuple[str, str, str, int]:

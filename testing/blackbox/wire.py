@@ -104,14 +104,6 @@ class Wire:
         request = f"POST /v1/batch {self._headers()}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}"
         return await asyncio.wait_for(self._exchange(self.nodes[site][node], request), TIMEOUT_S)
 
-    async def parts_run_by(self, site, node):
-        """By its own status. A node that does not say is held to all of them."""
-        try:
-            _, body = await asyncio.wait_for(self._exchange(self.nodes[site][node], f"GET /v1/status {self._headers()}\r\n"), TIMEOUT_S)
-            return json.loads(body).get("runs", self.parts)
-        except (asyncio.TimeoutError, OSError, asyncio.IncompleteReadError):
-            return self.parts
-
     def write(self, line):
         self.record.write(json.dumps(line, separators=(",", ":")) + "\n")
 

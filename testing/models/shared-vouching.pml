@@ -12,6 +12,7 @@
  * fails: -DSAFETY -DNOREDUCE -DWITHOUT_AGREEMENT
  * fails: -DSAFETY -DNOREDUCE -DDATED_ON_ARRIVAL
  * fails: -DSAFETY -DNOREDUCE -DECHO_WITHOUT_BACKING
+ * fails: -DSAFETY -DNOREDUCE -DBRIEFING_DATED_ON_ARRIVAL
  *
  * FIND_START asks whether a site that has lost power can get a word when part 0's teams are
  * destroyed, and "fails" when it does. Taking all from part 0 is safe, but never starts.
@@ -46,11 +47,14 @@ byte outwaited;
 
 /* At the far site: how long each primary's echoes last, from a majority and from home. */
 byte most[2], reach[2];
+/* The same in a briefing, which is on its way from one primary of the second part to the next. */
+byte briefedMost, briefedReach;
 /* How long the far sequencer may give its word on a reply, which may still be on its way. */
 byte reply;
 
 #define DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
 #define MIN(a, b) (a < b -> a : b)
+#define MAX(a, b) (a > b -> a : b)
 
 #ifdef ONLY_PART_0
 #define TELL_BY_PART_0
@@ -126,6 +130,10 @@ end:
 #ifdef FACTS_OUT_OF_ORDER
   :: d_step { logged[_pid] > 0 -> logged[_pid]-- }
 #endif
+  :: d_step { _pid == 1 -> briefedMost = most[1]; briefedReach = reach[1]; most[1] = 0; reach[1] = 0 }
+  :: d_step { _pid == 1 ->
+       most[1] = MAX(most[1], briefedMost); reach[1] = MAX(reach[1], briefedReach);
+       briefedMost = 0; briefedReach = 0 }
   :: d_step { ALIVE && MAY_REPLY -> reply = MIN(most[_pid], reach[_pid]) }
   od
 }
@@ -148,6 +156,9 @@ end:
 
   :: d_step {
        pass(0); pass(1);
+#ifndef BRIEFING_DATED_ON_ARRIVAL
+       DOWN(briefedMost); DOWN(briefedReach);
+#endif
 #ifndef DATED_ON_ARRIVAL
        DOWN(reply);
 #endif

@@ -66,6 +66,12 @@ function link(a, b, places, labelled) {
   return svg("g", { id: `link-${a.name}-${b.name}` }, ...halves, labelled ? label : "");
 }
 
+/** In a divided cluster, what it does for the parts of the accounts. */
+function dutiesOf(node) {
+  const { runs = [], primaries } = node.latest?.status ?? {};
+  return runs.map((part) => `${primaries[part] === node.number ? "leads" : "runs"} part ${part}`);
+}
+
 function disc(site, { x, y }, radius, withRate) {
   const count = site.nodes.length;
   const nodes = site.nodes.map((node, i) => {
@@ -76,7 +82,7 @@ function disc(site, { x, y }, radius, withRate) {
       cx: radius * Math.sin(angle),
       cy: -radius * Math.cos(angle),
       r: Math.min(radius / 6, (Math.PI * radius) / count),
-    }, svg("title", {}, `${node.name}: ${state}`));
+    }, svg("title", {}, `${node.name}: ${[state, ...dutiesOf(node)].join(", ")}`));
   });
   return svg("g", { transform: `translate(${x} ${y})`, opacity: site.fenced ? 0.4 : 1 },
     svg("circle", { class: "disc", r: radius, stroke: siteColor(site.index) }),

@@ -3,20 +3,22 @@ package dev.escrow.cli;
 import java.util.Collections;
 import java.util.List;
 
-/** How many parts suit sites of one-core machines. See journal/founding-with-parts.md. */
+/** How many parts suit sites of one-core machines. See journal/teams.md. */
 final class PartsChoice {
-  /** A third of a site is spared, and each part wants one of those as primary and one as front. */
+  /** Then no node runs more than two parts, and each primary runs only its own. */
   private static final int NODES_PER_PART = 6;
 
-  /** Two thirds of the nodes pay every part's fixed cost. */
-  private static final int MOST = 4;
+  /** Each part costs every site a primary and its heartbeats, and the sequencer some packets. */
+  private static final int MOST = 8;
+
+  /** A primary takes most of a core at any load, and a site with fewer nodes for each collapsed. */
+  private static final int LEAST_NODES_PER_PART = 5;
 
   private PartsChoice() {}
 
-  /** Even the smallest site keeps a node for each primary when its largest minority is down. */
   static int forSites(List<Integer> nodeCounts) {
     int wanted = Collections.max(nodeCounts) / NODES_PER_PART;
-    int bearable = (Collections.min(nodeCounts) - 1) / 2;
+    int bearable = Collections.min(nodeCounts) / LEAST_NODES_PER_PART;
     return Math.clamp(Math.min(wanted, bearable), 1, MOST);
   }
 }

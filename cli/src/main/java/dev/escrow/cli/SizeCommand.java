@@ -6,6 +6,9 @@ import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Ownership;
+import dev.escrow.node.config.Teams;
+import dev.escrow.raft.model.Members;
+import dev.escrow.raft.vault.Slack;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.store.Sizing;
 import dev.escrow.store.Store;
@@ -118,20 +121,23 @@ final class SizeCommand implements Runnable {
     if (!(stewarded >= 0 && copied >= 0)) {
       throw new IllegalArgumentException("--stewarded and --copied must not be negative");
     }
-    var sizing =
-        new Sizing(average > 0 ? average : rate, IdKind.MINTED.keptSeconds(retentionSeconds));
+    double averageRate = average > 0 ? average : rate;
+    long keptSeconds = IdKind.MINTED.keptSeconds(retentionSeconds);
+    var sizing = new Sizing(averageRate * shareRun(), keptSeconds);
+    var stored = new Sizing(averageRate * shareStored(), keptSeconds);
     List<Machine> machines =
         IntStream.of(2, 4, 8, 12, 16, 24, 32).mapToObj(gib -> machine(sizing, gib)).toList();
     var text = new StringBuilder();
     text.append(
         "Each node stores up to %,d million IDs, and needs a disk of %,d GB.%n"
-            .formatted(sizing.ids() / 1_000_000, Math.ceilDiv(sizing.diskBytes(), 1_000_000_000)));
-    long listBytes = sizing.ids() * Sizing.MORE_BYTES_PER_OWN_ID;
+            .formatted(sizing.ids() / 1_000_000, Math.ceilDiv(stored.diskBytes(), 1_000_000_000)));
+    long listBytes = stored.ids() * Sizing.MORE_BYTES_PER_OWN_ID;
     text.append(
         "Add %,d GB if they are callers' own IDs, or a share of that if only some are.%n%n"
             .formatted(Math.ceilDiv(listBytes, 1_000_000_000)));
     long indexBytes =
-        Sizing.indexDiskBytes(averaged(stewarded + copied) / slices(), ownKeptSeconds());
+        Sizing.indexDiskBytes(
+            averaged(stewarded + copied) * shareRun() / slices(), ownKeptSeconds());
     if (indexBytes > 0) {
       text.append(
           "Add %,d GB for the duplicate indexes, on every node, since any may be chosen.%n%n"
@@ -159,25 +165,23 @@ final class SizeCommand implements Runnable {
     text.append(
         "%n%nGive each node at least %s, and measure your own machines with escrow bench."
             .formatted(cores == 1 ? "1 core" : cores + " cores"));
-    int parts =
-        config == null
-            ? PartsChoice.forSites(List.of(nodes))
-            : ClusterFile.read(config).partCount();
-    if (parts > 1) {
+    int parts = config == null ? PartsChoice.forSites(List.of(nodes)) : foundedParts();
+    if (config == null && parts > 1) {
       text.append(
-          ("%n%s into %d parts. These figures are those of a node that runs all of them;"
-                  + " see docs/parts.md.")
-              .formatted(
-                  config == null
-                      ? "If no other site is small, escrow init divides the accounts"
-                      : "The accounts are divided",
-                  parts));
+          ("%nIf no other site is small, escrow init divides the accounts into %d parts, and each"
+                  + " node needs less. Give that cluster's file as --config.")
+              .formatted(parts));
+    } else if (parts > 1) {
+      text.append(
+          ("%nThe accounts are divided into %d parts, which are taken to be equally busy. These figures"
+                  + " are for a node that runs %d of them; see docs/parts.md.")
+              .formatted(parts, Math.round(parts * shareRun())));
     }
     output.print(
         new Needs(
             slices(),
             sizing.ids(),
-            sizing.diskBytes(),
+            stored.diskBytes(),
             listBytes,
             indexBytes,
             feedBytes,
@@ -230,8 +234,36 @@ final class SizeCommand implements Runnable {
     return average > 0 ? peak * average / rate : peak;
   }
 
+  private int foundedParts() {
+    return config == null ? 1 : ClusterFile.read(config).partCount();
+  }
+
+  /** The share of the parts that the busiest node runs while it stands in for one more team. */
+  private double shareRun() {
+    int parts = foundedParts();
+    Teams teams = Teams.of(parts, numbers());
+    long most =
+        numbers().stream()
+            .mapToLong(
+                node -> IntStream.range(0, parts).filter(part -> teams.runs(node, part)).count())
+            .max()
+            .orElseThrow();
+    return Math.min(1, (most + 1.0) / parts);
+  }
+
+  /** Every node also keeps a fragment of every part's files, unless all run them all. */
+  private double shareStored() {
+    Members all = Members.of(numbers());
+    boolean hasFragments = foundedParts() > 1 && nodes > Teams.SIZE;
+    return shareRun() + (hasFragments ? 1.0 / Slack.kFor(all.bits(), all) : 0);
+  }
+
+  private List<Integer> numbers() {
+    return IntStream.range(0, nodes).boxed().toList();
+  }
+
   private int slices() {
-    return Ownership.sliceCount(nodes);
+    return Ownership.sliceCount(foundedParts() == 1 ? nodes : Math.min(nodes, Teams.SIZE));
   }
 
   private long ownKeptSeconds() {
@@ -240,9 +272,10 @@ final class SizeCommand implements Runnable {
 
   private Machine machine(Sizing sizing, int memoryGib) {
     long heapBytes = (long) (HEAP_SHARE * ((long) memoryGib << 30));
-    long records = (long) (averaged(stewarded) / slices() * ownKeptSeconds());
+    long records = (long) (averaged(stewarded) * shareRun() / slices() * ownKeptSeconds());
     Sizing.Reads each = sizing.reads(Store.Settings.filterBytesIn(heapBytes), slices(), records);
-    long reads = Math.round((rate * each.perId() + stewarded * each.perRecord()) / slices());
+    long reads =
+        Math.round((rate * each.perId() + stewarded * each.perRecord()) * shareRun() / slices());
     return new Machine(memoryGib, each.perId(), reads, reads <= Sizing.MOST_READS_PER_SECOND);
   }
 }

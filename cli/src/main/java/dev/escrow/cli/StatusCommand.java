@@ -107,11 +107,17 @@ final class StatusCommand implements Callable<Integer> {
     IntStream.range(0, status.getPrimariesCount())
         .filter(part -> status.getPrimaries(part) == status.getNumber())
         .forEach(part -> notes.add("leads part " + part));
+    if (status.getRunsCount() > 0 && status.getRunsCount() < status.getParts()) {
+      notes.add(
+          "runs "
+              + status.getRunsList().stream().map(part -> "part " + part).collect(joining(", ")));
+    }
 
     ObjectNode json = row(status.getSite(), address, state);
     json.put("name", status.getName()).put("leader", status.getLeader());
     if (status.getParts() > 1) {
       json.putPOJO("primaries", List.copyOf(status.getPrimariesList()));
+      json.putPOJO("runs", List.copyOf(status.getRunsList()));
     }
     json.put("version", status.getVersion());
     json.put("term", status.getTerm()).putPOJO("reach", reach);

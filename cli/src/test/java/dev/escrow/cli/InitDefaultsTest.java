@@ -36,7 +36,16 @@ class InitDefaultsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 3, 1", "11, 9, 1", "60, 3, 1", "12, 5, 2", "18, 7, 3", "60, 5, 2", "60, 20, 4"})
+  @CsvSource({
+    "3, 3, 1",
+    "11, 10, 1",
+    "60, 9, 1",
+    "12, 10, 2",
+    "18, 15, 3",
+    "60, 10, 2",
+    "60, 20, 4",
+    "60, 40, 8"
+  })
   void onlyLargeSitesAreDividedIntoParts(int iad, int fra, int parts) {
     String[] words = {
       "init", folder.toString(), "--site=iad=" + hosts(0, iad), "--site=fra=" + hosts(1, fra)

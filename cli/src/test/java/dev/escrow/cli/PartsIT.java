@@ -43,6 +43,8 @@ class PartsIT {
   private static final long BOUGHT = 1_000_000;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
+  private static final int IAD_NODES = 12;
+
   private Path dir;
   private Demo demo;
   private LocalCluster cluster;
@@ -56,7 +58,8 @@ class PartsIT {
     int[][] rttMillis = {{0, 20}, {20, 0}};
     demo =
         new Demo(
-            dir, new Layout(List.of("iad", "fra"), List.of(10, 3), rttMillis).withParts(PARTS));
+            dir,
+            new Layout(List.of("iad", "fra"), List.of(IAD_NODES, 3), rttMillis).withParts(PARTS));
     cluster = demo.cluster();
     iad = clientOf(0);
     fra = clientOf(1);
@@ -73,7 +76,7 @@ class PartsIT {
   @Test
   void anyNodeTakesAnyCall() throws Exception {
     List<String> accounts = open("any", 6);
-    assertThat(status(cluster.nodes("iad").getLast()).path("runs")).hasSize(1);
+    assertThat(status(cluster.nodes("iad").get(1)).path("runs")).hasSize(1);
 
     for (NodeProcess node : cluster.nodes("iad")) {
       for (String account : accounts) {
@@ -86,7 +89,16 @@ class PartsIT {
       }
     }
 
-    accounts.forEach(account -> assertThat(remaining(account)).isEqualTo(BOUGHT - 20));
+    accounts.forEach(account -> assertThat(remaining(account)).isEqualTo(BOUGHT - 2 * IAD_NODES));
+    for (NodeProcess node : cluster.nodes("iad")) {
+      SharedDemo.await("it has news of every part", () -> status(node).path("unheard").isEmpty());
+      assertThat(http(node).get("/v1/losses").outcome()).isEqualTo("200");
+      for (String account : accounts) {
+        String query = "?limit=10000&account=" + account + "&part=" + Parts.of(account, PARTS);
+        assertThat(http(node).get("/v1/events" + query).json().path("events"))
+            .hasSize(1 + IAD_NODES);
+      }
+    }
   }
 
   @Test

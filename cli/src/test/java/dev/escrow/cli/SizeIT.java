@@ -2,6 +2,8 @@ package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,22 @@ class SizeIT {
         .contains("duplicate indexes")
         .isEqualTo(
             Run.escrow("size", config, "--rate=30000", "--stewarded=20000", "--copied=5000").out());
+  }
+
+  @Test
+  void aNodeOfADividedSiteStoresOnlyItsOwnParts(@TempDir Path dir) throws Exception {
+    Run.escrow("init", dir, "--trial", "--parts=8", "--site=a=10.0.0.1", "--site=b=10.1.0.1");
+    String config = "--config=" + dir.resolve("cluster.json");
+    var json = new ObjectMapper();
+
+    JsonNode whole =
+        json.readTree(Run.escrow("size", "--nodes=60", "--rate=80000", "--json").out());
+    JsonNode divided =
+        json.readTree(Run.escrow("size", config, "--nodes=60", "--rate=80000", "--json").out());
+
+    // Two parts of eight, one more as a stand-in, and a fragment of all.
+    assertThat(divided.path("diskBytes").asDouble() / whole.path("diskBytes").asDouble())
+        .isBetween(0.4, 0.45);
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.escrow.api.FeedMessages;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.FeedSums;
 import dev.escrow.api.MintedId;
+import dev.escrow.api.Parts;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.EscrowGrpc;
 import dev.escrow.api.v1.FeedGrpc;
@@ -47,6 +48,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.TrustManager;
 
 /**
@@ -89,7 +91,9 @@ public final class EscrowClient implements AutoCloseable {
   private final List<Site> sites = new ArrayList<>();
   private final Site home;
   private final SiteRouter router;
-  private final FeedCalls feed;
+
+  /** One for each part that a cluster can have. Each connects only once it is used. */
+  private final List<FeedCalls> feeds;
 
   private record Site(NodeAddresses addresses, GrpcConnector connector, Dispatchers dispatchers) {}
 
@@ -104,7 +108,11 @@ public final class EscrowClient implements AutoCloseable {
         new SiteRouter(retriers, thread, nanosOf(settings.failoverAfter), settings.maxUnfinished);
     home = sites.get(0);
     inbox = new Inbox(thread, settings.maxUnfinished, home.dispatchers.first()::batchGapNanos);
-    feed = new FeedCalls(home.connector, home.addresses, idRandom.nextInt(nodeCount));
+    int firstNode = idRandom.nextInt(nodeCount);
+    feeds =
+        Stream.generate(() -> new FeedCalls(home.connector, home.addresses, firstNode))
+            .limit(Parts.MAX)
+            .toList();
     lookups = new ClientThread("escrow-names-" + site);
     lookups.execute(this::followNames);
   }
@@ -315,14 +323,16 @@ public final class EscrowClient implements AutoCloseable {
   /** Gives the failure, if there is one. */
   Optional<FeedReply> learnParts(IntConsumer learner) {
     refuseCallbacks();
-    return feed.call(
-        (stub, waitSeconds) -> {
-          learner.accept(partsAt(stub));
-          return Optional.empty();
-        },
-        Optional::of,
-        nanosOf(timeout),
-        0);
+    return feeds
+        .get(0)
+        .call(
+            (stub, waitSeconds) -> {
+              learner.accept(partsAt(stub));
+              return Optional.empty();
+            },
+            Optional::of,
+            nanosOf(timeout),
+            0);
   }
 
   private static int partsAt(FeedGrpc.FeedBlockingStub node) {
@@ -343,9 +353,11 @@ public final class EscrowClient implements AutoCloseable {
   /** One feed. Its methods do for that what the client's do for an undivided cluster. */
   public final class Feed {
     private final OptionalInt part;
+    private final FeedCalls feed;
 
     private Feed(OptionalInt part) {
       this.part = part;
+      feed = feeds.get(Math.floorMod(part.orElse(0), Parts.MAX));
     }
 
     public FeedReply events(EventQuery query) {
@@ -359,7 +371,9 @@ public final class EscrowClient implements AutoCloseable {
             EventQuery rest = query.withPatience(Duration.ofSeconds(waitSeconds));
             var request = FeedMessages.toMessage(rest).toBuilder();
             part.ifPresent(request::setPart);
-            return FeedMessages.toReply(stub.listEvents(request.build()));
+            var page = stub.listEvents(request.build());
+            feed.prefer(page.getKeepersList());
+            return FeedMessages.toReply(page);
           },
           nanosOf(timeout),
           query.waitSeconds());
@@ -491,7 +505,7 @@ public final class EscrowClient implements AutoCloseable {
    */
   @Override
   public void close() {
-    feed.close();
+    feeds.forEach(FeedCalls::close);
     var closed = new CompletableFuture<Boolean>();
     Runnable stop =
         () -> {

@@ -7,6 +7,8 @@ import dev.escrow.api.v1.FeedGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -25,11 +27,15 @@ final class FeedCalls {
 
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A node that is recommended may be down, and the list of addresses may be in another order. */
+  private static final long MOVE_EVERY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final GrpcConnector connector;
   private final NodeAddresses addresses;
   private int node;
   private @Nullable ManagedChannel channel;
   private boolean isClosed;
+  private long movedNanos = System.nanoTime() - MOVE_EVERY_NANOS;
 
   FeedCalls(GrpcConnector connector, NodeAddresses addresses, int firstNode) {
     this.connector = connector;
@@ -99,6 +105,20 @@ final class FeedCalls {
       failed.shutdown();
       channel = null;
       node = (node + 1) % addresses.count();
+    }
+  }
+
+  /** Sends the next calls to one of these nodes, which need not pass them on. */
+  synchronized void prefer(List<Integer> numbers) {
+    List<Integer> listed =
+        numbers.stream().filter(it -> it >= 0 && it < addresses.count()).toList();
+    if (channel != null
+        && !listed.isEmpty()
+        && System.nanoTime() - movedNanos >= MOVE_EVERY_NANOS) {
+      movedNanos = System.nanoTime();
+      channel.shutdown();
+      channel = null;
+      node = listed.get(ThreadLocalRandom.current().nextInt(listed.size()));
     }
   }
 

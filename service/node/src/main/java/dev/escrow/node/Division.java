@@ -28,6 +28,7 @@ import dev.escrow.raft.shared.PartProgress;
 import dev.escrow.raft.shared.SharedLog;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -43,6 +44,7 @@ final class Division implements Contacts {
   private final Host site;
   private final SiteMember.Shell shell;
   private final Node.Settings settings;
+  private final long filterBytes;
   private final SharedLog shared;
   private final List<StandIns> standIns;
   private final List<Place> places;
@@ -52,16 +54,15 @@ final class Division implements Contacts {
   private final Herald herald;
   private final FarNodes farNodes = new FarNodes();
   private volatile Cluster cluster;
+  private List<RunningPart> sharingMemory = List.of();
   private ReplicatedLog.Restriction restriction = ReplicatedLog.Restriction.NONE;
 
-  /**
-   * @param settings those of each part
-   */
   Division(Cluster cluster, Host host, Node.Settings settings, SiteMember.Shell shell) {
     this.cluster = cluster;
     this.host = host;
     this.shell = shell;
-    this.settings = settings;
+    this.settings = settings.sharedAmong(cluster.parts());
+    filterBytes = settings.store().filterBytes();
     int parts = cluster.parts();
     var networks = new PartNetworks(host, parts);
     site = new Host(host.self(), host.loop(), host.disk(), host.bootMemory(), networks.ofSite());
@@ -138,6 +139,17 @@ final class Division implements Contacts {
   private void followTheLog() {
     host.loop().schedule(FOLLOW_LOG_NANOS, this::followTheLog);
     places.forEach(Place::followTheLog);
+    shareMemory();
+  }
+
+  /** A part begins with the share that it would have if this node ran them all. */
+  private void shareMemory() {
+    List<RunningPart> running =
+        places.stream().map(Place::running).filter(Objects::nonNull).toList();
+    if (!running.equals(sharingMemory)) {
+      sharingMemory = running;
+      running.forEach(part -> part.run(node -> node.setFilterBytes(filterBytes / running.size())));
+    }
   }
 
   void reconfigure(Cluster changed) {

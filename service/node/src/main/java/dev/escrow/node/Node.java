@@ -264,6 +264,10 @@ public final class Node {
     return (compares ? 1 : 5) * log.marginBytes() / 2;
   }
 
+  void setFilterBytes(long bytes) {
+    store.setFilterBytes(bytes);
+  }
+
   FeedRoom feedRoom() {
     return machine.feedRoom();
   }

@@ -66,7 +66,7 @@ public final class SiteMember {
       whole = new RunningPart(host.loop(), true, () -> node);
     } else {
       whole = null;
-      division = new Division(cluster, host, settings.sharedAmong(parts), shell);
+      division = new Division(cluster, host, settings, shell);
       division.open();
     }
   }

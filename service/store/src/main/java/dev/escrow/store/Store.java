@@ -253,6 +253,11 @@ public final class Store {
     return slice;
   }
 
+  /** Takes the place of {@link Settings#filterBytes}. */
+  public void setFilterBytes(long bytes) {
+    filters.setBudget(bytes);
+  }
+
   /** Whether so much of the filters has yet to be loaded that most lookups would read the disk. */
   public boolean isCold() {
     return filters.isLoading() && mostReadsPerId() > 1;
@@ -323,7 +328,7 @@ public final class Store {
                 indexRuns())
             .mapToLong(run -> run.filter().bytes())
             .sum(),
-        settings.filterBytes(),
+        filters.budgetBytes(),
         readsPerNewId(forecasts),
         slice,
         indexes.values().stream().mapToDouble(DiskIndexStorage::readsPerSecond).sum(),

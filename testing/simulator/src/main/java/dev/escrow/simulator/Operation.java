@@ -38,6 +38,14 @@ public sealed interface Operation {
       double reopenAfterS)
       implements Operation {}
 
+  /**
+   * Is no operator's work: the regulars of one part's team lose power, and return after so long.
+   *
+   * @param destroyed whether they return with empty disks
+   */
+  record LoseTeam(double atS, int site, int part, double forS, boolean destroyed)
+      implements Operation {}
+
   /** Drains a site, and removes it if the retention period lets it close during the run. */
   record RetireSite(double atS, int site) implements Operation {}
 

@@ -101,7 +101,7 @@ final class Operator {
     for (Operation operation : inOrder) {
       Procedure steps =
           switch (operation) {
-            case LoseSite _, Operation.RetireSite _ -> newProcedure();
+            case LoseSite _, Operation.RetireSite _, Operation.LoseTeam _ -> newProcedure();
             case Operation.MoveSlots _ -> moves;
             case ChangeMembers _, AddSite _, Operation.SetRetention _, Operation.Migrate _ -> edits;
           };
@@ -112,6 +112,7 @@ final class Operator {
         case Operation.MoveSlots move -> moveSlots(move, steps, loadEndNanos);
         case Operation.RetireSite retirement -> retireSite(retirement.site(), steps, loadEndNanos);
         case Operation.SetRetention edit -> setRetention(edit.toSeconds(), steps);
+        case Operation.LoseTeam loss -> loseTeam(loss, steps);
         case Operation.Migrate _ -> {}
         case AddSite join -> addSite(join, steps);
         case LoseSite loss -> loseSite(loss, steps);
@@ -122,6 +123,17 @@ final class Operator {
 
   boolean isDone() {
     return procedures.stream().allMatch(Procedure::isDone);
+  }
+
+  private void loseTeam(Operation.LoseTeam loss, Procedure steps) {
+    List<NodeRef> team =
+        scenario.foundingFile().team(loss.site(), loss.part(), 0).stream()
+            .map(node -> new NodeRef(loss.site(), node))
+            .toList();
+    Fault.Disk disk = loss.destroyed() ? Fault.Disk.EMPTY : Fault.Disk.INTACT;
+    var stop = new Fault.Stop(Fault.Nodes.count(loss.site(), team.size()), true, disk, 0);
+    steps.then(() -> world.schedule(Workload.nanos(loss.forS()), hold.apply(stop, team)));
+    steps.pause(loss.forS());
   }
 
   private void changeMembers(ChangeMembers change, Procedure steps, long loadEndNanos) {

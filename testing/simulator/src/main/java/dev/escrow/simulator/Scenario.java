@@ -4,6 +4,7 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.steward.Placement;
 import dev.escrow.node.Node;
 import dev.escrow.node.config.Cluster;
+import dev.escrow.node.config.Teams;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.store.Store;
 import dev.escrow.workload.model.Client;
@@ -256,7 +257,7 @@ public record Scenario(
 
   /**
    * A random scenario on a cluster that is founded with so many parts, and so not from an earlier
-   * release's data. Some get a site that is large enough to spare nodes, by dice of their own.
+   * release's data. Some get a site that is large enough for teams to differ, by dice of their own.
    */
   public Scenario dividedInto(int parts) {
     if (parts == 1) return this;
@@ -269,6 +270,37 @@ public record Scenario(
     if (nodes.size() <= 5 && nodes.get(site) < 9 && dice.chance(0.25)) {
       nodes.set(site, nodes.get(site) + dice.between(6, 10));
     }
+    return dividedInto(parts, nodes, List.of());
+  }
+
+  /**
+   * The same, with one site so large that a team is a minority of it. One team there is destroyed,
+   * and sometimes another loses power. The usual faults lose at most two more of its disks.
+   */
+  Scenario losingTeamsOf(int parts) {
+    var dice = new Dice(new SplittableRandom(~workload.seed()).split());
+    List<Integer> nodes = new ArrayList<>(workload.nodes());
+    List<Integer> small =
+        IntStream.range(0, foundingFile().topology().size())
+            .filter(at -> nodes.get(at) < 9)
+            .boxed()
+            .toList();
+    int site =
+        first(Operation.ChangeMembers.class)
+            .map(Operation.ChangeMembers::site)
+            .orElse(dice.oneOf(small));
+    nodes.set(site, nodes.get(site) + 2 * Teams.SIZE + dice.between(2, 4));
+    List<Operation> losses = new ArrayList<>();
+    for (int count = dice.chance(0.3) ? 2 : 1; losses.size() < count; ) {
+      double atS = dice.upTo(workload.durationS() - 1);
+      double forS = Math.min(dice.scale(0.3, 12), workload.durationS() - atS);
+      losses.add(
+          new Operation.LoseTeam(atS, site, dice.between(0, parts - 1), forS, losses.isEmpty()));
+    }
+    return dividedInto(parts, nodes, losses);
+  }
+
+  private Scenario dividedInto(int parts, List<Integer> nodes, List<Operation> more) {
     return new Scenario(
         new Workload(
             workload.name(),
@@ -284,7 +316,9 @@ public record Scenario(
             workload.scale()),
         settings,
         ambushes,
-        operations.stream().filter(it -> !(it instanceof Operation.Migrate)).toList(),
+        Stream.concat(operations.stream(), more.stream())
+            .filter(it -> !(it instanceof Operation.Migrate))
+            .toList(),
         stragglers,
         handOvers,
         spareProcessors,
@@ -368,6 +402,7 @@ public record Scenario(
         case Operation.LoseSite _,
             Operation.MoveSlots _,
             Operation.RetireSite _,
+            Operation.LoseTeam _,
             Operation.Migrate _ -> {}
       }
     }

@@ -7,6 +7,7 @@ import dev.escrow.api.Parts;
 import dev.escrow.node.Node;
 import dev.escrow.node.SiteMember;
 import dev.escrow.raft.RaftLog;
+import dev.escrow.raft.model.Members;
 import dev.escrow.simulator.Story.Asked;
 import dev.escrow.workload.faults.NodeRef;
 import java.util.ArrayList;
@@ -25,11 +26,15 @@ final class DividedStory {
 
   /** Fra has so many nodes, and the others three. The log is trimmed several times a second. */
   DividedStory(int nodes) {
+    this(3, nodes);
+  }
+
+  DividedStory(int iadNodes, int nodes) {
     var usual = Node.Settings.DEFAULT;
     var settings =
         new Node.Settings(
             usual.placement(), RaftLog.Settings.DEFAULT.checkpointingEvery(1 << 14), usual.store());
-    story = new Story(settings, PARTS, List.of(3, nodes, 3), "iad", "fra", "sjc");
+    story = new Story(settings, PARTS, List.of(iadNodes, nodes, 3), "iad", "fra", "sjc");
     for (int part = 0; part < PARTS; part++) {
       story
           .ask(primary(FRA, part), Call.purchase(accountOf(part), "order", UNITS))
@@ -62,13 +67,19 @@ final class DividedStory {
     return requireNonNull(member(at).node(part));
   }
 
-  /** The first node of fra that is none of these. It runs every part. */
+  /** The first node of fra that is none of these. */
   NodeRef otherThan(NodeRef... nodes) {
     return IntStream.range(0, 8)
         .mapToObj(number -> new NodeRef(FRA, number))
         .filter(node -> !List.of(nodes).contains(node))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** The nodes that run the part, by the sequencer's log. */
+  List<NodeRef> team(int site, int part) {
+    long nodes = member(sequencer(site)).sharedLog().orElseThrow().team(part);
+    return Members.ofBits(nodes).nodes().stream().map(node -> new NodeRef(site, node)).toList();
   }
 
   Asked redeem(NodeRef at, int part, String id, long units) {

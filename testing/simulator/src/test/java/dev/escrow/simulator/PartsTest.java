@@ -172,7 +172,7 @@ class PartsTest {
   void aPrimarysDeathDelaysNoOtherPart() {
     var divided = new DividedStory(24);
     NodeRef primary = divided.primary(FRA, 0);
-    assertThat(divided.story.file.teams(FRA).isSpared(primary.node())).isTrue();
+    assertThat(IntStream.range(0, PARTS).filter(divided.member(primary)::runs)).containsExactly(0);
 
     divided.story.cutPower(primary);
 
@@ -304,15 +304,15 @@ class PartsTest {
     return replies.getFirst();
   }
 
-  /** They ran one part each, so they must fetch the others before the rest can go. */
+  /** They ran only some parts, so they must fetch the others before the rest can go. */
   @Test
-  void aSiteShrinksToItsSparedNodes() {
+  void aSiteShrinksToNodesThatLackedSomeParts() {
     var divided = new DividedStory(12);
     Story story = divided.story;
-    NodeRef spared = new NodeRef(FRA, 9);
+    NodeRef stayer = new NodeRef(FRA, 1);
     for (int part = 0; part < PARTS; part++) {
-      divided.redeem(spared, part, "early", 7).gets("yes", 50);
-      divided.longestGapMillis(spared, part, 1000);
+      divided.redeem(stayer, part, "early", 7).gets("yes", 50);
+      divided.longestGapMillis(stayer, part, 1000);
     }
     List<Integer> three = List.of(0, 1, 2);
     Cluster file = story.file;
@@ -321,18 +321,19 @@ class PartsTest {
                 file.topology(),
                 file.secret(),
                 file.listedCounts(),
-                List.of(three, List.of(9, 10, 11), three))
+                List.of(three, List.of(1, 2, 9), three))
             .withParts(PARTS);
 
     story.cluster.nodes().forEach(node -> node.setClusterFile(edited));
-    assertThat(divided.longestGapMillis(spared, 2, 20_000)).isLessThan(500);
-    assertThat(story.cluster.committedMembers(FRA)).containsExactlyInAnyOrder(9, 10, 11);
-    nodesOf(FRA, 9).forEach(story::cutPower);
-    story.cutPower(new NodeRef(FRA, 11));
+    assertThat(divided.longestGapMillis(stayer, 2, 20_000)).isLessThan(500);
+    assertThat(story.cluster.committedMembers(FRA)).containsExactlyInAnyOrder(1, 2, 9);
+    nodesOf(FRA, 12).stream()
+        .filter(node -> node.node() == 0 || node.node() > 2)
+        .forEach(story::cutPower);
     story.pass(2000);
 
     for (int part = 0; part < PARTS; part++) {
-      assertThat(divided.redeem(spared, part, "early", 7).replayed()).isTrue();
+      assertThat(divided.redeem(stayer, part, "early", 7).replayed()).isTrue();
     }
   }
 

@@ -26,10 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node 9 of fra runs only part 1, and takes calls for part 0. */
+/** Node 1 of fra runs only part 1, and takes calls for part 0. */
 @Tag("long")
 class PassedCallsTest {
-  private static final NodeRef SPARED = new NodeRef(FRA, 9);
+  private static final NodeRef PASSER = new NodeRef(FRA, 1);
   private static final String ACCOUNT = accountOf(0);
   private static final Call TOO_MUCH = Call.redeem(ACCOUNT, "job", UNITS + 1);
 
@@ -41,22 +41,22 @@ class PassedCallsTest {
   /** A node keeps in touch with a deputy only while it has calls to pass on. */
   @BeforeEach
   void passACallOn() {
-    divided.redeem(SPARED, 0, "first", UNITS + 1).gets("insufficient", 500);
+    divided.redeem(PASSER, 0, "first", UNITS + 1).gets("insufficient", 500);
     story.pass(1000);
   }
 
   @Test
   void everyKindOfReplyComesBack() {
-    assertThat(divided.member(SPARED).node(0)).isNull();
+    assertThat(divided.member(PASSER).node(0)).isNull();
 
-    divided.redeem(SPARED, 0, "job", 5).gets("yes", 50);
-    assertThat(divided.redeem(SPARED, 0, "job", 5).replayed()).isTrue();
-    divided.redeem(SPARED, 0, "job", 6).gets("id_reused", 50);
-    divided.redeem(SPARED, 0, "big", UNITS).gets("insufficient", 500);
-    divided.redeem(SPARED, 0, "", 5).gets("invalid", 5);
-    story.ask(SPARED, Call.hold(ACCOUNT, "hold", 5, (1L << 32) + 60)).gets("invalid", 5);
-    story.ask(SPARED, Call.hold(ACCOUNT, "hold", 5, 60)).gets("yes", 50);
-    assertThat(story.ask(SPARED, Call.balance(ACCOUNT)).complete()).isTrue();
+    divided.redeem(PASSER, 0, "job", 5).gets("yes", 50);
+    assertThat(divided.redeem(PASSER, 0, "job", 5).replayed()).isTrue();
+    divided.redeem(PASSER, 0, "job", 6).gets("id_reused", 50);
+    divided.redeem(PASSER, 0, "big", UNITS).gets("insufficient", 500);
+    divided.redeem(PASSER, 0, "", 5).gets("invalid", 5);
+    story.ask(PASSER, Call.hold(ACCOUNT, "hold", 5, (1L << 32) + 60)).gets("invalid", 5);
+    story.ask(PASSER, Call.hold(ACCOUNT, "hold", 5, 60)).gets("yes", 50);
+    assertThat(story.ask(PASSER, Call.balance(ACCOUNT)).complete()).isTrue();
   }
 
   @ParameterizedTest
@@ -66,11 +66,11 @@ class PassedCallsTest {
     Wires.Fault tap = intercept(sent, false);
     story.pass(100);
     tap.heal();
-    Asked open = divided.redeem(SPARED, 0, "job", 1);
+    Asked open = divided.redeem(PASSER, 0, "job", 1);
 
     story.cluster.stop(new NodeRef(FRA, sent.getLast().to().number()), silently);
 
-    assertThat(divided.longestGapMillis(SPARED, 0, 1500)).isLessThan(500);
+    assertThat(divided.longestGapMillis(PASSER, 0, 1500)).isLessThan(500);
     open.gets("unavailable", 200);
   }
 
@@ -102,12 +102,12 @@ class PassedCallsTest {
 
   @Test
   void aStampFromBeforeARefusalIsPassedOnAndOneFromAfterItIsNewEnough() {
-    SiteMoment before = divided.member(SPARED).moment(0);
+    SiteMoment before = divided.member(PASSER).moment(0);
     refuseAndTopUp();
 
-    assertThat(story.askWithStamp(SPARED, TOO_MUCH, before).answer()).isNotEqualTo("yes");
+    assertThat(story.askWithStamp(PASSER, TOO_MUCH, before).answer()).isNotEqualTo("yes");
     story.pass(1000);
-    story.askWithStamp(SPARED, TOO_MUCH, divided.member(SPARED).moment(0)).gets("yes", 500);
+    story.askWithStamp(PASSER, TOO_MUCH, divided.member(PASSER).moment(0)).gets("yes", 500);
   }
 
   @Test
@@ -116,8 +116,8 @@ class PassedCallsTest {
     story.pass(2000);
     Duration patience = Duration.ofSeconds(20);
     Asked waiting =
-        story.ask(SPARED, Call.purchase(ACCOUNT, "more", 1).awaitingDecision(), patience);
-    Asked gone = story.ask(SPARED, Call.purchase(ACCOUNT, "less", 1).awaitingDecision(), patience);
+        story.ask(PASSER, Call.purchase(ACCOUNT, "more", 1).awaitingDecision(), patience);
+    Asked gone = story.ask(PASSER, Call.purchase(ACCOUNT, "less", 1).awaitingDecision(), patience);
     story.pass(1000);
     gone.hangUp();
     story.pass(1000);
@@ -138,8 +138,8 @@ class PassedCallsTest {
     cut.heal();
     story.pass(5000);
 
-    divided.redeem(SPARED, 2, "job", 1).gets("unavailable", 50);
-    assertThat(divided.longestGapMillis(SPARED, 0, 1000)).isLessThan(50);
+    divided.redeem(PASSER, 2, "job", 1).gets("unavailable", 50);
+    assertThat(divided.longestGapMillis(PASSER, 0, 1000)).isLessThan(50);
   }
 
   private void refuseAndTopUp() {
@@ -153,19 +153,19 @@ class PassedCallsTest {
   private List<Sent> holdUp(Call call, Duration timeout) {
     List<Sent> held = new ArrayList<>();
     Wires.Fault jam = intercept(held, true);
-    story.ask(SPARED, call, timeout).gets("unavailable", 200);
+    story.ask(PASSER, call, timeout).gets("unavailable", 200);
     jam.heal();
     return held;
   }
 
   private Wires.Fault intercept(List<Sent> sent, boolean drops) {
-    var spared = new NodeId(FRA, SPARED.node());
+    var passer = new NodeId(FRA, PASSER.node());
     return story
         .world
         .wires()
         .filter(
             (from, to, channel, message) ->
-                from.equals(spared)
+                from.equals(passer)
                     && channel == Channel.CALLS
                     && PartNetworks.partOf(message, PARTS) == PARTS
                     && isAboutCalls(message)
@@ -179,7 +179,7 @@ class PassedCallsTest {
   }
 
   private void deliver(List<Sent> held) {
-    held.forEach(it -> story.cluster.node(SPARED).machine().send(it.to, Channel.CALLS, it.message));
+    held.forEach(it -> story.cluster.node(PASSER).machine().send(it.to, Channel.CALLS, it.message));
     story.pass(1000);
   }
 }

@@ -1,68 +1,55 @@
 package dev.escrow.node.config;
 
-import dev.escrow.host.Network;
 import java.util.List;
 
 /**
- * Which of a site's nodes run which part of the accounts. It follows from the list of members
- * alone, so the nodes agree on it without a message.
+ * The <em>regulars</em> of each part: the nodes of a site that run it while all is well. They
+ * follow from the list of members alone, so other sites know them too. The site's log adds
+ * stand-ins. See journal/teams.md.
  *
- * <p>Most nodes run every part. They are always a majority, which keeps every part's checkpoints on
- * one. In a large site about a third are <em>spared</em>: each runs one part, and so has room to be
- * its primary or a front. A node's duty follows from its number, so a site that grows changes no
- * node's. Only one that loses many of the others has spared nodes take up every part.
+ * <p>A team is the node with the part's own number, which has little else to do and usually leads,
+ * and three nodes from each third of the numbers, by their remainders. Those are the slices of its
+ * {@link Ownership}. Each part takes the first members in a fixed order, so a node that joins or
+ * leaves changes few places in a team, and usually one.
  *
- * @param spared the nodes that run only one part, one bit each, whether or not they are members
+ * @param members one bit each
  */
-public record Teams(int parts, long spared) {
-  /** A site of up to so many nodes spares none. */
-  private static final int SMALL_SITE_NODES = 8;
-
-  /** The numbers that may be spared: after a small site's, as many as keep them to a third. */
-  private static final long SPARABLE = sparable();
-
-  private static long sparable() {
-    long numbers = 0;
-    for (int number = SMALL_SITE_NODES; number < Cluster.MAX_NODES_PER_SITE; number++) {
-      if (Long.bitCount(numbers) < (number + 1) / 3) {
-        numbers |= 1L << number;
-      }
-    }
-    return numbers;
-  }
+public record Teams(int parts, long members) {
+  /**
+   * A random loss of half of a site takes one of even 16 such teams less than once in 100 times.
+   */
+  public static final int SIZE = 10;
 
   /**
-   * @param members in order
+   * @param members in any order
    */
   public static Teams of(int parts, List<Integer> members) {
-    if (parts == 1 || members.size() <= SMALL_SITE_NODES) {
-      return new Teams(parts, 0);
+    long bits = 0;
+    for (int node : members) {
+      bits |= 1L << node;
     }
-    // The room between a third and two fifths lets a few nodes be replaced with no change of duty.
-    int room = members.size() * 2 / 5;
-    long spared = SPARABLE;
-    for (int rank = 0; rank < members.size(); rank++) {
-      long node = 1L << members.get(rank);
-      if ((spared & node) != 0 && (rank < Network.GATEWAYS || --room < 0)) {
-        spared &= ~node;
-      }
-    }
-    return new Teams(parts, spared);
-  }
-
-  public boolean isSpared(int node) {
-    return (spared >>> node & 1) != 0;
+    return new Teams(parts, bits);
   }
 
   public boolean runs(int node, int part) {
-    return !isSpared(node) || Long.bitCount(SPARABLE & (1L << node) - 1) % parts == part;
+    return (team(part) >>> node & 1) != 0;
   }
 
-  /** The nodes that run the part, one bit each, whether or not they are members. */
+  /** One bit for each node. In a small or undivided site that is every node, member or not. */
   public long team(int part) {
-    long team = 0;
-    for (int node = 0; node < Cluster.MAX_NODES_PER_SITE; node++) {
-      team |= runs(node, part) ? 1L << node : 0;
+    if (parts == 1 || Long.bitCount(members) <= SIZE) {
+      return -1;
+    }
+    List<Integer> order = Seating.of(parts).order(part);
+    long team = members & 1L << part;
+    int[] seated = new int[Seating.THIRDS];
+    for (int node : order) {
+      if ((members >>> node & 1) != 0 && seated[node % Seating.THIRDS]++ < Seating.PER_THIRD) {
+        team |= 1L << node;
+      }
+    }
+    for (int at = 0; Long.bitCount(team) < SIZE; at++) {
+      team |= members & 1L << order.get(at);
     }
     return team;
   }

@@ -114,7 +114,7 @@ public final class IndexHost {
 
   /**
    * Whether this is one of a few nodes that hold a slot's index, in a site that keeps that slot.
-   * Where most nodes hold a slice, none stands out.
+   * Where most nodes hold a slice, none stands out, unless one is kept free to lead.
    */
   public boolean isHomeNode() {
     Configuration latest = ledger.get().topology().configuration();
@@ -129,8 +129,11 @@ public final class IndexHost {
                           .ranking(slot)
                           .limit(BUSY_READERS)
                           .anyMatch(site -> site == host.self().site()))
-              .mapToLong(slot -> IndexLayout.of(slot, homeMembers).home())
-              .filter(home -> 2 * Long.bitCount(home) <= homeMembers.size())
+              .mapToLong(slot -> IndexLayout.of(slot, homeMembers, log).home())
+              .filter(
+                  home ->
+                      2 * Long.bitCount(home) <= homeMembers.size()
+                          || log.usualLeader() != ReplicatedLog.NOBODY)
               .anyMatch(home -> Bits.has(home, host.self().number()));
     }
     return isHomeNode;
@@ -162,7 +165,7 @@ public final class IndexHost {
               .get()
               .topology()
               .slotsWhere(
-                  each -> Bits.has(IndexLayout.of(each, latest).home(), host.self().number()));
+                  each -> Bits.has(IndexLayout.of(each, latest, log).home(), host.self().number()));
     }
     return Bits.has(homeSlots, slot);
   }
@@ -224,7 +227,7 @@ public final class IndexHost {
     } else if (nowNanos - roomyNanos >= SHED_AFTER_NANOS) {
       roomyNanos = nowNanos;
       for (int slot = 0; slot < replicas.size(); slot++) {
-        if (!IndexLayout.of(slot, log.members()).isFirstOwner(host.self().number())) {
+        if (!IndexLayout.of(slot, log.members(), log).isFirstOwner(host.self().number())) {
           replicas.get(slot).shed();
         }
       }

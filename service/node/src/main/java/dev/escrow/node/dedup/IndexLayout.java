@@ -1,6 +1,6 @@
 package dev.escrow.node.dedup;
 
-import static java.util.Comparator.comparingLong;
+import static java.util.Comparator.comparing;
 
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.Ranges;
@@ -36,16 +36,23 @@ record IndexLayout(List<Integer> ranking, List<Share> shares) {
   }
 
   static IndexLayout of(int slot, List<Integer> members) {
-    return of(slot, members, members);
+    return of(slot, members, members, ReplicatedLog.NOBODY);
+  }
+
+  static IndexLayout of(int slot, List<Integer> members, ReplicatedLog log) {
+    return of(slot, members, members, log.usualLeader());
   }
 
   /**
    * @param owning the members among which the slices are divided. The others are about to leave
+   * @param last see {@link ReplicatedLog#usualLeader}
    */
-  static IndexLayout of(int slot, List<Integer> members, List<Integer> owning) {
+  static IndexLayout of(int slot, List<Integer> members, List<Integer> owning, int last) {
     List<Integer> ranking =
         members.stream()
-            .sorted(comparingLong(node -> new SplittableRandom(slot * 64L + node).nextLong()))
+            .sorted(
+                comparing((Integer node) -> node == last)
+                    .thenComparingLong(node -> new SplittableRandom(slot * 64L + node).nextLong()))
             .toList();
     List<List<Integer>> owners = Ownership.of(owning).ownersBySlice();
     return new IndexLayout(

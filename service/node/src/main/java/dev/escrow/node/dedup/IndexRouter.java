@@ -120,7 +120,7 @@ public final class IndexRouter {
     term = log.term();
     slots = ledger.topology().slots();
     long now = host.loop().nanos();
-    choice = new ReplicaChoice(slots, now);
+    choice = new ReplicaChoice(slots, log::usualLeader, now);
     cursors = new StreamCursors(ledger.indexInput());
     polls = new PollSchedule(ledger.indexInput());
     incoming = new IncomingBatches(host.loop(), ledger.indexInput(), backlogs, this::deliverBatch);

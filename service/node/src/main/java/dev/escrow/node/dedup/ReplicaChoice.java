@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.node.dedup.IndexLayout.Share;
+import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +52,7 @@ final class ReplicaChoice {
 
   private final long[] replicas;
   private final IndexLayout[] layouts;
+  private final IntSupplier usualLeader;
   private List<Integer> members = List.of();
   private List<Integer> owning = List.of();
   private long leaving;
@@ -57,6 +60,14 @@ final class ReplicaChoice {
   private long present;
 
   ReplicaChoice(int slots, long nowNanos) {
+    this(slots, () -> ReplicatedLog.NOBODY, nowNanos);
+  }
+
+  /**
+   * @param usualLeader see {@link ReplicatedLog#usualLeader}. It follows from the members
+   */
+  ReplicaChoice(int slots, IntSupplier usualLeader, long nowNanos) {
+    this.usualLeader = usualLeader;
     caughtUp = new long[slots];
     replicas = new long[slots];
     backups = new long[slots];
@@ -83,7 +94,7 @@ final class ReplicaChoice {
               .filter(node -> !owning.contains(node))
               .mapToLong(node -> 1L << node)
               .sum();
-      Arrays.setAll(layouts, slot -> IndexLayout.of(slot, members, owning));
+      Arrays.setAll(layouts, slot -> IndexLayout.of(slot, members, owning, usualLeader.getAsInt()));
     }
     heard = 0;
     for (int node : members) {

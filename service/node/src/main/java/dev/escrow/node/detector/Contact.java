@@ -69,6 +69,10 @@ final class Contact {
     return reachedNanos - nanos > 0;
   }
 
+  long reachedNanos() {
+    return reachedNanos;
+  }
+
   long heardNanos() {
     return heardNanos;
   }

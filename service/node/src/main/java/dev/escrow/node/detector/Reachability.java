@@ -137,6 +137,11 @@ public final class Reachability {
     return sitesWhere(peer -> peer.contact.wasReachedAfter(nanos));
   }
 
+  /** When that packet was sent, for a site that has echoed one. */
+  public long reachedNanos(int site) {
+    return peers[site].contact.reachedNanos();
+  }
+
   public void wasBrokenAt(long nanos) {
     brokeNanos = later(brokeNanos, nanos);
   }

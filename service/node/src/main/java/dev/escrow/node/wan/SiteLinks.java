@@ -35,6 +35,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A leader's {@link SiteLink} to each other site, and what it knows of them all together.
@@ -64,6 +65,9 @@ public final class SiteLinks implements Pipes {
   private long wallClockLeadNanos;
 
   /** The monotonic clock may have stood still before this, so it cannot date earlier packets. */
+  private final InheritedReach inherited = new InheritedReach();
+
+  private final boolean isDivided;
   private long steadySinceNanos;
 
   public SiteLinks(
@@ -90,6 +94,7 @@ public final class SiteLinks implements Pipes {
     this.attempts = attempts;
     self = host.self().site();
     topology = cluster.topology();
+    isDivided = cluster.parts() > 1;
     leaderEpoch = new LeaderEpoch(term);
     long now = host.loop().nanos();
     wallClockLeadNanos = Millis.toNanos(host.loop().wallMillis()) - now;
@@ -141,7 +146,8 @@ public final class SiteLinks implements Pipes {
   public int sitesReachedWithin(long nanos) {
     long now = host.loop().nanos();
     watchClocks(now);
-    return reachability.reachedAfter(Reachability.later(now - nanos, steadySinceNanos));
+    return reachability.reachedAfter(Reachability.later(now - nanos, steadySinceNanos))
+        | inherited.after(now - nanos);
   }
 
   /** Whether a packet has just come from that node as its site's leader. */
@@ -157,6 +163,7 @@ public final class SiteLinks implements Pipes {
     long leadNanos = Millis.toNanos(host.loop().wallMillis()) - nowNanos;
     if (leadNanos - wallClockLeadNanos >= CLOCK_JUMP_NANOS) {
       steadySinceNanos = nowNanos;
+      inherited.forget();
     }
     wallClockLeadNanos = leadNanos;
   }
@@ -176,6 +183,14 @@ public final class SiteLinks implements Pipes {
     reachability.brief(out, now);
     out.all(inbox.takeFrames(EntryBudget.LARGEST), frame -> frame.encode(out));
     links.forEach(link -> link.brief(out, now));
+    if (isDivided) {
+      watchClocks(now);
+      int reached = reachability.reachedAfter(steadySinceNanos);
+      IntStream.range(0, topology.size())
+          .filter(site -> Reachability.has(reached, site))
+          .forEach(site -> inherited.add(site, reachability.reachedNanos(site)));
+      inherited.brief(out, now, host.loop().wallMillis());
+    }
   }
 
   public void takeBriefing(HandoverState handoverState) {
@@ -186,6 +201,9 @@ public final class SiteLinks implements Pipes {
     reachability.takeBriefing(handoverState, now);
     in.all(() -> Frame.decode(in)).forEach(inbox::offer);
     links.forEach(link -> link.takeBriefing(handoverState, now));
+    if (isDivided) {
+      inherited.takeBriefing(handoverState, now, host.loop().wallMillis());
+    }
   }
 
   /** After a long stall nothing that was known of the links can be trusted. */

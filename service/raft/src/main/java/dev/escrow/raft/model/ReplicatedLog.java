@@ -141,6 +141,11 @@ public interface ReplicatedLog {
   /** The members less those that are to leave, or all of them while a newcomer has yet to join. */
   List<Integer> stayingMembers();
 
+  /** The member that usually leads, and so should get other work last. It is mostly nobody. */
+  default int usualLeader() {
+    return NOBODY;
+  }
+
   /** The other members that have answered lately, or none unless this node leads. */
   List<Integer> followersInTouch();
 

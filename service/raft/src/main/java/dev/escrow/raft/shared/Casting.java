@@ -71,10 +71,17 @@ final class Casting {
   }
 
   private Comparator<Integer> bySpeed(int part) {
-    return Comparator.comparingInt(teams::load)
+    return Comparator.comparingInt((Integer node) -> burden(node, part))
         .thenComparingLong(
             node ->
                 roll.speedNanos(node, part) == 0 ? Long.MAX_VALUE : roll.speedNanos(node, part));
+  }
+
+  /** A share of the part's duplicate index counts as another part. */
+  private int burden(int node, int part) {
+    Holding holding = roll.volunteer(node, part, nowNanos);
+    boolean isLarge = Long.bitCount(teams.byPart().get(part).nodes()) >= LARGE_NODES;
+    return teams.load(node) + (isLarge && holding != null && holding.hasOtherDuty() ? 1 : 0);
   }
 
   private boolean stays(int node, int part) {
@@ -92,7 +99,7 @@ final class Casting {
    * @param isBusy a busy part moves only away from a node that has another duty
    */
   boolean spreadsBetter(int part, int primary, int heir, boolean isBusy) {
-    boolean runsFewer = !isBusy && teams.load(heir) < teams.load(primary);
+    boolean runsFewer = !isBusy && burden(heir, part) < burden(primary, part);
     return stays(heir, part)
         && roll.isSteady(heir, nowNanos)
         && roll.condition(heir) == Condition.FIT
@@ -109,7 +116,7 @@ final class Casting {
     }
     long heirNanos = roll.speedNanos(heir, part);
     return roll.condition(heir) == Condition.FIT
-        && teams.load(heir) <= teams.load(primary)
+        && burden(heir, part) <= burden(primary, part)
         && heirNanos > 0
         && LEAST_GAIN * heirNanos <= roll.speedNanos(primary, part);
   }

@@ -17,7 +17,6 @@ import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle;
 import dev.escrow.raft.model.ReplicatedLog.Progress;
 import dev.escrow.raft.model.StateMachine;
-import dev.escrow.raft.recovery.Vouching;
 import dev.escrow.raft.shared.Note.Beat;
 import dev.escrow.raft.shared.Note.Bequest;
 import dev.escrow.raft.shared.Note.Bulletin;
@@ -52,7 +51,7 @@ public final class PartLog implements ReplicatedLog {
   private static final long REPORT_BYTES = 256 << 10;
   private static final long AWAIT_BRIEFING_NANOS = 6 * TICK_NANOS;
   private static final long LOOK_FOR_BRIEFING_NANOS = MILLISECONDS.toNanos(1);
-  private static final long AWAY_NANOS = MILLISECONDS.toNanos(1_000);
+
   private static final int ABSTAIN_TICKS = 10;
   private static final int EXPLAIN_AFTER_TICKS = 400;
 
@@ -330,7 +329,7 @@ public final class PartLog implements ReplicatedLog {
     own.release(
         released.size() == 0 ? Release.NONE : new Release(goal.bits(), team, released.bits()));
     own.tick(hearsSite(), machine.congested() || shortOfDisk());
-    if (own.shouldYield(this::aloneCanVouch) && handOver == null) {
+    if (own.shouldYield() && handOver == null) {
       String why = own.advice().yields() ? "the sequencer asks" : "this node cannot keep up";
       LOG.info("{} hands over part {}, since {}", host.self(), part, why);
       handOver(() -> {});
@@ -339,19 +338,6 @@ public final class PartLog implements ReplicatedLog {
 
   private boolean isLeaving(int node, Members goal) {
     return !goal.contains(node) || (view.teams().runs(node, part) && !staying.contains(node));
-  }
-
-  /**
-   * Whether an heir could not vouch for a site that is away, since it would never have reached that
-   * site. A primary that is to leave must go all the same.
-   */
-  private boolean aloneCanVouch() {
-    return staying.contains(host.self().number())
-        && others.sites().stream()
-            .anyMatch(
-                other ->
-                    others.reachedWithin(other, Vouching.ABSENCE_NANOS)
-                        && !others.reachedWithin(other, AWAY_NANOS));
   }
 
   private boolean hearsSite() {
@@ -548,6 +534,12 @@ public final class PartLog implements ReplicatedLog {
   @Override
   public List<Integer> stayingMembers() {
     return staying.nodes();
+  }
+
+  /** A large team's plan keeps the node with the part's own number free for that. */
+  @Override
+  public int usualLeader() {
+    return members.size() >= Casting.LARGE_NODES ? part : NOBODY;
   }
 
   @Override

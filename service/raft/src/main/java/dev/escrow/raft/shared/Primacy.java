@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 
 /** One epoch as a part's primary: its offers, pings and lease, and what it hears back. */
 final class Primacy {
@@ -153,14 +152,9 @@ final class Primacy {
     return advice.paused() || seat.unloggedBytes() > MOST_UNLOGGED_BYTES;
   }
 
-  /**
-   * Whether it should hand over, because the sequencer says so or its own node holds it up.
-   *
-   * @param isNeeded whether the sequencer's wish must wait
-   */
-  boolean shouldYield(BooleanSupplier isNeeded) {
-    return (advice.yields() && !isNeeded.getAsBoolean())
-        || (hamperedTicks >= HAMPERED_TICKS && advice.heir() != NOBODY);
+  /** Whether it should hand over, because the sequencer says so or its own node holds it up. */
+  boolean shouldYield() {
+    return advice.yields() || (hamperedTicks >= HAMPERED_TICKS && advice.heir() != NOBODY);
   }
 
   boolean isDeserted() {

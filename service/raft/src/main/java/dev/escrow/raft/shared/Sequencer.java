@@ -251,6 +251,7 @@ final class Sequencer {
                   teams,
                   replica.membership(),
                   node -> canSpare(part, node),
+                  this::dutiesOf,
                   STAFF_EVERY_TICKS,
                   now());
       Optional<Team> logged = folded.fold().team(part);
@@ -276,12 +277,11 @@ final class Sequencer {
 
   /** Whether a node that is leaving the part's team may now delete its files. */
   private boolean canSpare(int part, int node) {
-    return !teams.stays(node, part) && releases(part, node) && floorCanSpare();
-  }
-
-  /** The floor rests on whole checkpoints, so no node gives one up. */
-  private static boolean floorCanSpare() {
-    return false;
+    return restaffed == 0
+        && !log.paused()
+        && !teams.stays(node, part)
+        && releases(part, node)
+        && floors.spare(part, node);
   }
 
   private boolean releases(int part, int node) {

@@ -5,6 +5,7 @@ import dev.escrow.raft.model.Membership;
 import dev.escrow.raft.shared.Item.Team;
 import java.util.Comparator;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Decides one part's team, for a sequencer. The team is the plan's <em>regulars</em>, and
@@ -41,10 +42,17 @@ final class Staffing {
   /**
    * Returns what the team should be now.
    *
+   * @param duties how much other work each node has
    * @param ticks how many have passed since the last call
    * @param canSpare whether the part can do without a node that is leaving its team
    */
-  Team next(Teams teams, Membership membership, IntPredicate canSpare, int ticks, long nowNanos) {
+  Team next(
+      Teams teams,
+      Membership membership,
+      IntPredicate canSpare,
+      IntUnaryOperator duties,
+      int ticks,
+      long nowNanos) {
     Team team = teams.byPart().get(part);
     long goal = membership.goal().bits();
     long heard = heardAmong(membership.members(), nowNanos);
@@ -60,7 +68,7 @@ final class Staffing {
     lostTicks = (team.nodes() & heard) == 0 ? Math.min(lostTicks + ticks, LOST_TICKS) : 0;
     thinTicks = missing > 0 ? Math.min(thinTicks + ticks, THIN_TICKS) : 0;
     if (missing > 0 && (lostTicks == LOST_TICKS || thinTicks == THIN_TICKS)) {
-      staying |= standIns(teams, goal & heard & ~staying, missing);
+      staying |= standIns(teams, goal & heard & ~staying, duties, missing);
     }
 
     // A retired node keeps its parts until it has left the site.
@@ -76,12 +84,13 @@ final class Staffing {
     return Long.bitCount(workingAmong(staying, nowNanos)) >= needed;
   }
 
-  /** A node that is leaving the team still has the files. */
-  private long standIns(Teams teams, long candidates, int count) {
+  /** A node that is leaving the team still has the files. One that runs nothing may be a relay. */
+  private long standIns(Teams teams, long candidates, IntUnaryOperator duties, int count) {
     return Members.of(
             Members.ofBits(candidates).nodes().stream()
                 .sorted(
                     Comparator.comparing((Integer node) -> !teams.runs(node, part))
+                        .thenComparingInt(duties::applyAsInt)
                         .thenComparing(roll::condition)
                         .thenComparingInt(node -> Math.max(1, teams.load(node)))
                         .thenComparing(node -> teams.load(node) == 0)

@@ -11,6 +11,8 @@ final class Vacancies {
   /** A site that has lost its sequencer usually has another by then. */
   private static final long STALE_NANOS = MILLISECONDS.toNanos(300);
 
+  private static final long AWAY_NANOS = MILLISECONDS.toNanos(2_000);
+
   private final long[] ledNanos;
   private long backedNanos;
 
@@ -20,7 +22,11 @@ final class Vacancies {
     backedNanos = nowNanos - MILLISECONDS.toNanos(60_000);
   }
 
+  /** The time in which the site itself was not heard is no part's own. */
   void hear(Bulletin bulletin, long nowNanos) {
+    if (bulletin.backed() && nowNanos - backedNanos >= AWAY_NANOS) {
+      Arrays.fill(ledNanos, nowNanos - STALE_NANOS);
+    }
     backedNanos = bulletin.backed() ? nowNanos : backedNanos;
     for (int part = 0; part < ledNanos.length; part++) {
       Beat beat = bulletin.beats().get(part);

@@ -190,6 +190,7 @@ final class EscrowService extends EscrowGrpc.EscrowImplBase {
             .setCluster(view.file().clusterId())
             .setParts(ingress.parts() == 1 ? 0 : ingress.parts())
             .addAllPrimaries(ingress.parts() == 1 ? List.of() : view.primaries())
+            .addAllRuns(ingress.parts() == 1 ? List.of() : view.runs())
             .setSite(view.site())
             .setName(view.name())
             .setNumber(view.number())

@@ -43,8 +43,15 @@ final class FeedService extends FeedGrpc.FeedImplBase {
         ingress
             .feedReads()
             .events(part(request.hasPart(), request.getPart()), FeedMessages.toQuery(request)),
-        reply -> FeedMessages.toMessage((FeedReply.Events) reply),
+        reply -> withKeepers(FeedMessages.toMessage((FeedReply.Events) reply), request.getPart()),
         out);
+  }
+
+  private ListEventsResponse withKeepers(ListEventsResponse page, int part) {
+    View view = ingress.view();
+    return view.runs().contains(part)
+        ? page
+        : page.toBuilder().addAllKeepers(view.backupsOf(part)).build();
   }
 
   @Override

@@ -62,6 +62,13 @@ public record View(
     return parts.stream().map(NodeStatus::leader).toList();
   }
 
+  /** The part's regular nodes, without its primary. Some may be down. */
+  public List<Integer> backupsOf(int part) {
+    return file.cluster().team(file.find(name).site(), part, 0).stream()
+        .filter(node -> node != parts.get(part).leader())
+        .toList();
+  }
+
   /** Callers without a token read this, so it repeats no alarm. */
   public String whyUnready() {
     return name

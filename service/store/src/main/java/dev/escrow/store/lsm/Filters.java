@@ -26,7 +26,7 @@ public final class Filters {
 
   private static final int PARTITIONS_PER_STEP = 16;
 
-  private final long budgetBytes;
+  private long budgetBytes;
   private final List<SortedFile> runs = new ArrayList<>();
 
   /** The run of which more is being read. */
@@ -36,8 +36,13 @@ public final class Filters {
     this.budgetBytes = budgetBytes;
   }
 
-  long budgetBytes() {
+  public long budgetBytes() {
     return budgetBytes;
+  }
+
+  public void setBudget(long bytes) {
+    budgetBytes = bytes;
+    rebalance();
   }
 
   /** What one run's filter could use: so many planes, each of so many bytes. */
