@@ -1,6 +1,6 @@
 # A verdict for the retry
 
-**Decision.** A site that sees a slow attempt retried asks every member, again and again, whether the account has changed. A later retry is then refused in one round trip, where a fresh refusal takes three hops (`Rechecks`).
+**Decision.** A site that sees a slow attempt retried asks every member, with each retry, whether the account has changed. A later retry is then refused in one round trip, where a fresh refusal takes three hops (`Rechecks`).
 
 ## The problem
 A refusal goes from the asker to every member, on to the steward, and back. On the 12 sites' network the travel alone takes over 340 ms for 23 of the 60 pairs of a site and one of the five central stewards, and up to 385 ms.
@@ -23,23 +23,22 @@ Without an assumption about time, only a message that the retry has caused can s
 | Take them only from the steward's books (`NO_FIRST_FROM_HOLDER`) | The mirror image: a report can reach the steward before the question |
 | Have members push notices, as in [a partition](bug-kept-refusal-after-a-top-up.md) (argued) | Needs state at every member, and a hook in each path that frees units or charges an ID, the plain lane included. A path that is forgotten gives a wrong answer |
 | Hold back top-ups under a lease (argued) | Needs only clocks' rates, but slows the top-ups of just those accounts that are empty |
-| **Poll totals that only grow, from the members and from the steward's books** | Members keep nothing, and the steward's rules are unchanged. The model holds, in 12 million states |
+| **Poll totals that only grow, from the members and from the steward's books** | Members keep nothing, and the steward's rules are unchanged. The model holds |
 
-## The one assumption
-A member within 280 ms is covered by the retry's own recheck, with no clock. For a farther one, a recheck that left up to a quarter of `rtt_ms` before the retry counts too. That is 84 ms between `gru` and `sin`, whose packets take 169 ms.
-The model fails without it (`QUICK_PACKET`). A reply whose round trip seems 15 ms shorter than `rtt_ms` is not dated, which covers a file that overstates it and a clock that stood still.
-It would take a route with over three quarters of its delay on the way back, or a stopped clock that a delay of the same length hides, and a top-up at that member in those milliseconds.
+## The assumption that we took out
+The first version met 350 ms at all 12 sites. It sent a recheck every 20 ms, and for a member over 280 ms away it also counted one that had left up to a quarter of `rtt_ms` before the retry.
+That rested on a packet's least delay. A route with most of its delay on the way back, or a stopped clock that a delay hides, could then have refused a caller just after a top-up (`EARLY_COUNTS` in the model). No fault may excuse a wrong answer, so only a retry's own recheck counts now.
+That also removed 50 messages a second to each member. [The patch](a-verdict-for-the-retry.patch) brings the assumption back.
 
 ## Results
-In the simulator, with all 12 sites, three nodes each and four different stewards, all 48 callers learned `insufficient` within three attempts (`ImpatientCallersTest`).
-On real processes with the Java library, at `iad`, `sjc`, `gru` and `sin` with one node each, all 80 such requests were refused, the slowest after 1,288 ms with its pauses. Before, 2 of 40 had been after 10 s. That is one run each.
-A repeated refusal took 273 to 292 ms at `gru` and `sin`, which leaves about 55 ms for slower commits.
+In the simulator, with all 12 sites, three nodes each and four different stewards, 40 of 48 callers learn `insufficient` within three attempts (`ImpatientCallersTest`). **The eight at `gru` and `sin` never do, which is a miss.** `jnb`, whose farthest site is 322 ms away, is just in time.
+With the assumption all 48 learned it. On real processes that version refused 80 of 80 callers within 1,288 ms, against 2 of 40 after 10 s before it (one run each). The present one has not been run there.
 
 The oracle already judged each refusal as of its own attempt's sending, so it only had to learn to count the repeated ones. Its games gained callers who retry amid top-ups, refunds, releases, cuts, moves and reloads. In 400 games it judged 796 repeated refusals, 177 of them amid holds, and none was wrong.
-Those games' round trips are 250 ms at most, so they do not reach the assumption. With the ceiling, the ticket or the own IDs' position left out of the rule, the games found a wrong refusal at seeds 62, 3 and 0.
+Those counts are the first version's, whose assumption the games did not reach. With the ceiling, the ticket or the own IDs' position left out of the rule, the games found a wrong refusal at seeds 62, 3 and 0.
 
 ## Cost and limits
-While a site watches anything, it sends each member 50 messages a second, and gets as many back. Each makes an entry at a site that would otherwise be idle.
+Each entry with a watched retry sends one message to every member, and gets one back.
 
 - A site watches 24 requests at most, so a flood of retries adds no more than that. The others are served as before.
 - Any credit to the account ends a watch, however small. For an own ID, so does any own-ID charge. So an oversized request on a busy account still needs 500 ms, or a minted ID.

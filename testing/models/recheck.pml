@@ -7,8 +7,8 @@
  * which callers see only once the steward has heard. The retry must not be refused if any of those
  * could be seen before it was sent.
  *
- * A recheck that left before the retry counts if the holder read it after the retry was sent.
- * The asker infers that from the least time that a packet takes, and QUICK_PACKET breaks that.
+ * Only the retry's own recheck covers it. EARLY_COUNTS also trusts one that left just before, as
+ * an asker would that relied on a packet's least delay.
  *
  * holds:
  * fails: -DBY_TIME
@@ -16,7 +16,7 @@
  * fails: -DNO_CEILING
  * fails: -DNO_FIRST_FROM_STEWARD
  * fails: -DNO_FIRST_FROM_HOLDER
- * fails: -DQUICK_PACKET
+ * fails: -DEARLY_COUNTS
  * fails: -DNEVER_REFUSED
  */
 
@@ -39,10 +39,10 @@ bit credited, charged, holding = 1, releaseSeen;
 bit retried, mustNotBeRefused;
 
 #define MARK (credited + 2 * charged)
-#ifdef QUICK_PACKET
+#ifdef EARLY_COUNTS
 #define COVERS(which) (which != FIRST)
 #else
-#define COVERS(which) (which != FIRST && retried)
+#define COVERS(which) (which == OWN)
 #endif
 
 active proctype holder() {

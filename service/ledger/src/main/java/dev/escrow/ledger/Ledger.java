@@ -467,16 +467,12 @@ public final class Ledger {
         stopped()
             ? Long.MAX_VALUE
             : Math.min(parts.holdings.maxIdleMillis(), parts.totalsSweep.maxIdleMillis());
-    long recheckMillis =
-        stopped() ? Long.MAX_VALUE : parts.redemptions.verdicts.rechecks.maxIdleMillis();
     long idsMillis = 1000 * site.wallClock.stepSeconds();
     long dueMillis =
         stopped()
             ? Long.MAX_VALUE
             : Math.min(site.generations.millisUntilReady(), parts.holds.maxIdleMillis());
-    return Math.min(
-        Math.min(dueMillis, recheckMillis),
-        wantsTicks() ? Entry.TICK_MILLIS : Math.min(idsMillis, sweepMillis));
+    return Math.min(dueMillis, wantsTicks() ? Entry.TICK_MILLIS : Math.min(idsMillis, sweepMillis));
   }
 
   boolean wantsTicks() {

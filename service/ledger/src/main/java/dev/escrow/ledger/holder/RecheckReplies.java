@@ -25,9 +25,7 @@ public final class RecheckReplies {
 
   public void onRecheck(int asker, Recheck recheck) {
     site.send(
-        asker,
-        new Rechecked(
-            recheck.ticket(), recheck.millis(), recheck.items().stream().map(this::read).toList()));
+        asker, new Rechecked(recheck.ticket(), recheck.items().stream().map(this::read).toList()));
     site.streams.rush(asker, 0);
   }
 

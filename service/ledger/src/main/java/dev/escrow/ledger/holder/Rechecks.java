@@ -16,11 +16,11 @@ import java.util.SequencedMap;
  * Brings {@code insufficient} to a caller whose timeout is shorter than a refusal's three hops.
  *
  * <p>When a slow attempt is retried, this site <em>watches</em> the request. It asks every member
- * for the account's <em>mark</em>, just ahead of the retry's barrier and then again and again. Once
- * the steward has refused that retry, a later one is refused as soon as all of these hold:
+ * for the account's <em>mark</em>, just ahead of the retry's barrier and again with each retry.
+ * Once the steward has refused that retry, a later one is refused as soon as all of these hold:
  *
  * <ul>
- *   <li>Every member has read its mark since the later retry was sent.
+ *   <li>Every member has answered a recheck that left after the later retry had come.
  *   <li>No mark has changed, and the steward's books have had the same marks throughout.
  *   <li>The steward's ceiling, which shows any release, is still too small.
  * </ul>
@@ -32,8 +32,6 @@ public final class Rechecks {
   /** An attempt that takes this long may miss a timeout of 350 ms. */
   private static final long SLOW_MILLIS = 300;
 
-  private static final long EVERY_MILLIS = 20;
-
   /** Callers pause for up to three seconds between attempts. */
   private static final long PATIENCE_MILLIS = 4_000;
 
@@ -41,12 +39,6 @@ public final class Rechecks {
   private static final int MAX_WATCHED = 24;
 
   private static final int MAX_SLOW = 1_000;
-
-  /** A member that is no further than this answers a retry's own recheck in time. */
-  private static final long NEAR_RTT_MILLIS = 280;
-
-  /** A round trip that seems shorter than usual by more than this has met a clock that stood. */
-  private static final long JITTER_MILLIS = 15;
 
   private final LedgerContext site;
   private final ParkedAttempts parked;
@@ -56,7 +48,6 @@ public final class Rechecks {
   private final SequencedMap<Key, Long> slow = new LinkedHashMap<>();
 
   private long newestTicket;
-  private long sentMillis;
 
   /** This lasts only until the end of an entry. */
   private boolean hasNewRetry;
@@ -68,6 +59,7 @@ public final class Rechecks {
 
   /** Comes just before a parked attempt asks its steward. */
   void beforeAsk(Attempt attempt) {
+    expire(); // An idle site may have had no entry since the last retry.
     WatchedRefusal watched = watchedById.isEmpty() ? null : watchedById.get(attempt.id());
     if (watched != null && watched.units == attempt.units()) {
       hasNewRetry = true;
@@ -117,7 +109,6 @@ public final class Rechecks {
   }
 
   public void onRechecked(int member, Rechecked reply) {
-    long readAfterMillis = readAfterMillis(member, reply.millis());
     for (Rechecked.Item item : reply.items()) {
       watchedById
           .values()
@@ -128,22 +119,8 @@ public final class Rechecks {
                           member,
                           member == site.topology.stewardOf(watched.item.account()),
                           item,
-                          reply.ticket(),
-                          readAfterMillis));
+                          reply.ticket()));
     }
-  }
-
-  /**
-   * The farthest members cannot answer a retry's own recheck in time. So an earlier one counts for
-   * them, on the assumption that it took at least a quarter of the usual round trip to get there.
-   */
-  private long readAfterMillis(int member, long askedMillis) {
-    long usualMillis = site.topology.rttMillis(site.self, member);
-    boolean isDatable =
-        member != site.self
-            && usualMillis > NEAR_RTT_MILLIS
-            && site.nowMillis - askedMillis >= usualMillis - JITTER_MILLIS;
-    return isDatable ? askedMillis + usualMillis / 4 : 0;
   }
 
   /** Sends a recheck if one is due, and returns the retries that may now be refused. */
@@ -151,8 +128,7 @@ public final class Rechecks {
     if (watchedById.isEmpty()) {
       return List.of();
     }
-    if (hasNewRetry || site.nowMillis - sentMillis >= EVERY_MILLIS) {
-      sentMillis = site.nowMillis;
+    if (hasNewRetry) {
       send(watchedById.values().stream().map(watched -> watched.item).toList());
     }
     hasNewRetry = false;
@@ -167,7 +143,7 @@ public final class Rechecks {
   }
 
   private void send(List<Recheck.Item> items) {
-    var recheck = new Recheck(newestTicket, site.nowMillis, items);
+    var recheck = new Recheck(newestTicket, items);
     for (int rest = site.topology.roster().members(); rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
       site.send(member, recheck);
@@ -196,13 +172,9 @@ public final class Rechecks {
     }
   }
 
-  public long maxIdleMillis() {
-    return watchedById.isEmpty() ? Long.MAX_VALUE : EVERY_MILLIS;
-  }
-
   /** It is empty under the versions that have no rechecks. */
   RechecksProto save() {
-    var saved = RechecksProto.newBuilder().setNewestTicket(newestTicket).setSentMillis(sentMillis);
+    var saved = RechecksProto.newBuilder().setNewestTicket(newestTicket);
     watchedById.forEach((id, watched) -> saved.addWatched(watched.toProto(id)));
     slow.forEach((id, millis) -> saved.addSlowBuilder().setId(id.toProto()).setMillis(millis));
     return saved.build();
@@ -210,7 +182,6 @@ public final class Rechecks {
 
   void load(RechecksProto saved) {
     newestTicket = saved.getNewestTicket();
-    sentMillis = saved.getSentMillis();
     saved
         .getWatchedList()
         .forEach(it -> watchedById.put(Key.of(it.getId()), WatchedRefusal.of(it)));

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 
 /** What the members have said about one request that {@link Rechecks} watches. */
 final class WatchedRefusal {
-  /** A member's mark, which covers the retries up to that ticket, and those up to that time. */
-  private record Seen(long mark, long ticket, long millis) {}
+  /** A member's mark, which covers the retries up to that ticket. */
+  private record Seen(long mark, long ticket) {}
 
   /** Its number is the ticket of the first attempt whose refusal counts. */
   final Recheck.Item item;
@@ -29,8 +29,8 @@ final class WatchedRefusal {
   }
 
   /** Returns false if the account has changed since the member's first reply. */
-  boolean hear(int member, boolean isSteward, Rechecked.Item reply, long ticket, long millis) {
-    Seen earlier = seen.put(member, new Seen(reply.mark(), ticket, millis));
+  boolean hear(int member, boolean isSteward, Rechecked.Item reply, long ticket) {
+    Seen earlier = seen.put(member, new Seen(reply.mark(), ticket));
     boolean same = earlier == null || earlier.mark == reply.mark();
     if (isSteward) {
       same &= earlier == null || booksDigest == reply.booksDigest();
@@ -49,7 +49,7 @@ final class WatchedRefusal {
     for (int rest = members; rest != 0; rest &= rest - 1) {
       int member = Integer.numberOfTrailingZeros(rest);
       Seen last = seen.get(member);
-      if (last == null || (last.ticket < retry.ticket() && last.millis <= retry.sinceMillis())) {
+      if (last == null || last.ticket < retry.ticket()) {
         return false;
       }
       digest += Rechecked.Item.digestOf(member, last.mark);
@@ -71,12 +71,7 @@ final class WatchedRefusal {
             .setCeiling(ceiling);
     seen.forEach(
         (site, last) ->
-            saved
-                .addSeenBuilder()
-                .setSite(site)
-                .setMark(last.mark)
-                .setTicket(last.ticket)
-                .setMillis(last.millis));
+            saved.addSeenBuilder().setSite(site).setMark(last.mark).setTicket(last.ticket));
     return saved.build();
   }
 
@@ -89,8 +84,7 @@ final class WatchedRefusal {
     watched.booksDigest = saved.getBooksDigest();
     watched.ceiling = saved.getCeiling();
     for (RechecksProto.Seen last : saved.getSeenList()) {
-      watched.seen.put(
-          last.getSite(), new Seen(last.getMark(), last.getTicket(), last.getMillis()));
+      watched.seen.put(last.getSite(), new Seen(last.getMark(), last.getTicket()));
     }
     return watched;
   }

@@ -559,15 +559,14 @@ public sealed interface Message {
    * version 13 and later send it.
    *
    * @param ticket that of the sender's newest retry
-   * @param millis the sender's time
    */
-  record Recheck(long ticket, long millis, List<Item> items) implements Rare {
+  record Recheck(long ticket, List<Item> items) implements Rare {
     /** The number is the ticket of the attempt whose refusal is to be repeated. */
     public record Item(long number, Key account, boolean ownId) {}
 
     @Override
     public RecheckProto toProto() {
-      var proto = RecheckProto.newBuilder().setTicket(ticket).setMillis(millis);
+      var proto = RecheckProto.newBuilder().setTicket(ticket);
       for (Item item : items) {
         proto
             .addItemsBuilder()
@@ -581,15 +580,14 @@ public sealed interface Message {
     public static Recheck of(RecheckProto proto) {
       return new Recheck(
           proto.getTicket(),
-          proto.getMillis(),
           proto.getItemsList().stream()
               .map(item -> new Item(item.getNumber(), Key.of(item.getAccount()), item.getOwnId()))
               .toList());
     }
   }
 
-  /** The reply to a {@link Recheck}, whose ticket and time it repeats. */
-  record Rechecked(long ticket, long millis, List<Item> items) implements Rare {
+  /** The reply to a {@link Recheck}, whose ticket it repeats. */
+  record Rechecked(long ticket, List<Item> items) implements Rare {
     /**
      * Only the account's steward gives the last two.
      *
@@ -613,7 +611,7 @@ public sealed interface Message {
 
     @Override
     public RecheckedProto toProto() {
-      var proto = RecheckedProto.newBuilder().setTicket(ticket).setMillis(millis);
+      var proto = RecheckedProto.newBuilder().setTicket(ticket);
       for (Item item : items) {
         proto
             .addItemsBuilder()
@@ -628,7 +626,6 @@ public sealed interface Message {
     public static Rechecked of(RecheckedProto proto) {
       return new Rechecked(
           proto.getTicket(),
-          proto.getMillis(),
           proto.getItemsList().stream()
               .map(
                   it ->
