@@ -42,6 +42,48 @@ This gave the baseline the new stewards (`b6a33389` applied to it), and the new 
 | The baseline | 1.2 | Fell behind several times, and drained | 21 | 5,960 | 1,300,503 | 0 |
 | The new build | 0.1 | Kept up, at 49.4 CPU seconds per million | 9.2 | 208 | 2,432 | 0 |
 
-- **The wrong refusals are not traced,** since those runs kept only their counts. Both builds had them, and only in runs that were stopped. The fault may be the service's, or the check's when a run is stopped with calls open. Starve a run until it stops, and read its examples.
+- **The wrong refusals are most likely the check's,** as [the last section](#wrong-refusals-in-stopped-runs) explains.
 - **Admission cannot help once the load is beyond the machine.** The peak needs about 23 of 32 cores with its driver, so only a lower cost gives it slack.
-- **The audit's late answers are slow refusals,** such as an `insufficient` at sjc after 558 ms. Of the last run's 2,432, the check put 2,415 down to an extra hop. Whether the new stewards or the new code cause that is still open.
+- **The audit's late answers are slow refusals,** such as an `insufficient` at sjc after 558 ms. Of the last run's 2,432, the check put 2,415 down to an extra hop. The next comparison shows that the stewards do.
+
+## The third comparison, with the same stewards
+
+This repeats the second on a quiet host, which took at most 1% of the time. The new build was `b8699f99`. No run had a wrong answer.
+
+| | The baseline with the new stewards | `b8699f99` |
+|---|--:|--:|
+| p50, ms | 11.3; 10.5; 10.5 | 8.8; 8.7; 9.2 |
+| p99 | 249; 192; 228 | 84; 73; 133 |
+| p99.9 of all calls | 576; 329; 496 | 205; 299; 382 |
+| Late, under load | 38,031; 9,401; 55,173 | 479; 2,988; 19,678 |
+| Late, after it | 1,183; 1,076; 760 | 1,255; 5,488; 2,736 |
+| CPU seconds per million | 53.1; 52.4; 52.2 | 47.6; 47.5; 47.9 |
+
+So the gain in the median and in CPU is the code's, and not the configuration's. The audit's late answers come with the stewards, since the baseline had 0 to 173 without them.
+
+## The fourth, and the disk
+
+`40da86b5` adds [turns for followers](followers-take-turns.md) and paces background writes. The host took at most 0.3%, and no run had a wrong answer.
+
+| | `b8699f99` | `40da86b5` |
+|---|--:|--:|
+| p50, ms | 9.5; 9.4; 9.1 | 8.3; 8.7; 8.7 |
+| p99 | 67; 27; 56 | 29; 89; 21 |
+| p99.9 of all calls | 239; 122; 179 | 116; 230; 59 |
+| p99.9 of local calls | 215; 95; 136 | 89; 201; 38 |
+| Late, in all | 5,817; 5,323; 6,831 | 3,804; 2,588; 2,387 |
+| CPU seconds per million | 49.5; 49.4; 48.6 | 45.1; 45.8; 46.4 |
+| The probe's slowest sync, ms | 139; 63; 157 | 72; 114; 25 |
+
+The *probe* was a separate process that wrote 4 KB and synced it every 20 ms. Its median was 0.7 ms. **In all six runs the local p99.9 was 0.9 to 1.8 times its slowest sync,** so on this machine the tail is the disk's, and the two builds' tails cannot be told apart.
+
+The device stalled for one to four seconds, once or twice in a run, and never before the load had lasted about 100 s. Its flushes then fell from 4,000 a second to between 200 and 2,000.
+We first blamed the merges' bursts. But the stalled seconds wrote an ordinary 250 to 390 MB, and seconds with 430 to 490 MB were quick. That fits a cache below the virtual disk that fills up, which we cannot see. All 36 nodes share that disk, where the customer's do not. What the product can do is to write less than its 850 bytes for each request.
+
+## Wrong refusals in stopped runs
+
+The check calls `insufficient` wrong if the charges that clients know of leave enough. It judges at the end, once the audit has looked up every ID in doubt. A stopped run has no audit, and millions of open calls, some of which were charged. So it took their units for unspent.
+
+An ideal counter that loses a tenth of its yeses got 22 such "wrong refusals" in a stopped run (`StoppedRunTest`). Now each open call counts against the refusals that returned after it was sent, which leaves none, and a planted bug that keeps one unit back is still found. Runs that reach their audit are judged as before.
+
+Our first guess, that starved sites had said `cut_off`, found no support. But the three runs' examples were not kept, so it is not proven that these were theirs. Four starved runs of three sites collapsed with no wrong refusal under either check, and had only 8 to 36 refusals in all.
