@@ -32,13 +32,14 @@ These are the fresh calls in time in `RetryStormTest`, one run in virtual time e
 | **Both changes** | **73,500** of 74,500 | **32,697** in 20 s |
 
 With half of the target alone, one of `RecoveryTest`'s limits failed too. With both changes it passes.
+The callers do less for each waiting attempt too: its hash is computed once, and its text is checked on the thread that reads it anyway. We did not measure that by itself.
 The late calls that remain came in seconds in which the callers' two cores were full.
 
 ## Second loop: a flood that is refused still has to be read
 
 A steward's limit refuses at once, so no window holds a flood back. `TurnedAway` held the retries, but every first attempt still crossed the door, the leader's queue and a lookup, beside the ordinary calls.
 
-Only the node knows which calls need a steward, and only the sender can spare it the reading. So the refusal now says why it came (`steward_busy`), and the sender remembers the account and the amount. Such calls take a credit. A verdict gives 1.25 back, `unavailable` 1 and `overloaded` none, so at most about a fifth of them are sent in vain.
+Only the node knows which calls need a steward, and only the sender can spare it the reading. So the refusal now says why it came (`steward_busy`), and the sender remembers the account and the amount. Such calls take a credit. A verdict gives 1.25 back, `unavailable` 1 and `overloaded` none, so about a fifth of them are sent in vain. Accounts that have been forgotten add to that: while a backlog drained, the nodes turned away 40% of what they read.
 
 | Option | Verdict |
 |---|---|
@@ -59,3 +60,44 @@ In the simulator, 40,000 calls a second on 5,000 empty accounts were retried for
 On nine real nodes the calls that the nodes turned away during that flood fell from about 50,000 a second to 2,000 to 3,000, and its verdicts in time rose from 1,300 a second to 3,400.
 
 **What failed.** Accounts were first forgotten 5 s after their last refusal. A flood's accounts are all refused in its first second, so they all returned together, and the nodes turned 27,600 calls away in one second. Java now forgets only 400 a second while credit is in use. Python and TypeScript still forget them all, since their retries wait a second and need a token.
+
+## On nine real nodes
+
+Three sites of three nodes had four quiet cores and the quick compiler, and the callers two more. The load was 50,000 calls a second. Each row is one run, and none had a wrong answer.
+
+| Five times the load for 10 s | Decided; in time, a second | Late calls afterwards | Recovery of the load; of refusals, s | The backlog is gone after, s |
+|---|--:|--:|--:|--:|
+| Before | 143,000; 92,000 | 153,429 | 5.0; 6.0 | 17.8 |
+| Before, with a profiler in the callers | 133,000; 56,000 | 302,360 | 6.9; 8.9 | 16.5 |
+| Credits, and half of the target alone | 120,000; 79,000 | 415,143 | 8.9; 26.4 | 32.0 |
+| **Today** | **153,000; 141,000** | **0** | **0; 3.0** | 19.8 |
+
+| 40,000 a second on empty accounts for 5 s, retried for ever | The load's late calls, of 250,000 | The flood in time, a second | Recovery of refusals, s |
+|---|--:|--:|--:|
+| Before | 23 | 1,300 | 1.6 |
+| Credits, forgetting all accounts at once | 0 | 3,400 | 1.9, in the 12 s that we watched |
+| Today | 4,526 | 3,400 | **25.1** |
+
+**So credits have not made this row safe.** In the last run refusals were in time again within about 2 s. But the backlog takes 30 s to drain, the nodes have a tenth of a core idle meanwhile, and one second with 0.9 cores of merges left only 77% of the refusals in time.
+The late calls of the load come in the flood's first second or so, before any account is known and before the steward's limit has begun.
+
+`bench` at 70,000 calls a second, with three times that for 10 s, used never to recover. In one run its backlog of 525,000 was gone 15 s after the surge, at 103,000 to 147,000 answers a second, and new calls were in time after 5.6 s. No answer was wrong or unsettled. Its driver shared the nodes' six cores and sent 28% of the calls well after they were due, so the run is no fair timing.
+
+**Not run:** the whole peak with half of its cores taken away.
+
+## What is not replaced
+
+| Rule | Why it stays |
+|---|---|
+| `Window`'s steering, and `Throttle`, which uses it | It is the credit for all other calls. The delay is all that a node of version 11 or 12 tells a client, or a leader its followers, so a stated credit would have been a second design beside it. Its three timings, of a hiccup, a standing queue and patience, are unchanged |
+| `RetryBudget` | A site that is silent, or says `unavailable`, gives no answer from which a credit could follow |
+| `Backlog` | Plain HTTP callers keep to no window, and it gives them their quick 429. It goes by the delay already |
+| `ClientPace` and `Thrift` | They still read idle time. They refuse nothing, but gather packets before a delay arises, as `EntryGap` does. We did not try them with the delay |
+
+The feed's `ReadQueue` reads idle time no longer. A reader rests after a turn that waited over 4 ms for its thread or the loop. We did not time that.
+
+## What is left
+
+- **A flood that comes before any call has been timed is taken for a long route.** With syncs of 20 ms, a gate learned 560 ms in place of 285, and 15 of the flood's 40,000 calls a second were in time in place of 5,571. A first draft of `RetriedOverloadTest` failed on slow disks and in sites of twenty, with such a start and 2,000 accounts. It now has the real trigger's 5,000 accounts and second of usual load, so no test shows this. A cure to try: while a gate is limiting, let its first time be no more than the listed route and four syncs.
+- Calls whose answers would be replays wait for credit too, since the sender cannot tell them.
+- `RetriedOverloadTest`'s surge passes on the old code too, since a simulated site's bottleneck is its leader. `RetryStormTest` shows that loop.

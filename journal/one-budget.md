@@ -68,4 +68,6 @@ A second run of that build gave 0 and 1.4 s after the stall, 0 and 0 after twice
 - **Refusals after a retried flood** miss a recovery in 2 s. In the fourth column nine in ten were in time again after a second or two, and fell back while merges took up to 1.5 of the four cores. The retries were near their floor by then, and the backlog of 200,000 outlasted the 20 s that we watched.
 - **After five times the load** the callers' two cores are full of attempts that expire unsent and come back.
 - The 4.5 s after a stall came from one sync of at least 78 ms while the backlog drained.
-- `EntryGap`, `ClientPace`, `Thrift` and the feed's `ReadQueue` still read idle time.
+- `EntryGap`, `ClientPace` and `Thrift` still read idle time.
+
+[Credits](credits.md) has later figures for the first two.

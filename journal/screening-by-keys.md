@@ -25,7 +25,7 @@ One replica held 10 million records, and took a backlog of 14 million from 11 pa
 - **The last 262,144 records** of each stream used to be looked up one by one. A sealed backlog now goes on until 4,096 are left.
 - **The scan** merged all the runs, and made an object of each record. It now gathers one stretch's keys in a flat hash table, and reads only the records whose keys repeat. Four stretches run at once.
 - **Sorting is now the largest part.** A profile shows no single cause: the filter, the bit packing, decoding and the cache misses of sorted rows take about equal shares.
-- A node with four processors sorts four blocks at a time, since each waits for the disk about half of the time. That is argued, and no run here had so many.
+- A node sorts four blocks at a time, since each waits for the disk most of the time: see [where the time goes](#where-the-time-goes).
 
 ## Whole clusters
 
@@ -40,6 +40,22 @@ Three sites of three nodes shared four cores, and the steward was cut off under 
 In the second row all four cores were busy throughout, and the compilers took a sixth of them. `workloads/peak-cut.json` gives a steward about as many IDs, and has not been run.
 
 **A cut of two hours** leaves the busiest slot 570 million IDs. At the second row's rate that takes 8 minutes, and more since the merges can then wait no longer. With six slices, the reader's leader bounds it at about 5 minutes. Both are computed.
+
+## Where the time goes
+
+We repeated the second row on four quiet cores, as 143 s at 100,000 a second. The steward has its own third of the 14.3 million IDs, so 9.5 million cross. Each row is one run.
+
+| Blocks sorted at a time | Arriving and sorting, s | Screening, s | Until balances are complete, s |
+|---|--:|--:|--:|
+| Two, with a profiler | About 10.5 | About 2.3 | 12.7 |
+| **Four** | 9.3 | 2.6 | **11.5** |
+
+With two, a follower used only half a core. A run is written in steps, each of which may pause for 8 ms for the disk's budget, so a block took about 550 ms for 150 ms of work. With four, the sorting ended 0.6 s after the last batch had come.
+The payers' leaders then set the pace. Their background share stood at 15 to 50%, since the four cores were 90% full: a core for the nine loops, 0.6 for the compilers and 1.2 for sorting. **So on these cores only less work would meet 10 s.**
+
+A follower spent 7.7 s of processor time. The largest parts were probing older runs' filters (17%), merging a block's eight tables (15%), decoding it (15%), building its filter (11%), reading it again to screen it (10%) and packing it (9%). None alone would have been enough.
+
+With four at a time, the first row's 3 million IDs settled in 3.9 s. At 11.5 s for 14.3 million, the 570 million of a two-hour cut would take about 8 minutes, as before (computed). `workloads/peak-cut.json` is still not run.
 
 ## One share in place of three paces
 
@@ -57,6 +73,7 @@ In the second row all four cores were busy throughout, and the compilers took a 
 | The payer sorts runs, and the steward adopts the files | They take 35 bytes a record in place of 15, so 490 MB would cross the leaders' links in 10 s |
 | The payer sends sorted fingerprints, of about 3 bytes each | It is the only way to much less traffic. But a watermark would then cover records that the steward lacks, so every later hit needs a fetch from a payer that may be gone. It too grows with the cut: two hours are 1.7 GB |
 | **Screen the blocks' IDs in memory, and sort them afterwards** | It takes the sorting off the way to the watermark, for about 0.1 µs and 12 bytes of memory a record. Lookups must then be able to search blocks. **Try this next** |
+| While the steward is cut off, its heir compares the other payers' streams, which it has sorted anyway, and goes on comparing until the steward has caught up | Only the steward's own IDs then have to cross before the books settle, which is a seventh of them at the peak. The steward must take matches and watermarks from another site, so it needs a change of the model. It does not help a site that is cut off and is no steward |
 | Each follower screens half of the ranges first | It halves the time, but needs watermarks for parts of a replica's ranges |
 
 ## Turns at merging

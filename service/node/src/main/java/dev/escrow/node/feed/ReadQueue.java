@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Loop;
 import dev.escrow.node.config.Millis;
+import dev.escrow.node.pace.BackgroundShare;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,13 +45,14 @@ final class ReadQueue {
   }
 
   /**
-   * Unless a processor is idle, each turn is followed by a rest of the same length. So readers get
-   * at most half a core of a busy node.
+   * A turn that had to wait, for its thread or for the loop, is followed by a rest as long as its
+   * work. So readers get at most half a core of a node that is behind.
    */
   private void runFirst() {
     Work work = jobs.getFirst().prepare();
     var sequel = new AtomicReference<Runnable>();
     var workedNanos = new AtomicLong();
+    long offeredNanos = loop.nanos();
     loop.offload(
         () -> {
           long begunNanos = loop.nanos();
@@ -58,8 +60,9 @@ final class ReadQueue {
           workedNanos.set(loop.nanos() - begunNanos);
         },
         () -> {
+          long waitedNanos = loop.nanos() - offeredNanos - workedNanos.get();
           requireNonNull(sequel.get()).run();
-          long restNanos = loop.idleProcessors() >= 1 ? 0 : workedNanos.get();
+          long restNanos = waitedNanos > BackgroundShare.TOLERATED_NANOS ? workedNanos.get() : 0;
           loop.schedule(Math.min(restNanos, LONGEST_REST_NANOS), this::endTurn);
         });
   }

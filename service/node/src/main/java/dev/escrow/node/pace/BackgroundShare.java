@@ -19,7 +19,7 @@ public final class BackgroundShare {
   private static final long PROBE_NANOS = Millis.toNanos(10);
 
   /** A timer may wait this long behind other tasks than the background's own. */
-  private static final long TOLERATED_NANOS = Millis.toNanos(4);
+  public static final long TOLERATED_NANOS = Millis.toNanos(4);
 
   /** Together these settle where about one timer in five is late. */
   private static final double GROWTH = 1.04;

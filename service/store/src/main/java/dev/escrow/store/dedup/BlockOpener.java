@@ -4,7 +4,6 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.escrow.host.Loop;
 import dev.escrow.ledger.dedup.IndexStorage.Opening;
 import dev.escrow.ledger.model.ChargeRecord;
 import java.util.ArrayList;
@@ -25,10 +24,12 @@ final class BlockOpener {
   /** So many records become one run, and take 16 MB until then. */
   static final int RUN_RECORDS = 1 << 18;
 
+  /** Each waits for the disk most of the time, and a node has two background threads. */
+  private static final int MOST_AT_ONCE = 4;
+
   /** Someone waits until these blocks have gone. */
   private record Wait(Set<Block> left, Runnable done) {}
 
-  private final int mostAtOnce;
   private final Blocks blocks;
   private final RecordRuns runs;
   private final Consumer<RecordRun> onRun;
@@ -42,14 +43,7 @@ final class BlockOpener {
    * @param onRun takes each new run
    * @param onOpened is told of each block whose runs are all there
    */
-  BlockOpener(
-      Loop loop,
-      Blocks blocks,
-      RecordRuns runs,
-      Consumer<RecordRun> onRun,
-      Consumer<Block> onOpened) {
-    // Each waits for the disk about half of the time, and a node has two background threads.
-    mostAtOnce = loop.hasSpareProcessors() ? 4 : 2;
+  BlockOpener(Blocks blocks, RecordRuns runs, Consumer<RecordRun> onRun, Consumer<Block> onOpened) {
     this.blocks = blocks;
     this.runs = runs;
     this.onRun = onRun;
@@ -111,7 +105,7 @@ final class BlockOpener {
         switch (opening) {
           case NEVER -> 0;
           case AT_LEISURE -> 1;
-          case AT_ONCE -> mostAtOnce;
+          case AT_ONCE -> MOST_AT_ONCE;
         };
     lacksRoom = false;
     if (underWay.size() >= most || runs.awaitMerges()) {

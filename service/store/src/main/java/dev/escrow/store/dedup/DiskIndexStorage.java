@@ -179,7 +179,7 @@ public final class DiskIndexStorage implements IndexStorage {
     runs = new RecordRuns(folder, filters, this::noteChange);
     runs.add(saved.runs());
     blocks = new Blocks(folder, saved);
-    opener = new BlockOpener(loop, blocks, runs, this::addOpened, this::onOpened);
+    opener = new BlockOpener(blocks, runs, this::addOpened, this::onOpened);
     blockScans = new BlockScans();
     new Scrubber(folder, Runnable::run).scheduleRound();
   }
