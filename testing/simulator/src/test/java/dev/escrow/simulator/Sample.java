@@ -36,6 +36,16 @@ enum Sample {
               94_001_092,
               94_001_786)),
 
+  /** Each loses a whole team at a site of about 26 nodes, amid the usual faults and operations. */
+  DIVIDED_TEAMS(
+      8,
+      seed ->
+          usual()
+              .of(
+                  List.of(Family.PLAIN, Family.OPERATIONS, Family.MIXED, Family.OPERATIONS)
+                      .get((int) (seed % 4)))
+              .scenario(seed)
+              .losingTeamsOf(partsOf(seed))),
   DIVIDED_OPERATIONS(
       35,
       divided(
