@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class VaultTest {
   private static final int PARTS = 2;
   private static final int TEAM_NODES = 3;
+  private static final int LENT_PIECE = 7;
   private static final Set<Integer> FIRST_TEAM = Site.range(0, TEAM_NODES);
 
   private static Site unfounded(long seed, int size) {
@@ -343,6 +346,30 @@ class VaultTest {
 
     site.awaitRecovery();
     assertThat(FIRST_TEAM).anyMatch(node -> vault(site, node).rebuiltBytes() > 0);
+  }
+
+  @Test
+  void aTeamIsRebuiltFromNodesThatTakeSecondsToLendEachPiece() {
+    Site site = trimmed(26, 9);
+    Map<String, Long> firstSentNanos = new HashMap<>();
+    site.world
+        .wires()
+        .filter(
+            (_, to, channel, message) -> {
+              if (!isParcel(channel, message) || message[3] != LENT_PIECE) {
+                return false;
+              }
+              // Each file's pieces are lost until they have been sent for two seconds on end.
+              String file = to + Arrays.toString(Arrays.copyOf(message, 20));
+              firstSentNanos.keySet().removeIf(it -> it.startsWith(to + "[") && !it.equals(file));
+              long now = site.world.nanos();
+              return now - firstSentNanos.computeIfAbsent(file, _ -> now) < 2_000_000_000L;
+            });
+
+    FIRST_TEAM.forEach(site::wipeAndRestart);
+
+    site.runMillis(30_000);
+    site.awaitRecovery();
   }
 
   @Test

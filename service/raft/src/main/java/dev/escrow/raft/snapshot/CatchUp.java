@@ -42,6 +42,12 @@ public final class CatchUp {
   private static final int REPEAT_EVERY_TICKS = 20;
   private static final int GIVE_UP_TICKS = 3 * REPEAT_EVERY_TICKS;
 
+  /**
+   * A node's own vault gathers each chunk from many nodes, and there may be no other source. To
+   * give it up would lose the small files that have been fetched.
+   */
+  private static final int GIVE_UP_VAULT_TICKS = 20 * GIVE_UP_TICKS;
+
   /** An unfinished copy that nothing has resumed for ten minutes is deleted. */
   private static final int ABANDON_TICKS = 1200 * REPEAT_EVERY_TICKS;
 
@@ -137,7 +143,8 @@ public final class CatchUp {
     if (++waitedTicks % REPEAT_EVERY_TICKS != 0) {
       return;
     }
-    if (unanswered != null && waitedTicks == GIVE_UP_TICKS) {
+    boolean isRebuilding = copy != null && source == host.self().number();
+    if (unanswered != null && waitedTicks == (isRebuilding ? GIVE_UP_VAULT_TICKS : GIVE_UP_TICKS)) {
       silentSources = silentSources.with(source);
       stop();
     } else if (unanswered != null) {
@@ -248,9 +255,9 @@ public final class CatchUp {
       return;
     }
     LOG.info(
-        "{} is copying a checkpoint from node {}, and lacks {} of its {} bytes",
+        "{} is copying a checkpoint from {}, and lacks {} of its {} bytes",
         host.self(),
-        source,
+        source == host.self().number() ? "the vault" : "node " + source,
         download.missingBytes(),
         offer.manifest().bytes());
     copy = new Copy(offer, download, checkpoints.beginFolder());

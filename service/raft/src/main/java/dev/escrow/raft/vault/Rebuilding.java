@@ -33,7 +33,10 @@ final class Rebuilding {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilding.class);
 
   /** The nodes that answered last are asked first, and after this long the others too. */
-  private static final int ASK_ALL_TICKS = 4;
+  private static final int ASK_ALL_TICKS = 8;
+
+  /** Busy nodes would only get busier if they were asked as often as the asker repeats itself. */
+  private static final int ASK_AGAIN_TICKS = 40;
 
   private final Host host;
   private final int part;
@@ -51,6 +54,7 @@ final class Rebuilding {
   private Consumer<Answer> reply = _ -> {};
   private Map<Integer, byte[]> pieces = new TreeMap<>();
   private int waitedTicks;
+  private int askedTicks;
 
   /**
    * @param holders the nodes that may have fragments, one bit each
@@ -91,14 +95,18 @@ final class Rebuilding {
   }
 
   private void ask(Parcel want, long forTicket, Consumer<Answer> to) {
-    if (!want.equals(wanted)) {
+    if (forTicket != ticket || (wanted != null && !want.equals(wanted))) {
       wanted = want;
       pieces = new TreeMap<>();
+      ticket = forTicket;
+      reply = to;
+      waitedTicks = 0;
+      askedTicks = 0;
+      post.send(helpers == 0 ? holders.getAsLong() : helpers, want);
+    } else if (wanted != null && waitedTicks - askedTicks >= ASK_AGAIN_TICKS) {
+      askedTicks = waitedTicks;
+      post.send(holders.getAsLong() & ~answered(), want);
     }
-    ticket = forTicket;
-    reply = to;
-    waitedTicks = 0;
-    post.send(helpers & ~answered(), want);
   }
 
   private long answered() {
@@ -106,14 +114,13 @@ final class Rebuilding {
   }
 
   void tick() {
-    if (wanted != null && ++waitedTicks == ASK_ALL_TICKS) {
+    if (wanted != null && ++waitedTicks == ASK_ALL_TICKS && helpers != 0) {
       post.send(holders.getAsLong() & ~helpers & ~answered(), wanted);
     }
   }
 
   void hear(Catalogue lent) {
     if (new WantCatalogue(lent.id()).equals(wanted)) {
-      LOG.info("{} rebuilds part {} from the vault", host.self(), part);
       wanted = null;
       catalogue = lent;
       reply.accept(new Offer(ticket, lent.number(), lent.manifest(), CrashVector.NONE, false));
