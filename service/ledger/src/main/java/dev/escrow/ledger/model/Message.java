@@ -560,14 +560,14 @@ public sealed interface Message {
    *
    * @param ticket that of the sender's newest retry
    */
-  record Recheck(long ticket, List<Item> items) implements Rare {
+  record Recheck(long ticket, List<Recheck.Item> items) implements Rare {
     /** The number is the ticket of the attempt whose refusal is to be repeated. */
     public record Item(long number, Key account, boolean ownId) {}
 
     @Override
     public RecheckProto toProto() {
       var proto = RecheckProto.newBuilder().setTicket(ticket);
-      for (Item item : items) {
+      for (Recheck.Item item : items) {
         proto
             .addItemsBuilder()
             .setNumber(item.number)
@@ -581,13 +581,16 @@ public sealed interface Message {
       return new Recheck(
           proto.getTicket(),
           proto.getItemsList().stream()
-              .map(item -> new Item(item.getNumber(), Key.of(item.getAccount()), item.getOwnId()))
+              .map(
+                  item ->
+                      new Recheck.Item(
+                          item.getNumber(), Key.of(item.getAccount()), item.getOwnId()))
               .toList());
     }
   }
 
   /** The reply to a {@link Recheck}, whose ticket it repeats. */
-  record Rechecked(long ticket, List<Item> items) implements Rare {
+  record Rechecked(long ticket, List<Rechecked.Item> items) implements Rare {
     /**
      * Only the account's steward gives the last two.
      *
@@ -612,7 +615,7 @@ public sealed interface Message {
     @Override
     public RecheckedProto toProto() {
       var proto = RecheckedProto.newBuilder().setTicket(ticket);
-      for (Item item : items) {
+      for (Rechecked.Item item : items) {
         proto
             .addItemsBuilder()
             .setNumber(item.number)
@@ -629,7 +632,8 @@ public sealed interface Message {
           proto.getItemsList().stream()
               .map(
                   it ->
-                      new Item(it.getNumber(), it.getMark(), it.getBooksDigest(), it.getCeiling()))
+                      new Rechecked.Item(
+                          it.getNumber(), it.getMark(), it.getBooksDigest(), it.getCeiling()))
               .toList());
     }
   }

@@ -39,6 +39,7 @@ public final class FileDisk implements Disk {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   /** What waits for a sync that only writes behind. */
+  @SuppressWarnings("UnnecessaryLambda") // It is known by its identity.
   private static final Runnable NOBODY = () -> {};
 
   private final Path root;
