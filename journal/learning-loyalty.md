@@ -36,8 +36,14 @@ These are single runs of the simulator, with one node a site, no faults, and the
 |---|--:|--:|--:|--:|
 | `peak` at 0.03 | 0.0642 | 0.0634 | 18.8 | 19.6 |
 | `churn` at 0.02 | 5.73 | 4.66 | 974 | 870 |
+| `bursts` at 0.5 | 10.08 | 10.08 | 131 | 131 |
+| `silence` at 0.5 | 8.99 | 8.97 | 235 | 234 |
+| `uneven` at 0.5 | 1.26 | 1.25 | 508 | 509 |
+| `swing` at 0.5 | 0.104 | 0.105 | 35.1 | 35.1 |
 
-A steward needs 500 requests for each length of history, so at these scales it learns late.
+A steward needs 500 requests for each length of history, so at these scales it learns late. We did not run the two long cuts, and the tables in `docs/placement` are from before this change.
+
+On real processes the whole peak's share was 0.0938%, against 0.0962% before, in one run each. The later run also had a fifth steward.
 
 ## Why 0.08% is out of reach
 

@@ -83,17 +83,43 @@ On another machine, an independent probe saw the disk stall for 100 to 180 ms in
 
 `-XX:-ClassUnloadingWithConcurrentMark` removes that search. Discarded machine code then stays until a full collection. A loaded node had used 24 of its 240 MB for code after a minute, and `jcmd PID Compiler.codecache` shows the figure.
 
-## Tried, and not kept
+## After the changes
 
-Within that run, the nodes' threads changed their scheduling every 5 s. Each row has only two such spells, so only the large differences mean anything.
+A second traced run had these changes, [five stewards](sparing-the-busiest-sites.md#five-stewards-after-all), [learnt loyalty](learning-loyalty.md) and [followers' turns](followers-take-turns.md). Other work again filled the machine, and entries were again 8 ms apart.
+All calls had a p50, p99 and p99.9 of 10.3, 34 and 100 ms, and the local p99.9 was 64. No answer was wrong. Of 2,923 late ones, 1,476 came in the load's first 3 s, 16 at about 23 s, and 1,431 in the audit. **So the targets are still missed by far.**
 
-| Cores' worth of waiting for a core | Loops | Listeners | Syncs |
+| Local calls, ms | The limit | The typical call | The slowest 1% |
 |---|--:|--:|--:|
-| Unchanged | 5.5 | 1.7 | 2.4 |
-| Time slices of 0.3 ms for all but background threads and compilers | 5.7 | 1.0 | 1.2 |
-| That, and those at a niceness of 8 | 6.0 | 1.1 | 1.4 |
+| Waiting for the next entry | 0.3 | 3.7 | 10.4 |
+| Looking the IDs up | 0.1 | 0.2 | 1.3 |
+| Replicating and syncing | 0.7 | 1.8 | 13.3 |
+| Applying and answering | 0.1 | 0.9 | 4.5 |
+| Outside the leader's loop, by subtraction | 0.2 | 3.7 | 16.6 |
+| **All** | **1.4** | **10.3** | **46** |
 
-Short slices halve the waits of the threads that run briefly, which is about 0.3 ms of a sync. The callers' median and p99 showed no gain beside the disk's noise.
+In both tables the four middle rows come from the typical and the slowest entries, and the sum from the driver's calls. So the subtraction is rough.
+The slowest 1% now waited for syncs (31%), the leader's collector (28%), a leader's loop that had lost its core (15%), both followers (7%) and the driver (7%). The two runs differ in more than the build, so their difference is no measure of the changes.
+
+### Each change by itself
+
+That run switched between three modes every 5 s, eight times each.
+
+| | Sync: p90, p99, ms | Local calls: p50, p99, p99.9 | Over 25 ms, % | Cores of waiting for a core: loops, listeners, syncs |
+|---|--:|--:|--:|--:|
+| The old writes | 2.8, 8.9 | 10.6, 36, 86 | 3.1 | 5.1, 1.3, 2.4 |
+| **Steps written behind, and paced spills** | 2.0, 6.1 | 10.5, 37, 61 | 3.0 | 5.3, 1.3, 2.6 |
+| That, with the scheduling below | 1.8, 6.0 | 9.8, 26, 43 | 1.2 | 4.8, 1.0, 1.6 |
+
+- **The new writes take a third off the syncs' p99.** It was at most 6.2 ms in seven spells of eight, where the old writes' was over 8 in seven. **Callers showed no gain** on this crowded machine. The eighth spell, at second 65, had a p99 of 20 ms as the indexes merged.
+- **Remark fell from 34 to 2.3 ms** at the median, and from 49 to 12 at most, between the two runs.
+- **The scheduling is not shipped, and is the next thing to try.** It gave time slices of 0.3 ms to all threads of the nodes and the driver, but a niceness of 8 to background threads and compilers. `sched.py` in the patch sets both from outside, with `sched_setattr`.
+  Its p99 was the lower in only five spells of eight, and short slices also let the nodes overtake the machine's other work. So repeat it on a quiet machine, with the driver left alone.
+
+## What stands in the way
+
+[At least 0.087% of calls wait for another site](learning-loyalty.md#why-008-is-out-of-reach), and 0.094% do. So a p99.9 of 20 ms needs all but about one local call in 10,000 to be that quick.
+A busy leader's young collection takes 12 ms once a second, and a sync's p99.9 is 12 to 22 ms on the disk that 36 nodes share. Either alone rules that out.
+The collections would shrink if the spools' tails and the newest IDs lay in reused memory. The syncs need fewer bytes, of which a call now writes 880.
 
 ## Wrong guesses
 
