@@ -111,7 +111,7 @@ So a large change of members that does without a site waits until every part has
 
 ### Trimming: `shared-trimming.pml`
 
-16. **The sequencer logs a `Floor`: a position that, for every part, the checkpoints of a majority of the members reach.** No node trims beyond it (`TRIM_BY_OWN_CHECKPOINT`, `HALF_IS_ENOUGH`). With the vault, enough fragments take the place of that majority.
+16. **The sequencer logs a `Floor`: a position that, for every part, the checkpoints of a majority of the members reach.** No node trims beyond it (`TRIM_BY_OWN_CHECKPOINT`, `HALF_IS_ENOUGH`). With [the vault](the-vault.md), enough fragments take the place of that majority.
 17. **The fold's checkpoint, which Raft restores and copies, lies at or below the floor** (`COPY_BEYOND_THE_FLOOR`). A node keeps later ones in memory as *marks*, until the floor and its own parts' checkpoints have passed them. Parts' checkpoints are separate, and are copied from teammates.
 18. **A node that has restarted counts as lost until its checkpoints reach the floor,** for every part that it runs. Raft lets it vote as today, but its status must not say ready (`WHOLE_BY_THE_LOG_ALONE`).
     Each report replaces the last, and the sequencer ignores those of a run that a `Rejoin` has superseded (`KEEP_OLD_REPORTS`).
@@ -186,7 +186,7 @@ Nodes keep their numbers in the site. "The site's" means that the call goes to t
 | `majoritySpace` | The site's, from the last grant |
 | `marginBytes`, `bytesUntilLow`, `syncNanos`, `shortOfDisk` | The site's. The parts on a node share its disk, so their `promisedBytes` and `imageBytes` are summed |
 | `isTrimmed` | The part's checkpoint is not due, and the shared log is within four short intervals |
-| `askLeave` | The site's. The sound majority that it leaves includes a member of every team, until the vault |
+| `askLeave` | The site's. If that leaves a part without a node, stand-ins rebuild it |
 | `highestMember`, `hasLeft` | The site's |
 | `departed` | The site's. Leaving a team is not departing, since the node may be appointed again |
 | `obstacle` | The site's, or else that the primary cannot be reached, or that no node can lead the part |
@@ -240,18 +240,16 @@ The sequencer is the node to watch on one-core machines. Each part costs it 250 
 
 ## What is left
 
-- **No log is trimmed while any part has no checkpoints on a majority that is up.** If two thirds of a site run every part, that begins once a sixth of the site is down among those. The log then grows until they return or are retired. Counting silent nodes would weaken promise 2, so the cure is the vault.
 - If an operator gives up every sound disk, the log can end below a part's checkpoint. That part then has no primary, and its files are kept. An item that grafts such a checkpoint onto the log would let it go on.
 - Every node copies the bytes of all parts as it folds an entry, and each part of a restarted node reads the log's files by itself.
 - A node sends its whole summary with every report, though it seldom changes.
-- `askLeave` and rule 16 assume that a majority runs every part. Both must change with the vault.
 
 ## What the models do not show
 
 - They take Raft as given, and each other too: backing assumes one process for each epoch, and vouching assumes backing. Their bounds are small: five entries, three epochs, two terms, two parts and four nodes.
 - They show safety, and that a few good things can happen. They do not show how soon a primary is replaced.
 - A machine that is suspended with its clock, or resumed from an image of its memory, breaks rule 8, as it breaks today's leases. The latter's briefing can also lack records that it has forgotten.
-- Rule 13's last sentence, `hearsServingAlone`, `hasStopped`, the vault and the table of methods are argued only.
+- Rule 13's last sentence, `hearsServingAlone`, `hasStopped` and the table of methods are argued only.
 - When an operator gives up most of a site's disks, a surviving primary may have applied records, on notices, that no log has. So it keeps each record until its own log shows it, and halts if an `Appoint` comes first. No model has that.
 
 The first versions of two models passed five million states without an end. Letting every echo happen that may, and forgetting what a deposed sequencer knows, left 69,000 and 227,000 with shorter timers. The records' model is the largest, with 3.4 million states and 750 MB.

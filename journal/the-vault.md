@@ -76,7 +76,7 @@ None of the other ways was built.
 - **A spread in lockstep fell behind.** The first keeper waited for every node's answer to each stripe. With 20 real nodes on three shared cores and nine of them down, it moved about 150 KB a second, and nodes that returned had waited two minutes for their fragments when the run ended. It now has a window of six pieces. That run was not repeated, and `VaultTest` shows the gain with one far node.
 - **A rebuild on starved nodes never ended.** With 20 real nodes restarting on three shared cores, some chunk always took over the 1.5 s after which a copy gives up its source, and files under 4 MB begin again. Ten nodes also asked all the others twice a second. A rebuild now waits 30 s, and asks again once a second.
 - **A site with nearly full disks stood still.** Fragments left a whole interval of log free, which such a disk lacks. And only the nodes of a part that could not wait for space kept their logs short, so the other parts held the floor. Each fault alone fails the test.
-- The sketch said that teammates do not have the keeper's files. They do have those of every window that has ended, by name, so a new keeper inherits most fragments.
+- The sketch said that teammates do not have the keeper's files. By reading, they do have the IDs of every window that has ended, under the same names, so a new keeper should inherit most fragments. That is not measured.
 - The first stories of a destroyed team passed without the vault, since the peers still had the whole log. They now assert that bytes were rebuilt.
 
 `VaultTest` has 29 stories, which decode from the disks of either half of sites of 20 and 60. The divided storms check after every fault that the disks meet rule 1, and four families of them run with teams of one to three nodes. Those passed 50 seeds each.
@@ -99,6 +99,9 @@ One run had 20 real nodes, two parts with teams of ten, and 460,000 redemptions 
 | The two sealed checkpoints, with their feeds and 20,000 accounts | 35.2 MB | 76 |
 | A node's fragments | 3.92 MB, a ninth | 8.5 |
 | Coded in all | 74 MB | 161 |
+
+That run was then killed whole, and part 0 deleted from every disk. It did not recover before it ended, and showed the fault in rebuilding above. It was not repeated at that size.
+With the cure, one run had seven real nodes and teams cut to three. All three rebuilt part 0's 8.6 MB, and every node was ready 3 s after the part had a primary again. Its checks found nothing lost, overspent, charged twice or wrongly refused. Five answers were late outside the fault, and 26,000 in the closing audit, whose steward was overloaded.
 
 The rest is computed from these, for iad at the peak.
 
