@@ -31,15 +31,15 @@ final class BackgroundWarmUp {
 
   private BackgroundWarmUp() {}
 
-  static void start(Server server, int siteNodes, boolean isNew) {
+  static void start(Server server, int siteNodes, int parts, boolean isNew) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (jvm.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMISING_TIER)
         && Runtime.getRuntime().maxMemory() > LEAST_FREE_HEAP_BYTES) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(server, siteNodes, isNew));
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(server, siteNodes, parts, isNew));
     }
   }
 
-  private static void run(Server server, int siteNodes, boolean isNew) {
+  private static void run(Server server, int siteNodes, int parts, boolean isNew) {
     long startNanos = System.nanoTime();
     var spareTime =
         new SpareTime(() -> hasHeapToSpare() ? server.spareShare() : 0, server::appliedCalls);
@@ -50,7 +50,7 @@ final class BackgroundWarmUp {
         spareTime.sitOut(AFTER_A_RESTART);
       }
       // Its imaginary elections would mislead a reader of the log.
-      Logging.silently(() -> WarmUp.run(siteNodes, spareTime::await, _ -> {}));
+      Logging.silently(() -> WarmUp.run(siteNodes, parts, spareTime::await, _ -> {}));
       long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
       LOG.info("Warmed up for every role, {} s after the start", seconds);
     } catch (SpareTime.LoadedException _) {

@@ -167,7 +167,7 @@ final class NodeCommand implements Callable<Void> {
     initializeClasses();
     // A restart is urgent, and replaying the log warms the ledger's code anyway.
     if (!cached || isNew) {
-      rehearse();
+      rehearse(file.cluster().parts());
     }
     var server =
         new Server(
@@ -180,7 +180,7 @@ final class NodeCommand implements Callable<Void> {
     LoggerFactory.getLogger(Server.class).info("Started {} on escrow {}", name, Release.VERSION);
     if (cached) {
       int siteNodes = file.cluster().members().get(file.find(name).site()).size();
-      BackgroundWarmUp.start(server, siteNodes, isNew);
+      BackgroundWarmUp.start(server, siteNodes, file.cluster().parts(), isNew);
     } else {
       LoggerFactory.getLogger(Server.class)
           .info("This node has no start-up cache, so it starts slowly; run: escrow train");
@@ -239,8 +239,8 @@ final class NodeCommand implements Callable<Void> {
   }
 
   /** The rehearsal's log is discarded, since its imaginary elections would mislead a reader. */
-  private static void rehearse() {
-    Logging.silently(Rehearsal::run);
+  private static void rehearse(int parts) {
+    Logging.silently(() -> Rehearsal.run(parts));
   }
 
   private void stop(Server server) {

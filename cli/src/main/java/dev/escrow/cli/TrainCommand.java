@@ -7,6 +7,7 @@ import dev.escrow.local.WarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
@@ -18,10 +19,13 @@ import picocli.CommandLine.Command;
             + " or install is enough, and in a checkout bench sees to it by itself.",
     footer = {"", "Example: ./escrow train"})
 final class TrainCommand implements Callable<Void> {
+  /** Their numbers of parts. One cache serves undivided and divided clusters alike. */
+  private static final List<Integer> KINDS_OF_CLUSTER = List.of(1, 2);
+
   @Override
   public Void call() throws IOException, InterruptedException {
     NodeCommand.initializeClasses();
-    var _ = Rehearsal.run();
+    KINDS_OF_CLUSTER.forEach(Rehearsal::run);
     Path folder = Files.createTempDirectory("escrow-training-");
     try {
       Training.run(folder, NodeCommand::halt);
@@ -29,7 +33,7 @@ final class TrainCommand implements Callable<Void> {
       Folders.delete(folder);
     }
     // Nodes run this too, and code that was compiled without its profile would be thrown away.
-    WarmUp.run(Integer.MAX_VALUE, () -> {}, _ -> {});
+    KINDS_OF_CLUSTER.forEach(parts -> WarmUp.run(Integer.MAX_VALUE, parts, () -> {}, _ -> {}));
     return null;
   }
 }

@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
+import dev.escrow.api.Parts;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Host;
-import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.Node;
+import dev.escrow.node.SiteMember;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -31,17 +33,23 @@ final class InMemoryCluster implements Caller {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private record Member(Node node, Loop loop) {}
+  /** More parts would run the same code, and only cost more. */
+  private static final int MOST_PARTS = 2;
 
   private final World world = new World(1);
   private final RandomGenerator random = world.splitRandom();
-  private final Map<NodeId, Member> members = new HashMap<>();
+  private final Map<NodeId, SiteMember> members = new HashMap<>();
   private final List<Integer> nodeCounts;
   private final Consumer<Reply> onReply;
 
-  /** Starts the nodes, and gives them time to elect their leaders. */
+  /**
+   * Starts the nodes, and gives them time to elect their leaders.
+   *
+   * @param parts those of the cluster that this one stands for
+   */
   InMemoryCluster(
       List<Integer> nodeCounts,
+      int parts,
       int[][] rttMillis,
       Node.Settings settings,
       Consumer<Reply> onReply) {
@@ -49,7 +57,7 @@ final class InMemoryCluster implements Caller {
     this.onReply = onReply;
     var topology =
         new Topology(SITES, List.of(0, 1), rttMillis, Topology.DEFAULT_RETENTION_SECONDS);
-    var cluster = Cluster.of(topology, "rehearsal", nodeCounts);
+    var cluster = Cluster.of(topology, "rehearsal", nodeCounts).withParts(Math.min(parts, MOST_PARTS));
     world
         .wires()
         .setDelays(
@@ -63,10 +71,10 @@ final class InMemoryCluster implements Caller {
   }
 
   private void boot(Cluster cluster, Host host, Node.Settings settings) {
-    var node = new Node(cluster, host, settings);
-    node.allowFounding();
-    members.put(host.self(), new Member(node, host.loop()));
-    host.loop().execute(node::start);
+    var member = new SiteMember(cluster, host, settings, new SiteMember.Shell() {});
+    member.allowFounding();
+    members.put(host.self(), member);
+    host.loop().execute(member::start);
   }
 
   RandomGenerator random() {
@@ -77,16 +85,18 @@ final class InMemoryCluster implements Caller {
     return MintedId.mint(SITES.get(site), world.wallMillis(), random);
   }
 
-  /** Sends the calls as one batch, to any node of the site. */
+  /** Sends the calls as one batch for each part, to any node of the site. */
   void send(int site, List<Call> calls) {
     var id = new NodeId(site, random.nextInt(nodeCounts.get(site)));
-    Member member = requireNonNull(members.get(id));
-    long nowNanos = member.loop.nanos();
-    Intake intake = member.node.intake(this);
+    SiteMember member = requireNonNull(members.get(id));
+    long nowNanos = member.loop(0).nanos();
+    Map<Integer, Intake> intakes = new TreeMap<>();
     for (Call call : calls) {
-      intake.addDated(call, nowNanos, nowNanos + TIMEOUT.toNanos(), 0);
+      intakes
+          .computeIfAbsent(Parts.of(call.account(), member.parts()), it -> member.intake(it, this))
+          .addDated(call, nowNanos, nowNanos + TIMEOUT.toNanos(), 0);
     }
-    member.loop.execute(intake::submit);
+    intakes.forEach((part, intake) -> member.loop(part).execute(intake::submit));
   }
 
   void runFor(Duration time) {

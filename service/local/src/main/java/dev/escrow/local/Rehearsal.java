@@ -23,15 +23,17 @@ public final class Rehearsal {
   private static final Duration BETWEEN_CALLS = Duration.ofMillis(10);
 
   private final List<Reply> replies = new ArrayList<>();
-  private final InMemoryCluster cluster =
-      new InMemoryCluster(NODE_COUNTS, RTT_MILLIS, Node.Settings.DEFAULT, replies::add);
-  private final RandomGenerator random = cluster.random();
+  private final InMemoryCluster cluster;
+  private final RandomGenerator random;
 
-  private Rehearsal() {}
+  private Rehearsal(int parts) {
+    cluster = new InMemoryCluster(NODE_COUNTS, parts, RTT_MILLIS, Node.Settings.DEFAULT, replies::add);
+    random = cluster.random();
+  }
 
-  /** Returns what its callers heard. */
-  public static List<Reply> run() {
-    var rehearsal = new Rehearsal();
+  /** Plays a cluster of so many parts, and returns what its callers heard. */
+  public static List<Reply> run(int parts) {
+    var rehearsal = new Rehearsal(parts);
     rehearsal.play();
     return rehearsal.replies;
   }

@@ -61,14 +61,14 @@ public final class WarmUp {
   }
 
   /**
-   * Plays the roles that a site of so many nodes has, in a few seconds of processor time.
+   * Plays the roles that a site of so many nodes and parts has, in a few seconds of processor time.
    *
    * @param pace runs before each step, and may block for any time
    */
-  public static void run(int siteNodes, Runnable pace, Consumer<Reply> onReply) {
+  public static void run(int siteNodes, int parts, Runnable pace, Consumer<Reply> onReply) {
     pace.run();
     int nodes = siteNodes < LARGE_SITE_NODES ? SMALL_SITE_NODES : LARGE_SITE_NODES;
-    new WarmUp(new InMemoryCluster(List.of(nodes, 1, 1), RTT_MILLIS, CRAMPED, onReply), pace)
+    new WarmUp(new InMemoryCluster(List.of(nodes, 1, 1), parts, RTT_MILLIS, CRAMPED, onReply), pace)
         .play();
   }
 

@@ -7,15 +7,17 @@ import dev.escrow.api.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("long")
 class WarmUpTest {
-  @Test
-  void aLargeSitesWarmUpGetsMostlyYesesAndEveryKindOfRefusal() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aLargeSitesWarmUpGetsMostlyYesesAndEveryKindOfRefusal(int parts) {
     List<Reply> replies = new ArrayList<>();
 
-    WarmUp.run(60, () -> {}, replies::add);
+    WarmUp.run(60, parts, () -> {}, replies::add);
 
     assertThat(replies.stream().filter(Reply.Yes.class::isInstance).count())
         .isGreaterThan(replies.size() * 3L / 4);
