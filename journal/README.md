@@ -200,6 +200,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [One site on real one-core machines](one-core-machines.md) | A record |
 | [Cutting the packets of a large site's leader](the-leaders-packets.md) | Stands |
 | [The whole customer on real machines](whole-customer.md) | Stands |
+| [Parts on one-core machines](parts-on-one-core-machines.md) | Stands |
 | [Replicas compare digests, and a majority decides](comparing-replicas.md) | Stands |
 | [Nodes that come back with an old cluster file](stale-cluster-files.md) | Stands |
 | [Telling a restore from a loss of power](restore-or-power-loss.md) | Stands |

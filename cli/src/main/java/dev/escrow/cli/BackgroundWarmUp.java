@@ -35,7 +35,10 @@ final class BackgroundWarmUp {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (jvm.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMISING_TIER)
         && Runtime.getRuntime().maxMemory() > LEAST_FREE_HEAP_BYTES) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> run(server, siteNodes, parts, isNew));
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .start(() -> run(server, siteNodes, parts, isNew));
     }
   }
 

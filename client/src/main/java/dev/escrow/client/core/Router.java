@@ -156,7 +156,7 @@ final class Router {
     return link == avoided && timers.nanos() - avoidedNanos < AVOIDED_NANOS;
   }
 
-  /** The longest gap between batches that a front asks for. */
+  /** The longest gap between batches that a front asks for, or a small site's best node. */
   long askedGapNanos() {
     return askedGapNanos;
   }
@@ -207,7 +207,7 @@ final class Router {
   /** Runs on each tick. */
   void maintain(boolean attemptsWait) {
     askedGapNanos = 0;
-    for (Link front : fronts) {
+    for (Link front : fronts.isEmpty() ? List.of(best) : fronts) {
       NodeHint hint = front.hint();
       askedGapNanos = Math.max(askedGapNanos, hint == null ? 0 : hint.batchGapNanos());
     }

@@ -57,7 +57,8 @@ final class InMemoryCluster implements Caller {
     this.onReply = onReply;
     var topology =
         new Topology(SITES, List.of(0, 1), rttMillis, Topology.DEFAULT_RETENTION_SECONDS);
-    var cluster = Cluster.of(topology, "rehearsal", nodeCounts).withParts(Math.min(parts, MOST_PARTS));
+    var cluster =
+        Cluster.of(topology, "rehearsal", nodeCounts).withParts(Math.min(parts, MOST_PARTS));
     world
         .wires()
         .setDelays(

@@ -27,7 +27,8 @@ public final class Rehearsal {
   private final RandomGenerator random;
 
   private Rehearsal(int parts) {
-    cluster = new InMemoryCluster(NODE_COUNTS, parts, RTT_MILLIS, Node.Settings.DEFAULT, replies::add);
+    cluster =
+        new InMemoryCluster(NODE_COUNTS, parts, RTT_MILLIS, Node.Settings.DEFAULT, replies::add);
     random = cluster.random();
   }
 

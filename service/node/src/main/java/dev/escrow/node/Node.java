@@ -444,9 +444,13 @@ public final class Node {
     return log.successor();
   }
 
-  /** The gap that clients should leave between their batches, or 0 for their own. */
+  /**
+   * The gap that clients should leave between their batches, or 0 for their own. Each sends batches
+   * to every part, so a part asks for no more than two for each of its records.
+   */
   public long batchGapNanos() {
-    return intake.batchGapNanos();
+    long recordGapNanos = leader != null ? leader.entryGap().nanos() : forwarding.gapNanos();
+    return Math.max(intake.batchGapNanos(), cluster.parts() > 1 ? recordGapNanos / 2 : 0);
   }
 
   /** See {@link ReplicatedLog#fronts}. */

@@ -17,6 +17,7 @@ import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Message.Append;
 import dev.escrow.raft.wire.Message.AppendResponse;
 import dev.escrow.raft.wire.Peers;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Gives each message from a node of this site to the part of the log that it concerns. */
@@ -87,15 +88,15 @@ final class Reception {
     Leadership leadership = role.leadership();
     switch (message) {
       case Append append -> follow(from, from, append);
-      case Message.Relayed relayed when from == relayed.leader() -> {
-        relay.passOn(relayed);
-        // Behind the tasks that send, so that the group does not wait while this node applies.
-        loop.execute(() -> followAsRelay(relayed));
-      }
+      case Message.Forked forked -> passOn(from, forked.relayed(), forked.branches());
+      case Message.Relayed relayed when relayed.group().size() > 0 ->
+          passOn(from, relayed, List.of());
       case Message.Relayed relayed -> follow(relayed.leader(), from, relayed.append());
       case Message.ForRelay report -> relay.gather(from, report.response(), report.piggyback());
       case Message.FromLeader passed ->
           machine.receivePiggyback(passed.leader(), passed.piggyback());
+      case Message.Reports reports when leadership == null && relay.hasBranchAt(from) ->
+          relay.gatherAll(reports.gathered());
       case Message.Reports reports -> {
         reports.gathered().forEach(r -> hear(r.node(), r.response()));
         role.settle();
@@ -162,6 +163,12 @@ final class Reception {
       case Message.Answer answer -> catchUp.receive(from, answer);
     }
     role.settle();
+  }
+
+  private void passOn(int from, Message.Relayed relayed, List<Message.Branch> branches) {
+    relay.passOn(from, relayed, branches);
+    // Behind the tasks that send, so that the group does not wait while this node applies.
+    loop.execute(() -> followAsRelay(relayed));
   }
 
   private void followAsRelay(Message.Relayed relayed) {

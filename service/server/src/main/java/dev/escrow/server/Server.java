@@ -56,6 +56,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final long GUESSED_CALLS_PER_ENTRY = 16;
   private static final Duration NAME_PATIENCE = Duration.ofMinutes(5);
   private static final long HAND_OVER_RETRY_NANOS = 5_000_000_000L;
   private static final long HAND_OVER_MILLIS = 2_000;
@@ -152,9 +153,15 @@ public final class Server {
         : 0;
   }
 
-  /** See {@link NodeStatus#APPLIED_CALLS}. For any thread. */
+  /**
+   * See {@link NodeStatus#APPLIED_CALLS}. A node that runs no part sees only entries, and estimates
+   * by those. For any thread.
+   */
   public long appliedCalls() {
-    return watch.view().counters().getOrDefault(NodeStatus.APPLIED_CALLS, 0L);
+    View view = watch.view();
+    return view.runs().isEmpty()
+        ? GUESSED_CALLS_PER_ENTRY * view.status().progress().appliedIndex()
+        : view.counters().getOrDefault(NodeStatus.APPLIED_CALLS, 0L);
   }
 
   /** Refuses a file that passes a position on too soon. A node that is not ready cannot tell. */

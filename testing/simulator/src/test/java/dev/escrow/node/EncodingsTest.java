@@ -20,6 +20,7 @@ import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.request.Forwarded;
 import dev.escrow.raft.RaftLog;
+import dev.escrow.raft.wire.Message.Forked;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -55,6 +56,7 @@ class EncodingsTest {
       Map.ofEntries(
           entry(Message.Archiving.class, 12),
           entry(Message.Expiring.class, 13),
+          entry(Forked.class, 13),
           entry(Request.Acknowledge.class, 12),
           entry(Request.ReleaseArchiver.class, 12),
           entry(Message.FrozenAccounts.class, 13),

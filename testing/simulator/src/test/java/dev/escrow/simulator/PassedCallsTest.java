@@ -43,6 +43,18 @@ class PassedCallsTest {
   void passACallOn() {
     divided.redeem(PASSER, 0, "first", UNITS + 1).gets("insufficient", 500);
     story.pass(1000);
+    divided.redeem(PASSER, 0, "second", 1).gets("yes", 50);
+  }
+
+  @Test
+  void aNodeSoonLeavesItsDeputyAlone() {
+    story.pass(200);
+    List<Sent> sent = new ArrayList<>();
+    intercept(sent, false);
+
+    story.pass(1000);
+
+    assertThat(sent).isEmpty();
   }
 
   @Test

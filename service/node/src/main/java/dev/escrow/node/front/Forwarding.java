@@ -206,6 +206,11 @@ public final class Forwarding {
     }
   }
 
+  /** What the leader has last asked this node to leave between its batches. */
+  public long gapNanos() {
+    return gapNanos;
+  }
+
   public SiteMoments moments() {
     return moments;
   }

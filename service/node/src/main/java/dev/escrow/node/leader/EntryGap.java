@@ -2,6 +2,7 @@ package dev.escrow.node.leader;
 
 import dev.escrow.host.Loop;
 import dev.escrow.node.config.Millis;
+import dev.escrow.raft.model.Cadence;
 
 /**
  * When a leader's next entry may begin. However little it holds, an entry costs every node a sync
@@ -9,7 +10,7 @@ import dev.escrow.node.config.Millis;
  *
  * <p>The gap is therefore as long as the processors need to idle for {@link #REST_NANOS} in all. It
  * widens with whatever keeps them busy, and so leaves room for bursts. A node with processors to
- * spare keeps a short, fixed gap instead.
+ * spare keeps a short, fixed gap instead, and a part's primary {@linkplain #keep keeps} its site's.
  */
 public final class EntryGap {
   private static final long REST_NANOS = Millis.toNanos(3);
@@ -37,6 +38,7 @@ public final class EntryGap {
   private final int nodes;
   private long nanos;
   private boolean isThrifty;
+  private boolean isShared;
   private long dueNanos;
 
   EntryGap(Loop loop, int nodes) {
@@ -53,9 +55,12 @@ public final class EntryGap {
     return dueNanos;
   }
 
-  /** A large site's commit is mostly travel through its relays, which calls need not sit out. */
+  /**
+   * A large site's commit is mostly travel through its relays, which calls need not sit out. A
+   * shared log's has twice the hops.
+   */
   int mostInFlight() {
-    return isLarge() ? 3 : 1;
+    return !isLarge() ? 1 : isShared ? 6 : 3;
   }
 
   /** Whether a small site is so short of processor time that it should save wakings and packets. */
@@ -72,6 +77,13 @@ public final class EntryGap {
     long longestNanos =
         Math.clamp((long) (LEAST_REST_NANOS / idleProcessors), limitNanos, 2 * limitNanos);
     return Math.clamp((long) (REST_NANOS / idleProcessors), SHORTEST_NANOS, longestNanos);
+  }
+
+  /** Takes the place of {@link #entryBegan} in a log that other leaders share. */
+  void keep(Cadence cadence, long nowNanos) {
+    isShared = true;
+    nanos = cadence.gapNanos();
+    dueNanos = cadence.slotAfter(nowNanos);
   }
 
   /** An entry that is a little late does not delay the next, since followers time calls by it. */

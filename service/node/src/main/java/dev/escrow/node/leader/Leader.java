@@ -539,7 +539,7 @@ public final class Leader {
       append(draft, now);
     } else {
       boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
-      entryGap.entryBegan(now);
+      log.cadence().ifPresentOrElse(it -> entryGap.keep(it, now), () -> entryGap.entryBegan(now));
       batcher.begin(!holding, router.takeReports(), now, this::propose);
     }
   }

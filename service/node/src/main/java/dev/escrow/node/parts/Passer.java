@@ -42,8 +42,11 @@ public final class Passer {
   /** A deputy that works has answered by this long after a call's time is up. */
   private static final long GRACE_NANOS = Timing.ENTERED_PATIENCE_NANOS;
 
-  /** Most nodes never pass a call on, so one hails its deputy only for so long after a call. */
-  private static final long IDLE_NANOS = Millis.toNanos(30_000);
+  /**
+   * It hails its deputy only for so long after a call. Retries bring every node a stray call now
+   * and then, and such a call's own hail costs far less than keeping the clock fresh for it.
+   */
+  private static final long IDLE_NANOS = 3 * HAIL_EVERY_NANOS;
 
   private static final int MAX_OPEN = 100_000;
 
@@ -108,6 +111,7 @@ public final class Passer {
     ticking = now - calledNanos < IDLE_NANOS || !open.isEmpty() || !unsent.isEmpty();
     if (!ticking) {
       deputy = -1;
+      turn -= seeksABetter ? 0 : 1; // The next call tries the same one first.
       return;
     }
     loop.schedule(HAIL_EVERY_NANOS, this::tick);

@@ -43,6 +43,11 @@ public interface ReplicatedLog {
    */
   boolean paused();
 
+  /** When this leader should append, if it shares the log with others. */
+  default Optional<Cadence> cadence() {
+    return Optional.empty();
+  }
+
   /**
    * The best level of free space that a majority of the members has, since no entry is committed
    * without one. Only a leader knows it; the others say {@link DiskSpace#AMPLE}.

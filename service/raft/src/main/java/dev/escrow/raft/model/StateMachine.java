@@ -61,6 +61,19 @@ public interface StateMachine {
    */
   byte[] summary();
 
+  /**
+   * Whether the log carries the records of several leaders. Its leader then only orders them, and
+   * sending its many bytes is what fills a machine.
+   */
+  default boolean isShared() {
+    return false;
+  }
+
+  /** How much else a shared log's leader knows that node to do. Those with least should relay. */
+  default int dutiesOf(int node) {
+    return 0;
+  }
+
   /** Whether this node has heavy work besides the log, so that others should lead and relay. */
   default boolean hasOtherDuty() {
     return false;

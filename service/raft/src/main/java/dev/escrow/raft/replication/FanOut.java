@@ -49,6 +49,7 @@ final class FanOut {
   private final Replica replica;
   private final Followers followers;
   private final Roles roles;
+  private final Branches branches;
   private final OwnMachine own;
   private final StateMachine machine;
 
@@ -76,6 +77,7 @@ final class FanOut {
     this.replica = replica;
     this.followers = followers;
     this.roles = roles;
+    branches = new Branches(followers, roles);
     due = replica.committed();
   }
 
@@ -89,7 +91,8 @@ final class FanOut {
       passages.clear();
       return;
     }
-    long copies = Math.ceilDiv(streaming.size(), roles.groups());
+    int groupSize = Math.ceilDiv(streaming.size(), roles.groups());
+    long copies = machine.isShared() ? Branches.copiesInTurn(groupSize) : groupSize;
     delayTicks =
         Math.min(MAX_DELAY_TICKS, copies * append.batch().bytes() / RELAYED_BYTES_PER_TICK);
     passages.add(new Passage(append.batch().last(), followers.now() + 2 + delayTicks));
@@ -113,14 +116,23 @@ final class FanOut {
       requireNonNull(nodesByRelay.get(relay)).add(node);
     }
     nodesByRelay.forEach(
-        (relay, nodes) -> sendThrough(relay, nodes, takePiggybacks(nodes), append));
+        (relay, nodes) -> {
+          Message.Relayed relayed = relayed(nodes, takePiggybacks(nodes), append);
+          List<Message.Branch> further =
+              machine.isShared()
+                  ? branches.of(relay, nodes, node -> fit(node, staleIndex))
+                  : List.of();
+          peers.send(relay, further.isEmpty() ? relayed : new Message.Forked(further, relayed));
+        });
   }
 
-  void sendThrough(int relay, List<Integer> nodes, List<Piggyback> piggybacks, Append append) {
-    peers.send(
-        relay,
-        new Message.Relayed(
-            peers.self(), Members.of(nodes), roles.fronts(), leaderIsBusy, piggybacks, append));
+  void sendThrough(int relay, List<Integer> nodes, Append append) {
+    peers.send(relay, relayed(nodes, List.of(), append));
+  }
+
+  private Message.Relayed relayed(List<Integer> nodes, List<Piggyback> piggybacks, Append append) {
+    return new Message.Relayed(
+        peers.self(), Members.of(nodes), roles.fronts(), leaderIsBusy, piggybacks, append);
   }
 
   /**
@@ -171,7 +183,7 @@ final class FanOut {
     if (passages.isEmpty()) {
       sendThroughRelays(streaming, heartbeat, staleIndex);
     }
-    long usualTicks = Math.min(1 + delayTicks, SILENT_TICKS);
+    long usualTicks = Math.min((machine.isShared() ? 2 : 1) + delayTicks, SILENT_TICKS);
     List<Integer> asked = new ArrayList<>();
     List<Integer> silent = new ArrayList<>();
     for (int node : nodes) {

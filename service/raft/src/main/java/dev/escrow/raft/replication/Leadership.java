@@ -124,7 +124,7 @@ public final class Leadership {
     tickedNanos = loop.nanos();
     wokeNanos = tickedNanos - ABSENT_NANOS;
     followers = new Followers(peers.self(), replica);
-    roles = new Roles(replica, followers, own, earlierFronts);
+    roles = new Roles(replica, followers, own, machine, earlierFronts);
     fanOut = new FanOut(peers, replica, followers, roles, own, machine);
     turns = new Turns(peers, replica, followers, loop, machine);
     resends = new Resends(peers, consensus, followers, roles, fanOut, this::inSlices);

@@ -5,6 +5,7 @@ import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.ReplicatedLog;
 import dev.escrow.raft.wire.Message;
 import dev.escrow.raft.wire.Message.AppendResponse;
+import dev.escrow.raft.wire.Message.Branch;
 import dev.escrow.raft.wire.Message.Piggyback;
 import dev.escrow.raft.wire.Message.Relayed;
 import dev.escrow.raft.wire.Message.Report;
@@ -29,7 +30,8 @@ public final class Relay {
   private final Loop loop;
   private final Map<Integer, Report> gathered = new TreeMap<>();
   private final List<Piggyback> piggybacks = new ArrayList<>();
-  private int leader = ReplicatedLog.NOBODY;
+  private int parent = ReplicatedLog.NOBODY;
+  private Members branchRelays = Members.NONE;
   private int groupSize;
   private long round;
 
@@ -38,34 +40,53 @@ public final class Relay {
     this.loop = loop;
   }
 
-  public void passOn(Relayed relayed) {
-    leader = relayed.leader();
+  /**
+   * @param from the leader, or the relay of whose group this one serves a branch
+   * @param branches empty if this node serves all of its group itself
+   */
+  public void passOn(int from, Relayed relayed, List<Branch> branches) {
+    parent = from;
     groupSize = relayed.group().size();
-    peers.sendAll(
-        relayed.group().nodes(),
-        new Relayed(
-            leader,
-            Members.NONE,
-            relayed.fronts(),
-            relayed.leaderIsBusy(),
-            List.of(),
-            relayed.append()));
-    for (Piggyback piggyback : relayed.piggybacks()) {
-      peers.send(piggyback.follower(), new Message.FromLeader(leader, piggyback.bytes()));
+    branchRelays = Members.of(branches.stream().map(Branch::relay).toList());
+    if (branches.isEmpty()) {
+      peers.sendAll(relayed.group().nodes(), copyFor(Members.NONE, relayed));
     }
+    branches.forEach(branch -> peers.send(branch.relay(), copyFor(branch.nodes(), relayed)));
+    for (Piggyback piggyback : relayed.piggybacks()) {
+      peers.send(piggyback.follower(), new Message.FromLeader(relayed.leader(), piggyback.bytes()));
+    }
+  }
+
+  private static Relayed copyFor(Members group, Relayed relayed) {
+    return new Relayed(
+        relayed.leader(),
+        group,
+        relayed.fronts(),
+        relayed.leaderIsBusy(),
+        List.of(),
+        relayed.append());
+  }
+
+  public boolean hasBranchAt(int node) {
+    return branchRelays.contains(node);
   }
 
   public void gather(int node, AppendResponse response, byte[] piggyback) {
     if (piggyback.length > 0) {
       piggybacks.add(new Piggyback(node, piggyback));
     }
-    boolean another = gathered.put(node, new Report(node, response)) == null;
+    gatherAll(List.of(new Report(node, response)));
+  }
+
+  public void gatherAll(List<Report> reports) {
+    int before = gathered.size();
+    reports.forEach(report -> gathered.put(report.node(), report));
     long thisRound = round;
     if (gathered.size() >= groupSize) {
       passBack(thisRound);
-    } else if (another && gathered.size() == groupSize / 2 + 1) {
+    } else if (before <= groupSize / 2 && gathered.size() > groupSize / 2) {
       loop.schedule(MOST_WAIT_NANOS, () -> passBack(thisRound));
-    } else if (another && gathered.size() == 1) {
+    } else if (before == 0) {
       loop.schedule(FEW_WAIT_NANOS, () -> passBack(thisRound));
     }
   }
@@ -73,9 +94,9 @@ public final class Relay {
   private void passBack(long dueRound) {
     if (dueRound == round) {
       round++;
-      if (leader != ReplicatedLog.NOBODY) {
+      if (parent != ReplicatedLog.NOBODY) {
         peers.send(
-            leader, new Message.Reports(List.copyOf(gathered.values()), List.copyOf(piggybacks)));
+            parent, new Message.Reports(List.copyOf(gathered.values()), List.copyOf(piggybacks)));
       }
       gathered.clear();
       piggybacks.clear();

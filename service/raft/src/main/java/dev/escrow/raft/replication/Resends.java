@@ -118,7 +118,7 @@ final class Resends {
     inSlices.accept(
         missing,
         shared
-            ? append -> fanOut.sendThrough(courier, nodes, List.of(), append)
+            ? append -> fanOut.sendThrough(courier, nodes, append)
             : append -> peers.send(courier, append));
   }
 }

@@ -7,6 +7,7 @@ import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.MachineReport.Condition;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Replica;
+import dev.escrow.raft.model.StateMachine;
 import dev.escrow.raft.replication.Followers.Follower;
 import java.util.Collection;
 import java.util.Collections;
@@ -60,6 +61,7 @@ final class Roles {
   private final Replica replica;
   private final Followers followers;
   private final OwnMachine own;
+  private final StateMachine machine;
   private final Map<Integer, Integer> relayByGroup = new HashMap<>();
   private Members fronts = Members.NONE;
 
@@ -73,16 +75,27 @@ final class Roles {
   /**
    * @param earlierFronts those that the last leader named
    */
-  Roles(Replica replica, Followers followers, OwnMachine own, Members earlierFronts) {
+  Roles(
+      Replica replica,
+      Followers followers,
+      OwnMachine own,
+      StateMachine machine,
+      Members earlierFronts) {
     seasoned = earlierFronts;
     this.replica = replica;
     this.followers = followers;
     this.own = own;
+    this.machine = machine;
   }
 
-  /** The leader has more else to do than a relay has, so it sends half as many copies. */
+  /**
+   * The leader has more else to do than a relay has, so it sends half as many copies. A shared log
+   * has {@link Branches} instead.
+   */
   int groups() {
-    return Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
+    return machine.isShared()
+        ? MIN_GROUPS
+        : Math.max(MIN_GROUPS, (int) Math.sqrt(replica.members().size() / 2.0));
   }
 
   Members fronts() {
@@ -90,7 +103,7 @@ final class Roles {
   }
 
   void chooseFronts() {
-    if (!isLarge()) {
+    if (!isLarge() || machine.isShared()) {
       fronts = Members.NONE;
       return;
     }
@@ -166,10 +179,8 @@ final class Roles {
     return streaming.stream()
         .filter(node -> node == current || !relays(node))
         .min(
-            Comparator.comparing((Integer node) -> !fit.test(node))
-                .thenComparing(followers::condition)
-                .thenComparing(fronts::contains)
-                .thenComparingLong(this::rank)
+            byReadiness(fit)
+                .thenComparingLong(node -> rankAsRelay(node, node == current))
                 .thenComparing(node -> node >= endOfHalf)
                 .thenComparing(node -> node != current)
                 .thenComparing(node -> FanOut.groupOf(node, groups()) != group)
@@ -177,11 +188,28 @@ final class Roles {
         .orElseThrow();
   }
 
+  /** Among equals, a node's speed says how well it would relay. */
+  Comparator<Integer> byReadiness(Predicate<Integer> fit) {
+    return Comparator.comparing((Integer node) -> !fit.test(node))
+        .thenComparingInt(machine::dutiesOf)
+        .thenComparing(followers::condition)
+        .thenComparing(fronts::contains);
+  }
+
+  /** Lower is better. A shared log has so many relays that their speeds would keep them moving. */
+  long rankAsRelay(int node, boolean relaysNow) {
+    long rank = rank(node);
+    return relaysNow && machine.isShared() && rank < UNMEASURED
+        ? (long) (rank / LEAST_GAIN_TO_MOVE_AGAIN)
+        : rank;
+  }
+
   /** The node that is best able to pass entries on to the others, for once. */
   int bestCourier(List<Integer> nodes) {
     return Collections.min(
         nodes,
-        Comparator.comparing(followers::condition)
+        Comparator.comparingInt(machine::dutiesOf)
+            .thenComparing(followers::condition)
             .thenComparing(node -> relays(node) || fronts.contains(node))
             .thenComparingLong(this::rank));
   }

@@ -1,6 +1,7 @@
 package dev.escrow.raft.shared;
 
 import dev.escrow.host.NodeId;
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.shared.Backing.Ping;
@@ -16,8 +17,13 @@ sealed interface Note {
     int part();
   }
 
-  /** A ping, with any items that the primary has for the log. */
-  record Offer(int part, Ping ping, Release release, List<Numbered> items) implements OfPart {}
+  /**
+   * A ping, with any items that the primary has for the log.
+   *
+   * @param idlePercent see {@link Metronome#idlePercentOf}
+   */
+  record Offer(int part, Ping ping, int idlePercent, Release release, List<Numbered> items)
+      implements OfPart {}
 
   /** The members that a part can do without, if the site's goal and its staying team are those. */
   record Release(long goal, long staying, long nodes) {
@@ -42,6 +48,7 @@ sealed interface Note {
       Position at,
       long taken,
       Optional<Ping> grant,
+      Cadence cadence,
       Advice advice)
       implements OfPart {}
 

@@ -5,6 +5,7 @@ import dev.escrow.base.Encoder;
 import dev.escrow.base.Limits;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.NodeId;
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.shared.Backing.Ping;
@@ -41,6 +42,7 @@ final class Notes {
     switch (note) {
       case Offer it -> {
         write(it.ping(), out.tag(0).count(it.part()));
+        out.count(it.idlePercent());
         out.bits(it.release().goal()).bits(it.release().staying()).bits(it.release().nodes());
         out.all(it.items(), item -> item.write(out));
       }
@@ -57,6 +59,7 @@ final class Notes {
                     .checksum(it.digest()));
         out.count(it.taken()).flag(it.grant().isPresent());
         it.grant().ifPresent(ping -> write(ping, out));
+        out.count(it.cadence().gapNanos() - 1).word(it.cadence().slotNanos());
         Advice advice = it.advice();
         out.flag(advice.paused()).count(advice.space().ordinal()).bits(advice.inTouch());
         out.count(advice.heir() + 1L).flag(advice.yields());
@@ -98,6 +101,7 @@ final class Notes {
           new Offer(
               in.below(parts),
               readPing(in),
+              in.below(Metronome.AMPLE_PERCENT + 1),
               new Release(in.bits(), in.bits(), in.bits()),
               in.all(() -> readNumbered(in, parts)));
       case 1 -> new Resignation(in.below(parts), new Resign(in.count(), in.flag(), readNode(in)));
@@ -111,6 +115,7 @@ final class Notes {
               Position.read(in),
               in.count(),
               in.flag() ? Optional.of(readPing(in)) : Optional.empty(),
+              new Cadence(in.below(Integer.MAX_VALUE) + 1L, in.word()),
               new Advice(in.flag(), in.oneOf(DiskSpace.ALL), in.bits(), readNode(in), in.flag()));
       case 3 ->
           new Poll(

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.escrow.host.Host;
 import dev.escrow.host.Loop;
 import dev.escrow.raft.RaftLog;
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Manifest;
 import dev.escrow.raft.model.Members;
@@ -468,6 +469,11 @@ public final class PartLog implements ReplicatedLog {
   @Override
   public boolean paused() {
     return primacy != null && (handOver != null || primacy.paused() || machine.congested());
+  }
+
+  @Override
+  public Optional<Cadence> cadence() {
+    return primacy == null ? Optional.empty() : primacy.cadence();
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.escrow.raft.RaftLog.TICK_NANOS;
 import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
 
 import dev.escrow.host.Loop;
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.shared.Item.Numbered;
 import dev.escrow.raft.shared.Note.Advice;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** One epoch as a part's primary: its offers, pings and lease, and what it hears back. */
 final class Primacy {
@@ -43,6 +45,7 @@ final class Primacy {
   private SiteFacts facts;
   private Release release = Release.NONE;
   private Advice advice = new Advice(false, DiskSpace.AMPLE, -1, NOBODY, false);
+  private Optional<Cadence> cadence = Optional.empty();
   private long term;
   private long taken;
   private long pingedNanos;
@@ -112,6 +115,7 @@ final class Primacy {
       term = word.term();
       taken = word.taken();
       advice = word.advice();
+      cadence = Optional.of(word.cadence());
       if (isSuccessor) {
         resend();
         send(List.of());
@@ -141,11 +145,16 @@ final class Primacy {
 
   private void send(List<Numbered> items) {
     pingedNanos = loop.nanos();
-    site.send(new Offer(part, backing.ping(pingedNanos), release, items));
+    site.send(
+        new Offer(part, backing.ping(pingedNanos), Metronome.idlePercentOf(loop), release, items));
   }
 
   Advice advice() {
     return advice;
+  }
+
+  Optional<Cadence> cadence() {
+    return cadence;
   }
 
   boolean paused() {

@@ -1,38 +1,31 @@
 package dev.escrow.raft.shared;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.escrow.host.Loop;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Joins the items that wait at a sequencer into entries. However little it holds, an entry costs
- * every node a sync and some packets, so entries keep a gap. After a longer one, none waits.
- */
+/** Joins the items that wait at a sequencer into entries, when the {@link Metronome} says so. */
 final class Proposals {
   private static final int ENTRY_BYTES = 512 << 10;
-  private static final long BRISK_NANOS_PER_NODE = 80_000;
-  private static final long SHORTEST_NANOS = MILLISECONDS.toNanos(2);
-  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(8);
-
-  /** A small site's gap is as long as its processors need to idle for this long in all. */
-  private static final long REST_NANOS = MILLISECONDS.toNanos(3);
 
   private final Loop loop;
   private final ReplicatedLog log;
+  private final Metronome metronome;
   private final ArrayDeque<Item> queue = new ArrayDeque<>();
-  private long dueNanos;
+
+  /** When the timer that counts will ring, if there is one. */
+  private long timerNanos;
+
   private boolean isScheduled;
   private boolean isUrgent;
   private boolean hasEnded;
 
-  Proposals(Loop loop, ReplicatedLog log) {
+  Proposals(Loop loop, ReplicatedLog log, Metronome metronome) {
     this.loop = loop;
     this.log = log;
-    dueNanos = loop.nanos();
+    this.metronome = metronome;
   }
 
   void add(Item item) {
@@ -48,15 +41,26 @@ final class Proposals {
 
   /** Timers come after the sockets, so offers that arrive together share an entry. */
   void resume() {
-    if (!isScheduled && (isUrgent || !queue.isEmpty())) {
-      isScheduled = true;
-      loop.schedule(
-          Math.max(0, dueNanos - loop.nanos()),
-          () -> {
+    if (isUrgent || !queue.isEmpty()) {
+      long now = loop.nanos();
+      proposeAt(isUrgent ? now : metronome.dueNanos(now));
+    }
+  }
+
+  private void proposeAt(long dueNanos) {
+    if (isScheduled && timerNanos - dueNanos <= 0) {
+      return;
+    }
+    isScheduled = true;
+    timerNanos = dueNanos;
+    loop.schedule(
+        Math.max(0, dueNanos - loop.nanos()),
+        () -> {
+          if (isScheduled && timerNanos == dueNanos) {
             isScheduled = false;
             propose();
-          });
-    }
+          }
+        });
   }
 
   void end() {
@@ -87,20 +91,10 @@ final class Proposals {
       bytes += queue.element().weight();
       items.add(queue.remove());
     }
-    isUrgent = false;
-    dueNanos = loop.nanos() + (queue.isEmpty() ? gapNanos() : 0);
+    isUrgent = !queue.isEmpty();
+    isScheduled = false;
+    metronome.entered(loop.nanos());
     log.append(Item.join(items));
     resume();
-  }
-
-  /** A large site's sequencer has no other duty, so its own idleness says nothing of the rest. */
-  private long gapNanos() {
-    int nodes = log.members().size();
-    if (loop.hasSpareProcessors()) {
-      return BRISK_NANOS_PER_NODE * nodes;
-    }
-    return nodes >= Casting.LARGE_NODES
-        ? LONGEST_NANOS
-        : Math.clamp((long) (REST_NANOS / loop.idleProcessors()), SHORTEST_NANOS, LONGEST_NANOS);
   }
 }

@@ -5,6 +5,7 @@ import static dev.escrow.raft.RaftLog.TICK_NANOS;
 import dev.escrow.host.Host;
 import dev.escrow.host.NodeId;
 import dev.escrow.raft.RaftLog;
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Membership;
@@ -55,6 +56,7 @@ final class Sequencer {
   private final FoldedLog folded;
   private final Roll roll;
   private final NoteNetwork network;
+  private final Metronome metronome;
   private final Proposals proposals;
   private final Floors floors;
   private final List<Tenure> tenures = new ArrayList<>();
@@ -90,7 +92,9 @@ final class Sequencer {
     this.network = network;
     this.teams = teams;
     replica = log.workings().replica();
-    proposals = new Proposals(host.loop(), log);
+    metronome =
+        new Metronome(teams.byPart().size(), replica.members().size(), idlePercent(), now());
+    proposals = new Proposals(host.loop(), log, metronome);
     floors = new Floors(replica, folded, roll, proposals, teams);
     tickedNanos = now();
     space = log.majoritySpace();
@@ -137,6 +141,9 @@ final class Sequencer {
     Tenure tenure = tenures.get(note.part());
     switch (note) {
       case Offer offer -> {
+        if (from == tenure.primary()) {
+          metronome.hear(offer, now());
+        }
         tenure.hear(from, offer, roll.roundAt(now()) + 1, now(), proposals::add);
         if (replica.members().size() == 1) {
           settleSoon();
@@ -200,7 +207,9 @@ final class Sequencer {
     }
     for (Tenure tenure : tenures) {
       if (tenure.hasWord(now)) {
-        Word word = tenure.takeWord(term(), log.paused(), space, inTouch[tenure.part], now);
+        Cadence cadence = metronome.cadenceOf(tenure.part);
+        Word word =
+            tenure.takeWord(term(), log.paused(), space, inTouch[tenure.part], cadence, now);
         network.send(tenure.primary(), word);
       }
     }
@@ -216,6 +225,7 @@ final class Sequencer {
     long deafNanos = now - tickedNanos - (log.backed() ? 2 * TICK_NANOS : 0);
     tickedNanos = now;
     space = log.majoritySpace();
+    metronome.tick(replica.members().size(), idlePercent(), now);
     Casting casting = casting();
     for (Tenure tenure : tenures) {
       int part = tenure.part;
@@ -333,7 +343,7 @@ final class Sequencer {
   }
 
   /** Leading weighs as much as being a front twice over. */
-  private int dutiesOf(int node) {
+  int dutiesOf(int node) {
     int duties = node == host.self().number() ? 2 : 0;
     for (Tenure tenure : tenures) {
       duties += (tenure.chosen() == node ? 2 : 0) + (int) (fronts[tenure.part] >> node & 1);
@@ -372,6 +382,10 @@ final class Sequencer {
         folded.fold().floor(),
         floors.wantsCheckpoints(),
         tenures.stream().map(tenure -> tenure.beat(fronts[tenure.part], now)).toList());
+  }
+
+  private int idlePercent() {
+    return Metronome.idlePercentOf(host.loop());
   }
 
   private long now() {

@@ -657,6 +657,16 @@ public final class SharedLog {
       return anyPart(status -> status.burden().isCold());
     }
 
+    @Override
+    public boolean isShared() {
+      return true;
+    }
+
+    @Override
+    public int dutiesOf(int node) {
+      return sequencer == null ? 0 : sequencer.dutiesOf(node);
+    }
+
     /** A node that leads a part, or runs more than others do, should not order or relay. */
     @Override
     public boolean hasOtherDuty() {

@@ -4,6 +4,7 @@ import static dev.escrow.raft.RaftLog.TICK_NANOS;
 import static dev.escrow.raft.model.ReplicatedLog.NOBODY;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.model.Position;
@@ -189,11 +190,21 @@ final class Tenure {
     return state.hasPrimary() && (hasNews || nowNanos - toldNanos >= gapNanos);
   }
 
-  Word takeWord(long term, boolean paused, DiskSpace space, long inTouch, long nowNanos) {
+  Word takeWord(
+      long term, boolean paused, DiskSpace space, long inTouch, Cadence cadence, long nowNanos) {
     var advice = new Advice(paused, space, inTouch, heir, yields);
     var word =
         new Word(
-            part, epoch(), term, state.next(), state.digest(), at, taken.next(), grant, advice);
+            part,
+            epoch(),
+            term,
+            state.next(),
+            state.digest(),
+            at,
+            taken.next(),
+            grant,
+            cadence,
+            advice);
     grant = Optional.empty();
     hasNews = false;
     toldNanos = nowNanos;

@@ -73,6 +73,15 @@ public sealed interface Message {
       Append append)
       implements Message {}
 
+  /**
+   * For a relay that serves its group by way of further relays. Only a divided site's leader sends
+   * it, so no release before version 13 gets one.
+   */
+  record Forked(List<Branch> branches, Relayed relayed) implements Message {}
+
+  /** Some of a group, with the one of them that passes entries on to the others. */
+  record Branch(int relay, Members nodes) {}
+
   /** What a relay has gathered from its group. */
   record Reports(List<Report> gathered, List<Piggyback> piggybacks) implements Message {}
 

@@ -39,6 +39,7 @@ import java.util.Optional;
 /** Messages as bytes: a version, a tag, and the fields. The network adds the checksum. */
 public final class Wire {
   public static final int VERSION = 9;
+  private static final int FORKED = 24;
   private static final Footing[] FOOTINGS = Footing.values();
   private static final Poll[] POLLS = Poll.values();
 
@@ -94,11 +95,10 @@ public final class Wire {
       }
       case Chunk m -> out.tag(13).word(m.ticket()).blob(m.bytes());
       case Nothing m -> out.tag(14).word(m.ticket());
-      case Relayed m -> {
-        m.group().write(out.tag(15).count(m.leader()));
-        m.fronts().write(out);
-        write(m.piggybacks(), out.flag(m.leaderIsBusy()));
-        write(m.append(), out);
+      case Relayed m -> write(m, out.tag(15));
+      case Message.Forked m -> {
+        out.tag(FORKED).all(m.branches(), it -> it.nodes().write(out.count(it.relay())));
+        write(m.relayed(), out);
       }
       case Message.Deposed _ -> out.tag(18);
       case Message.Known m -> m.runs().write(out.tag(19).count(m.term()));
@@ -117,7 +117,24 @@ public final class Wire {
 
   /** Whether the message brings a leader's entries or heartbeat, directly or by way of a relay. */
   public static boolean bringsAppend(byte[] message) {
-    return message[1] == 0 || message[1] == 15;
+    return message[1] == 0 || message[1] == 15 || message[1] == FORKED;
+  }
+
+  private static void write(Relayed relayed, Encoder out) {
+    relayed.group().write(out.count(relayed.leader()));
+    relayed.fronts().write(out);
+    write(relayed.piggybacks(), out.flag(relayed.leaderIsBusy()));
+    write(relayed.append(), out);
+  }
+
+  private static Relayed readRelayed(Decoder in) {
+    return new Relayed(
+        Members.readNode(in),
+        Members.read(in),
+        Members.read(in),
+        in.flag(),
+        readPiggybacks(in),
+        readAppend(in));
   }
 
   private static void write(Append append, Encoder out) {
@@ -219,14 +236,11 @@ public final class Wire {
           new Offer(in.word(), in.count(), Manifest.read(in), CrashVector.read(in), in.flag());
       case 13 -> new Chunk(in.word(), in.blob());
       case 14 -> new Nothing(in.word());
-      case 15 ->
-          new Relayed(
-              Members.readNode(in),
-              Members.read(in),
-              Members.read(in),
-              in.flag(),
-              readPiggybacks(in),
-              readAppend(in));
+      case 15 -> readRelayed(in);
+      case FORKED ->
+          new Message.Forked(
+              in.all(() -> new Message.Branch(Members.readNode(in), Members.read(in))),
+              readRelayed(in));
       case 16 -> {
         byte[] piggyback = in.blob();
         yield new ForRelay(readStanding(in), piggyback);

@@ -30,7 +30,8 @@ public final class Forgeries {
     byte[] bytes = record.get();
     var link = Item.Link.after(made.link().previous(), bytes);
     var other = new PartRecord(made.part(), made.epoch(), made.number(), link, bytes);
-    var forged = new Offer(offer.part(), offer.ping(), offer.release(), List.of(other));
+    var forged =
+        new Offer(offer.part(), offer.ping(), offer.idlePercent(), offer.release(), List.of(other));
     return Optional.of(Notes.encode(forged, new Encoder().tag(message[0])));
   }
 }

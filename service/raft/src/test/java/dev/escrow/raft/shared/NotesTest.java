@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.NodeId;
+import dev.escrow.raft.model.Cadence;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.EntryBatch;
 import dev.escrow.raft.model.Members;
@@ -45,9 +46,19 @@ class NotesTest {
     var facts = new Facts(1, 3, 300, new Link(-1, 2), new SiteFacts(6, 4, 0, true, false));
     var advice = new Advice(true, DiskSpace.LOW, -2, 63, false);
     return Stream.of(
-        new Offer(1, PING, new Release(7, 3, 8), List.of(facts)),
+        new Offer(1, PING, 40, new Release(7, 3, 8), List.of(facts)),
         new Resignation(1, new Resign(3, true, NOBODY)),
-        new Word(1, 3, 4, 300, -5, new Position(4, 900), 302, Optional.of(PING), advice),
+        new Word(
+            1,
+            3,
+            4,
+            300,
+            -5,
+            new Position(4, 900),
+            302,
+            Optional.of(PING),
+            new Cadence(16_000_000, -3),
+            advice),
         new Poll(1, -77, List.of(new NodeId(2, 5))),
         new Testimony(1, 3, -77, new Sightings(200, List.of(new Sightings.Asker(9, true)))),
         new Bulletin(
@@ -73,12 +84,13 @@ class NotesTest {
   void raftsMessagesAreNoNotes() {
     var append = new Message.Append(1, 1, 1, EntryBatch.emptyAfter(Position.ORIGIN));
     var relayed = new Message.Relayed(0, Members.NONE, Members.NONE, false, List.of(), append);
+    var forked = new Message.Forked(List.of(new Message.Branch(1, Members.NONE)), relayed);
     List<byte[]> messages =
-        Stream.of(append, relayed, new Message.Probe())
+        Stream.of(append, relayed, forked, new Message.Probe())
             .map(message -> Wire.encode(message, new Encoder()))
             .toList();
 
     assertThat(messages).noneMatch(Notes::isNote);
-    assertThat(messages).map(Wire::bringsAppend).containsExactly(true, true, false);
+    assertThat(messages).map(Wire::bringsAppend).containsExactly(true, true, true, false);
   }
 }

@@ -1,9 +1,9 @@
 package dev.escrow.server.machine;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.ZipEntry;
@@ -28,25 +28,28 @@ public final class ClassInitializer {
   public static void initializeJarsOf(Class<?>... samples) {
     for (Class<?> sample : samples) {
       try {
-        Path jar = Path.of(sample.getProtectionDomain().getCodeSource().getLocation().toURI());
-        for (String name : Files.isRegularFile(jar) ? classNames(jar) : List.<String>of()) {
+        for (String name : classNamesBeside(sample)) {
           Class.forName(name, /* initialize= */ true, sample.getClassLoader());
         }
-      } catch (URISyntaxException | ClassNotFoundException e) {
+      } catch (IOException | URISyntaxException | ClassNotFoundException e) {
         throw new IllegalStateException("cannot load the classes beside " + sample, e);
       }
     }
   }
 
-  private static List<String> classNames(Path jar) {
-    try (var zip = new ZipFile(jar.toFile())) {
+  /** A class from the start-up cache does not know its jar if the install has since been moved. */
+  private static List<String> classNamesBeside(Class<?> sample)
+      throws IOException, URISyntaxException {
+    URL url = sample.getResource("/" + sample.getName().replace('.', '/') + SUFFIX);
+    if (url == null || !(url.openConnection() instanceof JarURLConnection jar)) {
+      return List.of();
+    }
+    try (var zip = new ZipFile(Path.of(jar.getJarFileURL().toURI()).toFile())) {
       return zip.stream()
           .map(ZipEntry::getName)
           .filter(name -> name.endsWith(SUFFIX) && !name.contains(SKIPPED))
           .map(name -> name.substring(0, name.length() - SUFFIX.length()).replace('/', '.'))
           .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

@@ -150,7 +150,7 @@ final class DriverThread implements AutoCloseable {
     @Override
     public void answered(int node, Reply reply) {
       if (reply instanceof Reply.Yes || reply instanceof Reply.Hold) {
-        silences.get(attempt.site()).heardYes(System.nanoTime());
+        silences.get(attempt.site()).heardYes(attempt.call().account(), System.nanoTime());
       }
       end(node, reply);
     }

@@ -52,7 +52,10 @@ final class Generator implements AutoCloseable {
     this.workload = workload;
     this.out = out;
     this.timeline = timeline;
-    silences = IntStream.range(0, workload.sites()).mapToObj(Silences::new).toList();
+    silences =
+        IntStream.range(0, workload.sites())
+            .mapToObj(site -> new Silences(site, cluster.cluster().parts(), System.nanoTime()))
+            .toList();
     clients =
         cluster.sites().stream()
             .map(site -> credentials.clientOf(site).maxOpenCalls(MAX_OPEN_CALLS).build())

@@ -4,13 +4,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.escrow.api.Parts;
 import dev.escrow.workload.faults.Era;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** The spells in which one site said yes to nobody. They tell a failover's length under load. */
+/**
+ * The spells in which one site said yes to nobody for some part's accounts. They tell a failover's
+ * length under load.
+ */
 final class Silences {
   private static final long SHORTEST_NANOS = MILLISECONDS.toNanos(10);
 
@@ -21,18 +26,23 @@ final class Silences {
 
   private final int site;
   private final Queue<Spell> spells = new ConcurrentLinkedQueue<>();
-  private volatile long lastYesNanos = System.nanoTime();
 
-  Silences(int site) {
+  /** By part, for the thread of the site's client. */
+  private final long[] lastYesNanos;
+
+  Silences(int site, int parts, long nowNanos) {
     this.site = site;
+    lastYesNanos = new long[parts];
+    Arrays.fill(lastYesNanos, nowNanos);
   }
 
   /** On the thread of the site's client. */
-  void heardYes(long nowNanos) {
-    if (nowNanos - lastYesNanos >= SHORTEST_NANOS) {
-      spells.add(new Spell(lastYesNanos, nowNanos));
+  void heardYes(String account, long nowNanos) {
+    int part = Parts.of(account, lastYesNanos.length);
+    if (nowNanos - lastYesNanos[part] >= SHORTEST_NANOS) {
+      spells.add(new Spell(lastYesNanos[part], nowNanos));
     }
-    lastYesNanos = nowNanos;
+    lastYesNanos[part] = nowNanos;
   }
 
   /** The longest silence around each failure of the site's leader. */
@@ -46,7 +56,7 @@ final class Silences {
     return millis;
   }
 
-  private long longestNanosAround(long failedNanos) {
+  long longestNanosAround(long failedNanos) {
     return spells.stream()
         .filter(spell -> spell.untilNanos - failedNanos > 0)
         .filter(spell -> spell.fromNanos - failedNanos < ONSET_NANOS)
