@@ -97,7 +97,7 @@ All calls had a p50, p99 and p99.9 of 10.3, 34 and 100 ms, and the local p99.9 w
 | Outside the leader's loop, by subtraction | 0.2 | 3.7 | 16.6 |
 | **All** | **1.4** | **10.3** | **46** |
 
-In both tables the four middle rows come from the typical and the slowest entries, and the sum from the driver's calls. So the subtraction is rough.
+In both tables the first four rows come from the typical and the slowest entries, and the sum from the driver's calls. So the subtraction is rough.
 The slowest 1% now waited for syncs (31%), the leader's collector (28%), a leader's loop that had lost its core (15%), both followers (7%) and the driver (7%). The two runs differ in more than the build, so their difference is no measure of the changes.
 
 ### Each change by itself
