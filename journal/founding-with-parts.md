@@ -63,5 +63,4 @@ Followers that run every part still apply every call. At 70% of a core for 169,0
 ## What is left
 
 - A client has streams, and so connections, for each part. They could share connections.
-- The training run and the warm-up play an undivided cluster, so a node's shared log starts cold.
 - An order that one part has carried out and another refuses stays half done until it is repeated.

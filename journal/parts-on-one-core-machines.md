@@ -2,7 +2,16 @@
 
 Status: current.
 
-**Result.** A site of 60 one-core machines carries its share of the peak with four parts, but misses the targets for slack and waits.
+**Result. Parts miss every target that was measured.** With teams, one beat and relays in two levels, a steward of 60 one-core machines serves its share of the peak, where an undivided one served 60% of it at best.
+But its primaries have no slack, so one of them fills up on a slow machine, and 2 to 3% of all answers are late. No run that reached its audit had a wrong answer.
+
+| Check | Target | Measured |
+|---|---|---|
+| A site of 24 against one of 3, on one machine | 3 times | 0.88, before teams |
+| A site of 60 against one of 3, on one-core machines | 4 times | 1.6 and 1.3 |
+| A primary or the sequencer is killed at the peak | 500 ms, and the checks find nothing | 501, 616, 659 and 624 ms. 23,000 late per million, and 23 calls of the audit unsettled |
+| The busiest node at the peak | 65% | 86% in a calm spell at iad, and otherwise full |
+| `peak.json` on 436 machines, and `growth.json` | | Not run, since the site among stand-ins did not pass |
 
 ## The questions
 
@@ -13,10 +22,12 @@ Processes on one machine share a kernel, a disk and a cheap network, and 60 of t
 3. What does a lone site of 60 carry, against one of 3? This needs 63 one-core machines, and runs beside question 2.
 4. Where do a local call's 55 ms go, and which messages make a front's 3,000 packets? Do four parts suit the customer better than eight? This needs the cluster of question 2 twice, with timers in the build, and dxb's 20 nodes in place of one stand-in.
 5. With four parts and the cures of question 4, do answers resume within 500 ms when iad's primaries and sequencer are killed at the peak? The lone sites run again beside it.
+   Its first start was given up before any load, since the accounts could not be opened by the agreed time.
 
 ## How it was run
 
 The method is that of [the whole customer](whole-customer.md#how-it-was-run). Every figure is one run, on new machines that differed twofold in speed and lost up to 40% of their time to their hosts. Stores were nearly empty.
+The last build was `2b12803d` without that hour's changes to the ledger, the store and the vault, with timers, and with hails that ended after 100 ms.
 Stand-ins had four cores. From question 2 on, their build kept a gap of 16 ms, as a site of small machines does. With their own gap of 1 ms, each load machine had traded 40,000 to 50,000 packets a second.
 Shares are percentages of one core, and include what the host took. Packets are those of the busiest device, which counts about a tenth more than the node sees.
 
@@ -29,7 +40,8 @@ Every node syncs every byte of the log, and here all 24 do so on one disk, which
 
 ## A primary's cost is its packets
 
-**The first run failed.** iad served 52,000 of its 80,000 a second, its parts changed primaries 49 times, and the run was stopped. At half of the peak its primaries were already 90 to 100% busy.
+**The first run failed.** iad served 52,000 of its 80,000 a second, its parts changed primaries about 60 times from their start, and the run was stopped. Its check listed two wrong refusals, which the checker of that time also gave an ideal counter in stopped runs. They were not traced.
+At half of the peak its primaries were already 90 to 100% busy.
 Applying records was about 6 points of that. The rest was 4,400 to 4,900 packets a second, at about 100 µs each in the tunnel and the kernel, and the fifth that a host takes from any full machine. The design had counted 2,500, having left out acknowledgements, five of the seven fronts and most of the index's hops.
 
 | iad at the peak | Primaries | Their packets | Fronts | Sequencer | Busiest relay | A call's mean time in its front, ms |
@@ -38,7 +50,7 @@ Applying records was about 6 points of that. The rest was 4,400 to 4,900 packets
 | Teams, eight parts, two fronts, one beat and two levels | 50–81 | 3,100–3,300 | 61–92 | 74 | 80 | 53–136 |
 | The same with four parts, and no warm-up on the sequencer and relays | 65–87 | 3,500–4,100 | 53–78 | 46 | 56 | 52–59 |
 
-Rows two and three are from the calm last half-minute of their runs. The changes of a row were measured only together.
+Rows two and three are from the calm last half-minute of their runs. The changes of a row were measured only together, and row three has [dxb](#eight-parts-sink-a-small-site) at full size.
 
 ### One beat
 
@@ -59,6 +71,8 @@ The shared log is 5 MB a second at iad's peak, and a byte costs its sender about
 The price is two more hops, and a quarter of the site in each commit's path. Letting the relays take turns, entry by entry, would add no hop, but every stall of any node would then hold up a group (argued). Primaries and fronts now relay only if no other node can.
 
 ### Smaller cures
+
+The first three took a follower from about 1,400 packets a second to 700, a front from 2,500 or more to 1,500, and the sequencer from 3,000 to 1,700. A primary kept 3,000.
 
 | What the counts showed | Cure |
 |---|---|
@@ -82,3 +96,67 @@ A primary costs about 60% of a core whatever its load, since it talks to eleven 
 The collapse feeds itself. Backups that miss their primary for 55 ms speak for it to every other site, busy nodes send beacons for each of their parts, replicas fetch their streams again, and clients probe. One node sent 2,400 beacons a second within its own site.
 So `init` gives each part at least five nodes of the smallest site. None of those four causes has been changed.
 
+## A lone site
+
+The load is the peak's mix on 200,000 accounts, rising by a step every 15 s. A step counts as carried if it was served and its median second's slowest call took under 500 ms, as in [the earlier runs](one-core-machines.md#what-a-site-carries).
+
+| Build | 60 nodes and eight parts | 3 nodes | Ratio | The step at which the 60 fell behind for good |
+|---|--:|--:|--:|--:|
+| Question 3 | 150,000 | 95,000 | 1.6 | 200,000 |
+| Question 4 | 180,000, with many late answers | Not run | | 220,000 |
+| Question 5 | 140,000 | 110,000 | 1.3 | 220,000 |
+
+**The log's bytes fill the site first.** A call is about 47 bytes on every node. At 220,000 a second the sequencer and the relays moved 50 MB a second each and were full, while most primaries had time left in the second run. A commit then took 76 ms or more.
+In the last run the sequencer also spent a fifth of its bytes on resends and on direct messages, and one relay was spreading 14 MB a second into the vault. Four times a small site would need fewer bytes for each call, a third level, or a log that not every node gets.
+
+## Where the time goes
+
+This is the largest run, that of question 5: `peak.json` at its full 400,000 a second, on 80 one-core machines at iad and dxb and ten stand-ins, with four parts. One load machine lost half of its time to its host, so `bench` marked the waits as partly its own.
+
+| | The limit | Measured |
+|---|---|---|
+| A local yes, for any design | 4.5 ms: four hops of 1 ms, to the deciding node, to a majority and back, and one sync | |
+| The same for this design | 26 ms: 14 hops, the sync, half a beat and half of the client's gap | 73 ms on average in iad's fronts, in seconds 35 to 45 |
+| iad's processor time | 3.9 cores: 32 µs a call, as measured on one machine, on a primary, nine backups and a front, and 59 copies of 4.4 MB a second at 5 ns a byte | 29.8 cores of 60 |
+
+| All 53 million calls, of which 78% went to stand-ins | Typical, ms | Slowest 1% | Slowest 0.1% |
+|---|--:|--:|--:|
+| With no wait for another site | 29 | 1,586 | 46,301 |
+| With one | 351 | 24,478 | 47,186 |
+
+Opening the accounts took 151 s. These are mean shares in seconds 35 to 45, which were calm and came before any kill. *Computing* is the node's own threads, with their system calls. *Sending* is the tunnel's and the kernel's threads. *Disk* is the thread that syncs, and idle time with a write outstanding.
+
+| Role | Machines | Computing | Of that, compiling | Sending | Disk | Taken by the host | Waiting | Packets a second | The busiest, in all |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| iad's primaries | 4 | 40 | 4 | 30 | 2 | 6 | 19 | 2,950 | 86 |
+| Fronts | 9 | 33 | 4 | 16 | 3 | 7 | 39 | 1,500 | 89 |
+| The sequencer | 1 | 22 | 1 | 18 | 2 | 0 | 48 | 1,740 | 52 |
+| Relays | 15 | 17 | 1 | 15 | 3 | 4 | 59 | 1,370 | 67 |
+| The rest | 31 | 22 | 2 | 10 | 4 | 11 | 51 | 700 | 88 |
+| dxb's primaries | 4 | 39 | 5 | 30 | 3 | 6 | 22 | 3,010 | 86 |
+| Its fronts | 9 | 45 | 10 | 18 | 3 | 6 | 26 | 1,620 | 96 |
+
+Half of the 80 machines were under 52% busy, and nine in ten under 88%. A call at iad waited for these, by timers in the same seconds.
+
+| Stage | Mean, ms |
+|---|--:|
+| The front's next batch | 8 (computed) |
+| Its lookups at the slices' owners | 3 to 8 |
+| The primary's slot | 5 to 6 |
+| The way to the sequencer and back, and the primary's own queue | 4 to 18 |
+| The other parts' records | 3.5 |
+| The relays, the syncs and the reports | 19 |
+| Applying the record | 1.5 |
+
+**The slowest calls were those of one part, whose primary was full.** In second 50 the sequencer replaced part 3's silent primary with node 3, which then had no idle time and lost a fifth of its core to its host.
+Its tunnel's threads queued for the core behind its loop, so its records took 317 ms to come back while the site committed in 21. Its packets rose to 4,550 a second. Its two successors were cold, and met the backlog. That part was behind for most of the next 100 s, and the others were not.
+The load's first ten seconds were late too. The sequencer moved five of the two sites' eight primaries just then, having taken the pause after the opening for a quiet time.
+
+The first and third kills hit a primary, and its successor led after 350 and 195 ms. After the other two a new sequencer led within 330 ms. The rest of each gap was not traced, and may include part 3's own silences.
+
+## What stands in the way
+
+1. **Two thirds of a primary's packets are with other sites,** and do not follow the load: about 1,400 datagrams a second, and 600 segments on connections. The index's hops are another 600. Sharing heartbeats would save at most the 550 that are heartbeats, so the links need a node of their own, or fewer and larger packets.
+2. **Primaries are chosen by their number, not their speed.** With equal loads they were 50% busy on fast machines and 81% on slow ones. `Casting` lets only a node with as few duties take over, and never from a busy part. Choosing the fastest of the team before the load comes is the cheapest thing left to try.
+3. A full node gets more packets, not fewer. That is what sank dxb, and what kept part 3 behind.
+4. Nodes still spent 4 to 10% of their cores on compiling, minutes after their start, and more after each change of role.
