@@ -192,7 +192,6 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Several parts in one process, and in the simulator](parts-in-a-process.md) | Stands |
 | [Founding a cluster with parts](founding-with-parts.md) | Stands |
 | [Teams: a node runs and stores only its own parts](teams.md) | Stands |
-| [The vault: fragments in place of whole copies on a majority](the-vault.md) | A design with a model. No node runs it yet |
 | [The vault: fragments in place of whole copies on a majority](the-vault.md) | Stands. A node of 60 keeps a 25th of every part |
 | [One budget at each leader](one-budget.md) | Stands |
 | [Credits for senders](credits.md) | Stands |

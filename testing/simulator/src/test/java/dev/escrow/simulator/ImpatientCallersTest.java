@@ -34,15 +34,20 @@ class ImpatientCallersTest {
     story.redeem("pnq", story.ownId(), 10).gets("yes", 500);
     List<Integer> attempts = new ArrayList<>();
 
-    for (String site : Stream.of(sites).filter(each -> !FARTHEST.contains(each)).toList()) {
+    for (String site : sites) {
       Call call = Call.redeem(ACCOUNT, ownIds ? story.ownId() : story.mintedId(site), 1);
       List<String> answers = new ArrayList<>();
       while (answers.size() < 3 && !answers.contains("insufficient")) {
         answers.add(attempt(story, site, call));
         story.pass(pauseMillis);
       }
-      assertThat(answers).as(site).endsWith("insufficient");
-      attempts.add(answers.size());
+      assertThat(answers).as(site).isSubsetOf(TIMED_OUT, "insufficient");
+      if (FARTHEST.contains(site)) {
+        story.ask(story.follower(site, 1), call).gets("insufficient", 500);
+      } else {
+        assertThat(answers).as(site).endsWith("insufficient");
+        attempts.add(answers.size());
+      }
     }
 
     assertThat(attempts).as("some site is too far for a fresh refusal").contains(3);
@@ -54,12 +59,17 @@ class ImpatientCallersTest {
       withExceptions = KnownBug.class)
   void soDoTheTwoSitesThatAreFarthestApart() {
     var story = new Story(3, "sjc", "gru", "sin");
-    Call call = Call.redeem(ACCOUNT, "job", 5);
+    List<String> thirdAnswers = new ArrayList<>();
 
-    List<String> answers = Stream.generate(() -> attempt(story, "gru", call)).limit(3).toList();
+    for (String site : FARTHEST) {
+      Call call = Call.redeem(ACCOUNT, story.ownId(), 5);
+      attempt(story, site, call);
+      attempt(story, site, call);
+      thirdAnswers.add(attempt(story, site, call));
+    }
 
-    assertThat(KnownBug.showsAs(List.of(TIMED_OUT, TIMED_OUT, TIMED_OUT), answers))
-        .endsWith("insufficient");
+    assertThat(KnownBug.showsAs(List.of(TIMED_OUT, TIMED_OUT), thirdAnswers))
+        .containsOnly("insufficient");
   }
 
   @Test
