@@ -30,6 +30,10 @@ The first version met 350 ms at all 12 sites. It sent a recheck every 20 ms, and
 That rested on a packet's least delay. A route with most of its delay on the way back, or a stopped clock that a delay hides, could then have refused a caller just after a top-up (`EARLY_COUNTS` in the model). No fault may excuse a wrong answer, so only a retry's own recheck counts now.
 That also removed 50 messages a second to each member. [The patch](a-verdict-for-the-retry.patch) brings the assumption back.
 
+## Watching only where distance is the cause
+At first any slow attempt's retry began a watch. Over a slow and lossy link the watches' messages then held up the verdicts themselves: 89 of the 400 `LOSSY_STEPS` seeds had an unexplained late answer, against 61 without watches.
+Now a site watches only if the cluster file's round trips make three hops take 300 ms, and longer than one round trip. That sample is back at 61, and the oracle's games still repeat 244 refusals.
+
 ## Results
 In the simulator, with all 12 sites, three nodes each and four different stewards, 40 of 48 callers learn `insufficient` within three attempts (`ImpatientCallersTest`). **The eight at `gru` and `sin` never do, which is a miss.** `jnb`, whose farthest site is 322 ms away, is just in time.
 With the assumption all 48 learned it. On real processes that version refused 80 of 80 callers within 1,288 ms, against 2 of 40 after 10 s before it (one run each). The present one has not been run there.

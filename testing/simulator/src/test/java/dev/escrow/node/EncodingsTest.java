@@ -57,6 +57,8 @@ class EncodingsTest {
           entry(Message.Archiving.class, 12),
           entry(Message.Expiring.class, 13),
           entry(Forked.class, 13),
+          entry(Message.Recheck.class, 13),
+          entry(Message.Rechecked.class, 13),
           entry(Request.Acknowledge.class, 12),
           entry(Request.ReleaseArchiver.class, 12),
           entry(Message.FrozenAccounts.class, 13),

@@ -63,7 +63,7 @@ public final class Rechecks {
     WatchedRefusal watched = watchedById.isEmpty() ? null : watchedById.get(attempt.id());
     if (watched != null && watched.units == attempt.units()) {
       hasNewRetry = true;
-    } else if (mayWatch() && followsASlowOne(attempt)) {
+    } else if (mayWatch() && followsASlowOne(attempt) && isTooFar(attempt)) {
       var item =
           new Recheck.Item(attempt.ticket(), attempt.account(), !attempt.request().hasOneSite());
       watched = new WatchedRefusal(item, attempt.units());
@@ -78,6 +78,28 @@ public final class Rechecks {
 
   private boolean mayWatch() {
     return isAvailable() && watchedById.size() < MAX_WATCHED;
+  }
+
+  /**
+   * Whether distance alone makes a refusal slow, and one round trip would be quicker. Where a fault
+   * or an overload has made it slow, a watch would only add to the messages that wait.
+   */
+  private boolean isTooFar(Attempt attempt) {
+    int steward = site.topology.stewardOf(attempt.account());
+    long farthestMillis = 0;
+    long threeHopsMillis = 0;
+    for (int rest = site.topology.roster().members(); rest != 0; rest &= rest - 1) {
+      int member = Integer.numberOfTrailingZeros(rest);
+      long there = rttMillis(site.self, member);
+      long around = there + rttMillis(member, steward) + rttMillis(steward, site.self);
+      farthestMillis = Math.max(farthestMillis, there);
+      threeHopsMillis = Math.max(threeHopsMillis, around / 2);
+    }
+    return threeHopsMillis >= SLOW_MILLIS && threeHopsMillis > farthestMillis;
+  }
+
+  private long rttMillis(int from, int to) {
+    return from == to ? 0 : site.topology.rttMillis(from, to);
   }
 
   private boolean isAvailable() {
