@@ -122,7 +122,7 @@ final class Division implements Contacts {
   private void startLate(RunningPart part) {
     ReplicatedLog.Restriction present = restriction;
     part.run(node -> node.restrict(present));
-    part.run(Node::start);
+    part.run(Node::startLate);
   }
 
   void start() {

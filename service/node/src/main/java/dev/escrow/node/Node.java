@@ -276,6 +276,12 @@ public final class Node {
     return log.syncNanos();
   }
 
+  /** Starts a part that a running process has taken up. */
+  void startLate() {
+    reporter.awaitNeitherIndexNorBeacons();
+    start();
+  }
+
   public void start() {
     packetRouter.listen(Channel.CALLS, forwarding::receive);
     packetRouter.listen(Channel.INDEX, indexes::receive);

@@ -135,7 +135,9 @@ final class Place {
           stage = Stage.LINGERING;
           dismissedNanos = loop.nanos();
         } else if (stage == Stage.LOADING) {
-          whenNode(node -> node.log().ready(), () -> advance(Stage.LOADING, Stage.RUNNING));
+          whenNode(
+              node -> node.isLed() || node.ledger().stopped(),
+              () -> advance(Stage.LOADING, Stage.RUNNING));
         }
       }
       case LINGERING -> {

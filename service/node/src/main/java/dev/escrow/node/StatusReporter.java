@@ -70,6 +70,12 @@ final class StatusReporter {
     site = host.self().site();
   }
 
+  /** Its process already serves other parts' callers, who must not be sent away for this one. */
+  void awaitNeitherIndexNorBeacons() {
+    hasIndex = true;
+    hasBeacons = true;
+  }
+
   void noteProgress() {
     hasIndex =
         hasIndex

@@ -97,7 +97,7 @@ public final class RealEngine implements Engine {
                   news.put(door.part, sample.news);
                 });
       } else {
-        door.forget();
+        var _ = door.sample(); // So that one is at hand when the part has been taken up.
         member.news(door.part).ifPresent(told -> news.put(door.part, told));
       }
     }
@@ -210,16 +210,14 @@ public final class RealEngine implements Engine {
       sharesLoop = loop.equals(host.loop());
     }
 
-    void forget() {
-      latest = null;
-    }
-
     /** On the site's loop, which never waits for another. So it gets the last answer. */
     Optional<Sample> sample() {
       Node node = member.node(part);
-      if (node != null && sharesLoop) {
+      if (node == null) {
+        latest = null;
+      } else if (sharesLoop) {
         latest = Sample.of(node);
-      } else if (node != null && !isAsked) {
+      } else if (!isAsked) {
         isAsked = true;
         askedNanos = loop.nanos();
         loop.execute(() -> tell(node));

@@ -185,7 +185,13 @@ class TeamStoriesTest {
     List<NodeRef> team = divided.team(IAD, 0);
     team.forEach(story::cutPower);
     nodes(0, 3).forEach(story::cutPower);
-    story.pass(8_000);
+    for (int millis = 0; millis < 8_000; millis += 20) {
+      story.pass(20);
+      assertThat(divided.team(IAD, 0))
+          .filteredOn(node -> !team.contains(node) && divided.member(node).runs(0))
+          .as("stand-ins, which a balancer must not drop")
+          .allMatch(node -> divided.node(node, 0).status().ready());
+    }
 
     for (int part = 0; part < PARTS; part++) {
       assertThat(this.<Reply>ask(clerk, part, (it, done) -> it.fence("fra", false, done)))
