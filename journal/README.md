@@ -311,6 +311,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [The whole peak on the new path](the-peak-on-the-new-path.md) | Figures, and where the bottleneck has gone |
 | [Followers apply in bursts](followers-bursts.md) | Stands |
 | [Where the peak's processor time goes](where-the-peak-goes.md) | A record |
+| [One site beside PostgreSQL, on the new path](one-site-beside-postgresql.md) | A record |
 | [The followers of a busy site of three take turns](followers-take-turns.md) | Stands |
 | [What an entry and a link cost by themselves](an-entrys-fixed-cost.md) | A record |
 | [Room for bursts](room-for-bursts.md) | Partly superseded by [pacing-a-site](pacing-a-site.md) |

@@ -59,3 +59,5 @@ So turns may add a few tenths of a millisecond to the mean, where the cores are 
 - **Our first pause was as short as the first wait,** so a site with one slow disk had a quarter of its commits delayed. It now has under a fifth.
 
 `TurnsTest` tells those stories, and `BusySmallSiteTest` those of whole nodes. `RandomFaultsTest` plays 120 storms with turns.
+
+On real processes, one site with turns took 12,000 calls a second while its leader was killed four times and a node was paused four times. No answer was wrong, and the median failover took 69 ms. Other work filled the machine during that run, and it failed with 34,397 late answers, of which 30,131 had no fault near. So it says nothing of lateness, and it was not repeated.
