@@ -32,8 +32,9 @@ These are the fresh calls in time in `RetryStormTest`, one run in virtual time e
 | **Both changes** | **73,500** of 74,500 | **32,697** in 20 s |
 
 With half of the target alone, one of `RecoveryTest`'s limits failed too. With both changes it passes.
-The callers do less for each waiting attempt too: its hash is computed once, and its text is checked on the thread that reads it anyway. We did not measure that by itself.
+On a later build, whose outage in that test failed for another reason, the fresh calls' median was 1,359 ms with neither change, 910 with the floor alone, 46 with the third alone and 44 with both.
 The late calls that remain came in seconds in which the callers' two cores were full.
+The callers do less for each waiting attempt too: its hash is computed once, and its text is checked on the thread that reads it anyway. We did not measure that by itself.
 
 ## Second loop: a flood that is refused still has to be read
 
@@ -83,7 +84,7 @@ The late calls of the load come in the flood's first second or so, before any ac
 
 `bench` at 70,000 calls a second, with three times that for 10 s, used never to recover. In one run its backlog of 525,000 was gone 15 s after the surge, at 103,000 to 147,000 answers a second, and new calls were in time after 5.6 s. No answer was wrong or unsettled. Its driver shared the nodes' six cores and sent 28% of the calls well after they were due, so the run is no fair timing.
 
-**Not run:** the whole peak with half of its cores taken away.
+**Not run:** the whole peak with half of its cores taken away. A tenth of `peak-cut.json` on eight cores was stopped before its cut began.
 
 ## What is not replaced
 
@@ -98,6 +99,6 @@ The feed's `ReadQueue` reads idle time no longer. A reader rests after a turn th
 
 ## What is left
 
-- **A flood that comes before any call has been timed is taken for a long route.** With syncs of 20 ms, a gate learned 560 ms in place of 285, and 15 of the flood's 40,000 calls a second were in time in place of 5,571. A first draft of `RetriedOverloadTest` failed on slow disks and in sites of twenty, with such a start and 2,000 accounts. It now has the real trigger's 5,000 accounts and second of usual load, so no test shows this. A cure to try: while a gate is limiting, let its first time be no more than the listed route and four syncs.
+- **A flood that comes before any call has been timed is taken for a long route.** With syncs of 20 ms, a gate learned 560 ms in place of 285, and 15 of the flood's 40,000 calls a second were in time in place of 5,571. A first draft of `RetriedOverloadTest` failed on slow disks and in sites of twenty, with such a start and 2,000 accounts. It now has the real trigger's 5,000 accounts and second of usual load, so no test shows this. Holding a limiting gate's first time to the listed route and four syncs raised the calls in time from 0 to 1,050 on a later build, which is still no cure. `wip/recover.patch` has that, and a test that wants 4,000.
 - Calls whose answers would be replays wait for credit too, since the sender cannot tell them.
 - `RetriedOverloadTest`'s surge passes on the old code too, since a simulated site's bottleneck is its leader. `RetryStormTest` shows that loop.
