@@ -72,7 +72,7 @@ For 16% of the time, no log on the machine finished a sync for 4 ms or more. The
 Those were argued, and only the second was built. A spill stops pausing once its tail is twice its allowance, so a slow log cannot make the loop write it.
 
 **One stall is not explained.** From second 135.4 to 136.6 syncs took up to 124 ms, and that spell alone made the slowest 1%. The nodes wrote no more then than in the seconds around it, and deleted nothing large.
-On another machine, an independent probe saw the disk stall for 100 to 180 ms in every run, between seconds 100 and 120 and between 135 and 150. Those are about when the IDs and the indexes have their large merges. We suspect a limit in the host.
+[A probe on a quiet machine](the-peak-on-the-new-path.md) saw the device itself stall once or twice in a run, between seconds 110 and 145, with and without these changes. Its throughput was ordinary at those times too. So we suspect a limit in the host, which only fewer bytes would avoid.
 
 ## The collector
 
