@@ -77,6 +77,8 @@ A backup used to speak for a part without a primary. A lost team has none, and a
 | Orders, feeds and listings | `PassedOrders`, as errands | None |
 | Status | Each absent part's `PartNews`, fetched every second | About 28 a second |
 
+A passer first went on hailing for 30 s after a call. On real machines stray retries kept them all awake, at 400 packets a second on every node, so it now stops after 150 ms.
+
 Fetching the news only when asked would save those packets, but would make status, metrics and readiness asynchronous at four doors.
 A reader of a whole feed should not go through two nodes for long, so a page that was passed on names the team, and the Java library moves there.
 
@@ -96,6 +98,28 @@ A sequencer that has replaced a live primary doubles its added patience each tim
 
 We meant to give the customer eight. On one-core machines, a site of 20 with eight parts collapsed at 8,000 calls a second, since each primary costs about 60% of a core at any load and its other nodes ran five or six parts each. With four parts its primaries took 65% (one run each).
 So `init` takes a fifth of the smallest site or a sixth of the largest, whichever is less, and eight at most. That gives the customer four.
+
+## What the tests showed
+
+| Test | Result |
+|---|---|
+| `TeamStoriesTest`, on 21 nodes in virtual time | With a team destroyed, the steward never took the part for cut. Stand-ins were named after 1.1 s, and led about 0.2 s after their copy could begin |
+| `DIVIDED_TEAMS`: eight seeds that each destroy a team on 25 to 28 nodes, played on three builds | No wrong answer. That is few seeds, and its limits on lateness rest on these runs alone |
+| An independent check on real processes: two runs, with 986,000 calls and five teams destroyed | No yes was lost or charged twice. In the first, stand-ins served after 6.5 s on full cores |
+
+They found two faults.
+
+- **A stand-in stayed for ever.** In a site of 21, a team with three stand-ins is a majority, so the vault sealed nothing. The floor could then spare only two of them. A part is now sealed if those that *stay* are too few.
+- **A stand-in called itself unready** until it had copied the part's duplicate index, so a balancer would drop three nodes just when ten were gone. A part that a running process takes up now counts only once it is led, and waits for no index.
+
+## What is left
+
+- `Staffing` counts a node that is heard as up, even if it cannot work yet. In seed 4 a destroyed team returned with empty disks just after a blackout, and its nodes took about 4 s to begin copying the site's log. No stand-in was named meanwhile, and over 500 answers were late. We first blamed the order in which copies are asked for, and mending that changed nothing.
+- Seed 2 has 29 late answers with no fault near. It retires and destroys a steward, and they have not been traced.
+- After a fence, the duplicate index waits for a slice's home nodes if two of its three are down. A lost team always is, so it then needs an operator to bring back or retire its nodes.
+- On full cores, most passed-on reads of 10,000 events got no reply within 3 s, against a third of local ones.
+- Only a part's team tells its primary which versions it knows. Before a divided cluster can be upgraded beyond 13, nodes that run no part must be asked too.
+- The Python and TypeScript libraries do not route by part, so most of their calls are passed on.
 
 ## What could not go
 
