@@ -60,8 +60,8 @@ final class RareMessages {
           kind(33, Message.GrantCopy.class, GrantCopyProto.parser(), Message.GrantCopy::of),
           kind(34, Message.Counted.class, CountedProto.parser(), Message.Counted::of),
           about(35, Message.Remainder.class, RemainderProto.parser(), Message.Remainder::of),
-          kind(70, Message.Recheck.class, RecheckProto.parser(), Message.Recheck::of),
-          kind(71, Message.Rechecked.class, RecheckedProto.parser(), Message.Rechecked::of),
+          kind(62, Message.Recheck.class, RecheckProto.parser(), Message.Recheck::of),
+          kind(63, Message.Rechecked.class, RecheckedProto.parser(), Message.Rechecked::of),
           // Purchases, and the copies of books.
           about(40, Message.Intent.class, IntentProto.parser(), Message.Intent::of),
           about(41, Message.Intents.class, IntentsProto.parser(), Message.Intents::of),
