@@ -73,8 +73,8 @@ The simulator has no starts to pay for. At a hundredth of the scale it passed bo
 With three sites of three on eight quiet cores and 5,000 calls a second, in two runs, a killed leader's site answered again in 54 to 83 ms, two nodes' return took 3.6 and 3.9 s, and a whole site's 5.1 and 6.2 s.
 Those runs had 65 and 3 late answers under load, and 25,648 and 39,610 in the audit, most of them `overloaded`.
 
-**One wait was needless.** A node listens for 20 ticks of 50 ms before its roll call, and each tick waited for slices of the replay, of 256 KiB each. So that second took 2.1 to 2.6 s, and ended 0.12 to 0.55 s after the replay, in five starts.
-With slices of 16 KiB it ended before the replay in nearly all of the 80 starts above. Those were other starts on other cores, so the gain of up to half a second is inferred.
+**One wait looks needless.** A node listens for 20 ticks of 50 ms before its roll call, and each tick waited for slices of the replay, of 256 KiB each. So that second took 2.1 to 2.6 s, and ended 0.12 to 0.55 s after the replay, in five starts.
+With slices of 16 KiB it ended before the replay in nearly all of the 80 starts above. Those were other starts on other cores, so the gain of up to half a second is inferred. **That change was taken back:** with it, `RecoveryTest` had 9,112 late answers after its outage, against none without it. Why is not traced.
 
 **Not traced.** In six restarts of a whole site, the last node counted only 4 to 6 s after the site had its leader. The figure is so steady that we suspect a timeout in catching up. A fault in those seconds lengthens the chain.
 

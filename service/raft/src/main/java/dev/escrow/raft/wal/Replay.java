@@ -19,9 +19,6 @@ import org.slf4j.LoggerFactory;
 public final class Replay {
   private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
 
-  /** Cold code takes about 5 ms for this much. Timers and peers' handshakes wait for a slice. */
-  private static final int SLICE_BYTES = 16 << 10;
-
   public interface Outcome {
     /** Says whether entries that were once synced are known to be missing. */
     void replayed(boolean damaged);
@@ -74,7 +71,7 @@ public final class Replay {
 
   private void nextSlice(Segment segment, byte[] bytes) {
     segment.fileBytes = bytes.length;
-    for (int start = segment.endOffset; segment.endOffset - start < SLICE_BYTES; ) {
+    for (int start = segment.endOffset; segment.endOffset - start < EntryBatch.SLICE_BYTES; ) {
       int offset = segment.endOffset;
       int length = Seal.intactLength(bytes, 0, offset, segment.salt);
       if (length == 0) {
