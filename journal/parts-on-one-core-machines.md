@@ -3,7 +3,7 @@
 Status: current.
 
 **Result. Parts miss every target that was measured.** With teams, one beat and relays in two levels, a steward of 60 one-core machines serves its share of the peak, where an undivided one served 60% of it at best.
-But its primaries have no slack, so one of them fills up on a slow machine, and 2 to 3% of all answers are late. No run that reached its audit had a wrong answer.
+But its primaries have no slack, so one of them fills up on a slow machine, and 2 to 3.5% of all answers are late. No run that reached its audit had a wrong answer.
 
 | Check | Target | Measured |
 |---|---|---|
@@ -23,6 +23,7 @@ Processes on one machine share a kernel, a disk and a cheap network, and 60 of t
 4. Where do a local call's 55 ms go, and which messages make a front's 3,000 packets? Do four parts suit the customer better than eight? This needs the cluster of question 2 twice, with timers in the build, and dxb's 20 nodes in place of one stand-in.
 5. With four parts and the cures of question 4, do answers resume within 500 ms when iad's primaries and sequencer are killed at the peak? The lone sites run again beside it.
    Its first start was given up before any load, since the accounts could not be opened by the agreed time.
+6. Do the primaries keep some slack if they go to the fastest machines of their teams? That depends on real machines' speeds, and needs the cluster of question 5 without the lone sites.
 
 ## How it was run
 
@@ -154,9 +155,21 @@ The load's first ten seconds were late too. The sequencer moved five of the two 
 
 The first and third kills hit a primary, and its successor led after 350 and 195 ms. After the other two a new sequencer led within 330 ms. The rest of each gap was not traced, and may include part 3's own silences.
 
+## Primaries by speed: tried, and not kept
+
+[The patch](parts-on-one-core-machines-by-speed.patch) ranks a team's nodes by their speed, with 15% for each part or index that they run. It has no tests. Question 5's run was repeated with it, on other machines.
+Each machine had to train the patched build, and the 24 slowest did not finish in five minutes, so they ran the build without it. Only a sequencer uses the rule, and both sites' sequencers had it until the first kill of one.
+
+| | iad's primaries in seconds 35 to 45 | dxb's | The four failovers, ms | Late per million | Unsettled | p50, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| By number | 71–86 | 65–86 | 501, 616, 659, 624 | 23,000 | 23 | 29 |
+| By speed | 82–86 | 66–100 | 698, 510, 306, 546 | 32,000 | 0 | 45 |
+
+So the guess that fast machines would give the primaries slack was not borne out. Four primaries fell behind during the opening and handed over, and one part at dxb ended on a machine that lost a third of its time. That part was then behind for a minute. A speed that is measured before the load says too little of what a host will take under it.
+
 ## What stands in the way
 
 1. **Two thirds of a primary's packets are with other sites,** and do not follow the load: about 1,400 datagrams a second, and 600 segments on connections. The index's hops are another 600. Sharing heartbeats would save at most the 550 that are heartbeats, so the links need a node of their own, or fewer and larger packets.
-2. **Primaries are chosen by their number, not their speed.** With equal loads they were 50% busy on fast machines and 81% on slow ones. `Casting` lets only a node with as few duties take over, and never from a busy part. Choosing the fastest of the team before the load comes is the cheapest thing left to try.
+2. **Primaries are chosen by their number, not their speed.** With equal loads they were 50% busy on fast machines and 81% on slow ones. `Casting` lets only a node with as few duties take over, and never from a busy part. [Choosing by speed](#primaries-by-speed-tried-and-not-kept) did not help in one run.
 3. A full node gets more packets, not fewer. That is what sank dxb, and what kept part 3 behind.
 4. Nodes still spent 4 to 10% of their cores on compiling, minutes after their start, and more after each change of role.
