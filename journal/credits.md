@@ -102,3 +102,8 @@ The feed's `ReadQueue` reads idle time no longer. A reader rests after a turn th
 - **A flood that comes before any call has been timed is taken for a long route.** With syncs of 20 ms, a gate learned 560 ms in place of 285, and 15 of the flood's 40,000 calls a second were in time in place of 5,571. A first draft of `RetriedOverloadTest` failed on slow disks and in sites of twenty, with such a start and 2,000 accounts. It now has the real trigger's 5,000 accounts and second of usual load, so no test shows this. Holding a limiting gate's first time to the listed route and four syncs raised the calls in time from 0 to 1,050 on a later build, which is still no cure. `wip/recover.patch` has that, and a test that wants 4,000.
 - Calls whose answers would be replays wait for credit too, since the sender cannot tell them.
 - `RetriedOverloadTest`'s surge passes on the old code too, since a simulated site's bottleneck is its leader. `RetryStormTest` shows that loop.
+
+## A gate that silence has filled
+
+The seeds found one cost. In `./escrow simulate --seed 115`, a site was told that its steward was busy just as a cut began, though the gate was full only because verdicts waited for a silent third site. That seed's late answers beside slow disks rose from about 300 without credits to between 522 and 822 with them, which broke `SeedsTest`'s limit.
+A full gate now answers `unavailable` while any site is silent, and not only its steward. The seed then had 71.

@@ -161,8 +161,13 @@ final class Admission {
     return ledger.topology().stewardOf(attempt.request.account());
   }
 
+  /**
+   * Verdicts wait for any site that is silent, and so keep the gate full. That is no overload, and
+   * a library that took it for one would hold calls back just as a cut begins.
+   */
   private boolean turnAway(Attempt attempt) {
-    boolean isSilent = !view.get().up(stewardOf(attempt));
+    View now = view.get();
+    boolean isSilent = now.notUp() != now.cut();
     attempts.answer(attempt, isSilent ? Answer.No.UNDECIDED : Answer.No.STEWARD_BUSY);
     return false;
   }
