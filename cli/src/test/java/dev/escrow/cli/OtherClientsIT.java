@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** The libraries, the examples and a stock gRPC client, as callers install and run them. */
-@ExtendWith(SharedDemo.Provider.class)
+@ExtendWith(SharedDemo.WithArchiver.class)
 @Tag("online")
 class OtherClientsIT {
   private final SharedDemo demo;

@@ -42,9 +42,9 @@ final class SharedDemo implements AutoCloseable {
   private final Map<String, EscrowClient> clients = new HashMap<>();
   private int accounts;
 
-  private SharedDemo() throws IOException, InterruptedException {
+  private SharedDemo(LocalCluster.Extra... extras) throws IOException, InterruptedException {
     folder = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "demo-");
-    demo = new Demo(folder, Layout.of(SITES, 3).withParts(Division.parts()));
+    demo = new Demo(folder, Layout.of(SITES, 3).withParts(Division.parts()), extras);
     for (String site : SITES) {
       clients.put(
           site, EscrowClient.builder(site, grpc(site)).token(token()).timeout(PATIENCE).build());
@@ -161,7 +161,7 @@ final class SharedDemo implements AutoCloseable {
   }
 
   /** Gives the demo to the constructors of test classes. */
-  static final class Provider implements ParameterResolver, AfterEachCallback {
+  static class Provider implements ParameterResolver, AfterEachCallback {
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
       return parameter.getParameter().getType() == SharedDemo.class;
@@ -177,19 +177,31 @@ final class SharedDemo implements AutoCloseable {
       demo(context).mend();
     }
 
-    private static SharedDemo demo(ExtensionContext context) {
+    private SharedDemo demo(ExtensionContext context) {
       return context
           .getRoot()
           .getStore(ExtensionContext.Namespace.GLOBAL)
-          .getOrComputeIfAbsent(SharedDemo.class, _ -> start(), SharedDemo.class);
+          .getOrComputeIfAbsent(getClass(), _ -> start(), SharedDemo.class);
     }
 
-    private static SharedDemo start() {
+    LocalCluster.Extra[] extras() {
+      return new LocalCluster.Extra[0];
+    }
+
+    private SharedDemo start() {
       try {
-        return new SharedDemo();
+        return new SharedDemo(extras());
       } catch (Exception e) {
         throw new AssertionError("the demo did not start", e);
       }
+    }
+  }
+
+  /** Its demo is another one, which also runs an archiver. */
+  static final class WithArchiver extends Provider {
+    @Override
+    LocalCluster.Extra[] extras() {
+      return new LocalCluster.Extra[] {LocalCluster.Extra.ARCHIVER};
     }
   }
 
