@@ -34,14 +34,14 @@ class SizeIT {
     String config = "--config=" + dir.resolve("cluster.json");
     var json = new ObjectMapper();
 
-    JsonNode whole =
-        json.readTree(Run.escrow("size", "--nodes=60", "--rate=80000", "--json").out());
+    // Two parts of eight, one more as a stand-in, and a 25th of all as fragments: 41.5% of the IDs.
+    JsonNode share =
+        json.readTree(Run.escrow("size", "--nodes=60", "--rate=33200", "--json").out());
     JsonNode divided =
         json.readTree(Run.escrow("size", config, "--nodes=60", "--rate=80000", "--json").out());
 
-    // Two parts of eight, one more as a stand-in, and a fragment of all.
-    assertThat(divided.path("diskBytes").asDouble() / whole.path("diskBytes").asDouble())
-        .isBetween(0.4, 0.45);
+    assertThat(divided.path("diskBytes").asDouble() / share.path("diskBytes").asDouble())
+        .isBetween(0.999, 1.001);
   }
 
   @ParameterizedTest
