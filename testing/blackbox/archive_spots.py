@@ -1,13 +1,17 @@
 """The scripted cases of `spot` about what the archiver does to accounts: expiry and alerts."""
 
+import importlib
 import json
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import datetime, timedelta, timezone
+from urllib.error import HTTPError
 
 from archiver import PORT, start_archiver
 from billing_spots import command, freeze, refund, told
+from nemesis import ESCROW
 from staging import Cluster, expect, minted, spot, until
 
 
@@ -103,3 +107,56 @@ def low_balance_alerts(c: Cluster) -> None:
             c.surely(c.buy, "acme", minted("iad"), 100, "iad")
             c.surely(c.call, "PUT", "/v1/accounts/acme/threshold", "sin", body='{"units": 300}')
             expect(until(lambda: alerted()[1:], 5) == [250], "once it has recovered, another comes in a cut", alerts(c))
+
+
+def ten_days_ago(c: Cluster) -> None:
+    for site in c.names:
+        c.clock(site, -10 * 86400)
+
+
+@spot("iad,fra", before_the_start=ten_days_ago)
+def old_events_go_and_their_totals_stay(c: Cluster) -> None:
+    """The sites work for a while with clocks that are ten days slow. The archiver is killed on the way, and the sites at the end."""
+    def statement(query: str = "") -> dict:
+        try:
+            return json.loads(c.fetch(f"http://127.0.0.1:{PORT}/v1/accounts/acme/statement{query}"))
+        except OSError as failure:
+            return json.load(failure) if isinstance(failure, HTTPError) else {}
+
+    def pages() -> tuple:
+        summary, usage, page = library.summary("acme"), library.usage("acme"), library.balances(below=900)
+        return (getattr(summary, "remaining", summary), [(day.purchased, day.redeemed, day.refunded) for day in getattr(usage, "usage", [])],
+                [(each.account, each.remaining) for each in getattr(page, "accounts", [])])
+
+    sys.path.append(str(ESCROW.parent / "clients/python"))
+    library = importlib.import_module("escrow_client").ArchiveClient(f"http://127.0.0.1:{PORT}", token=c.cluster["token"])
+    options = "--keep-events=3", f"--token-keys={c.prod / 'token-keys.json'}"
+    c.open("acme", "idle")
+    for job in range(100):
+        c.surely(c.redeem, "acme", f"old-{job}", 2, c.names[job % 2])
+    c.surely(refund, c, "acme", "old-0", 2, "iad")
+    archiver = start_archiver(c, *options)
+    try:
+        expect(until(lambda: pages() == (702, [(900, 200, 2)], [("acme", 702)])), "the library reads the pages", pages())
+        expect(len(statement().get("events", [])) == 102, "a day is not old while the sites are still in it", len(statement().get("events", [])))
+        for site in c.names:
+            c.do("kill", site)
+            c.clock(site, 0)
+            c.do("restart", site)
+        assert until(lambda: all(map(c.ready, c.names)), 60)
+        c.surely(c.redeem, "acme", "new", 5)
+        due = (697, [(900, 200, 2), (0, 5, 0)], [("acme", 697)])
+        expect(until(lambda: pages() == due), "the new day is added", pages())
+        archiver.kill()
+        archiver.wait()
+        archiver = start_archiver(c, *options)
+        expect(until(lambda: len(statement().get("events", [])) == 1 and "kept_since" in statement(), 90), "the old events go", statement())
+        expect((statement().get("opening"), statement().get("closing")) == (702, 697), "the statement opens with their sum", statement())
+        expect(statement("?since=2020-01-01T00:00:00Z").get("code") == "expired", "an earlier `since` is `expired`")
+        expect(pages() == due, "the pages are as before", pages())
+        for site in c.names:
+            c.do("kill", site)
+        expect(pages() == due, "they are answered while every site is down", pages())
+    finally:
+        archiver.kill()
+        archiver.wait()

@@ -97,6 +97,11 @@ class BillingRecorder(Recorder):
         await asyncio.gather(soon("redeem", site), soon("refund", self.site()))
         await self.insist("redeem", self.site(), account, request_id, units // 4)
 
+    async def retry_amid_a_refund(self) -> None:
+        account, units = await self.new_account()
+        charge = await self.request("redeem", account, 3)
+        await self.retry_amid(lambda: self.refund(account, charge["id"], 3), account, units)
+
     async def refund_a_capture(self) -> None:
         account, units = await self.new_account()
         site = self.site(but=self.omens.lost_site)
@@ -171,7 +176,7 @@ class BillingRecorder(Recorder):
     def stories(self) -> dict[Callable[[], Awaitable[None]], float]:
         return {self.refund_a_duplicate: 10, self.spend_each_refund: 3, self.refund_races_its_charge: 2, self.refund_a_capture: 1,
                 self.withdraw_in_a_race: 2, self.freeze_and_unfreeze: 3, self.freeze_overtakes_a_redemption: 2, self.read_a_statement: 4,
-                self.cancel_races_a_redemption: 8, self.cancel_races_a_capture: 1}
+                self.cancel_races_a_redemption: 8, self.cancel_races_a_capture: 1, self.retry_amid_a_refund: 30 * bool(self.is_impatient)}
 
     async def page(self, site: str, node: int, part: int | None, after: int, limit: int) -> dict[str, Any]:
         query = dict(after=after, limit=limit) | ({} if part is None else dict(part=part))

@@ -72,6 +72,11 @@ class HoldRecorder(Recorder):
                 return
         await self.request("redeem", account, units)
 
+    async def retry_amid_a_release(self) -> None:
+        account, units = await self.new_account()
+        hold = await self.hold(account, 3)
+        await self.retry_amid(lambda: self.act("release", hold), account, units)
+
     async def race_for_the_last_units(self) -> None:
         account, units = await self.new_account()
         if self.random.random() < 0.5:
@@ -142,7 +147,8 @@ class HoldRecorder(Recorder):
     def stories(self) -> dict[Callable[[], Awaitable[None]], float]:
         return {self.job_on_a_shared_account: 10, self.pass_the_balance_round: 3, self.race_for_the_last_units: 1,
                 self.close_in_several_ways: 1, self.capture_at_the_timeout: 3, self.one_id_holds_at_every_site: 1,
-                self.capture_and_redeem: 1.5, self.give_up_on_a_hold: 2}
+                self.capture_and_redeem: 1.5, self.give_up_on_a_hold: 2,
+                self.retry_amid_a_release: 30 * bool(self.is_impatient)}
 
     async def audit(self) -> None:
         self.wire.phase = "audit"

@@ -32,12 +32,14 @@ SPARE_NODES = 12  # Addresses kept free in each site, for nodes that are added l
 JAVA_OPTS = "-Xmx900m -Xms128m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
 NOISE_S = 0.03
 NOT_SET_UP = 3
+RESERVE_KB, INTERVALS_IN_A_DISK = 64 << 10, 12  # How a node fits its log to its disk.
 SHIM = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 #include <time.h>
 #include <unistd.h>
 static long none[2]; static volatile long *knobs = none; /* The wall clock's error in seconds, and a sync's delay in ms. */
@@ -53,6 +55,12 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 int fsync(int file) { REAL(fsync); if (knobs[1]) usleep(1000 * knobs[1]); return real(file); }
 int fdatasync(int file) { REAL(fdatasync); if (knobs[1]) usleep(1000 * knobs[1]); return real(file); }
+/* A node that thinks its disk small keeps its log short. The free space stays as it is. */
+#define SHRINK(name) int name(const char *path, struct name *disk) { \
+  REAL(name); int result = real(path, disk); char *kb = getenv("LAB_DISK_KB"); \
+  if (!result && kb) disk->f_blocks = atol(kb) * 1024 / disk->f_frsize; \
+  return result; }
+SHRINK(statvfs) SHRINK(statvfs64)
 """
 
 
@@ -70,6 +78,11 @@ def prepare(disks=False):
     if missing:
         print("the lab runs on Linux, and here it lacks: " + ", ".join(missing), file=sys.stderr)
         sys.exit(NOT_SET_UP)
+
+
+def shorten_logs(interval_kb):
+    """Nodes that start from now on save a checkpoint after so much log, and spread one after four times as much."""
+    os.environ["LAB_DISK_KB"] = str(RESERVE_KB + INTERVALS_IN_A_DISK * interval_kb)
 
 
 def shell(script):

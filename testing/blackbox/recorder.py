@@ -19,6 +19,7 @@ SETTLE_S = 10
 PATIENCE_S = 40
 AUDIT_CALLS_AT_ONCE = 200
 STALL_S = 0.05
+IMPATIENT_S = 0.35
 NOTICE_S = 0.6
 LONGEST_WAIT_FOR_A_FAULT_S = 15
 READS_UNTIL_A_HEAL = 30
@@ -60,7 +61,7 @@ class Recorder:
         self.attempts = defaultdict(lambda: defaultdict(list))
         self.last_reads = {}
         self.retention_s, self.chores = cluster.get("retention_s"), set()
-        self.reuses_ids = cluster.get("reuse")
+        self.reuses_ids, self.is_impatient = cluster.get("reuse"), cluster.get("impatient")
         self.ample = [self.account("ample") for _ in range(10)]
         self.scarce = [self.account("scarce") for _ in range(10)]
         self.private = [self.account("private") for _ in range(60)]
@@ -316,6 +317,29 @@ class Recorder:
         """The same, but this caller hangs up on its first attempt, and is told nothing."""
         await self.stop_at_a_refusal(patience_s=0.5)
 
+    async def retry_amid(self, credit, account, units):
+        """A caller with a short timeout keeps asking for too much, and once more as soon as the credit has been acknowledged."""
+        site = self.site()
+        request_id, due = self.new_id(site), now() + self.random.uniform(1.2, 2.4)
+
+        async def ask(**labels):
+            return (await self.once("redeem", site, account, request_id, units, **labels))["code"]
+
+        async def keep_asking():
+            while now() < due + 0.5 and await ask(patience_s=IMPATIENT_S) != "yes":
+                await asyncio.sleep(self.random.uniform(0, 0.1))
+
+        async def make_room():
+            await asyncio.sleep(due - now())
+            await credit()
+            await ask(after_a_credit=True)
+
+        await asyncio.gather(keep_asking(), make_room())
+
+    async def retry_amid_a_top_up(self):
+        account, units = await self.open_small()
+        await self.retry_amid(lambda: self.request("buy", account, 1), account, units + 1)
+
     async def race_into_a_fault(self):
         """Racers for the whole balance, whose rights are on their way as the fault begins. Each stays at its own site."""
         account, units = self.account("racers"), self.random.choice([7, 100])
@@ -472,6 +496,8 @@ class Recorder:
         if self.reuses_ids:
             stories |= {self.ids_at_every_site: 20, self.take_back_a_fresh_duplicate: 15, self.redeem_around_a_lookup: 15,
                         self.retry_an_old_id: 40}
+        if self.is_impatient:
+            stories[self.retry_amid_a_top_up] = 30
         around_a_loss = {**stories, self.spend: 40, self.sold_as_a_site_is_lost: 14, self.duplicate_as_a_site_is_lost: 22,
                          self.sold_and_spent_by_the_lost_site: 10, self.read_an_idle_account: 30}
         return around_a_loss if self.omens.doomed.is_set() and not self.omens.fenced.is_set() else stories
