@@ -57,7 +57,10 @@ def nodes_past_the_64th(c: Cluster) -> None:
                 replace(old, position)
             c.do("restart", "iad", 0, 1, 2)
             assert until(lambda: all(c.ask("iad", node, "/livez") is not None or not c.pid("iad", node) for node in range(3)))
-            codes = {c.redeem("acme", f"ghost-{attempt}", 1, node=attempt % 3, timeout_s=1)["code"] for attempt in range(30) if not time.sleep(0.2)}
+            codes = set()
+            for attempt in range(30):
+                time.sleep(0.2)
+                codes.add(c.redeem("acme", f"ghost-{attempt}", 1, node=attempt % 3, timeout_s=1)["code"])
             expect(codes <= {"unavailable", "timeout"}, "the founders, back on their old disks and files, decide nothing", codes)
             c.do("restart", "iad")
             expect(until(lambda: c.ready("iad"), 60), "the site restarts beside them", c.alarms("iad", POSITIONS))
