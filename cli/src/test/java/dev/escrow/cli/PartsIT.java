@@ -94,9 +94,7 @@ class PartsIT {
       SharedDemo.await("it has news of every part", () -> status(node).path("unheard").isEmpty());
       assertThat(http(node).get("/v1/losses").outcome()).isEqualTo("200");
       for (String account : accounts) {
-        String query = "?limit=10000&account=" + account + "&part=" + Parts.of(account, PARTS);
-        assertThat(http(node).get("/v1/events" + query).json().path("events"))
-            .hasSize(1 + IAD_NODES);
+        assertThat(redemptionsAt(node, account)).isEqualTo(IAD_NODES);
       }
     }
   }
@@ -196,6 +194,23 @@ class PartsIT {
     long wanted = rounds.get() + 5;
     SharedDemo.await("the load goes on", () -> rounds.get() >= wanted || load.isDone());
     assertThat(load).isNotDone();
+  }
+
+  /** A page of one account's events may be empty, and say that there are more. */
+  private long redemptionsAt(NodeProcess node, String account) throws Exception {
+    String query =
+        "/v1/events?limit=10000&account=" + account + "&part=" + Parts.of(account, PARTS);
+    long events = 0;
+    JsonNode page = null;
+    do {
+      var response =
+          http(node).get(query + "&after=" + (page == null ? 0 : page.path("next").asLong()));
+      page = response.json();
+      assertThat(response.outcome()).as(page.toString()).isEqualTo("200");
+      // The purchase is in the feed of the account's steward, which may be the other site.
+      events += page.findValuesAsText("id").stream().filter(id -> id.startsWith("iad-")).count();
+    } while (page.path("more").asBoolean());
+    return events;
   }
 
   private List<String> idsThatPythonFollows() throws Exception {
