@@ -87,3 +87,23 @@ The check calls `insufficient` wrong if the charges that clients know of leave e
 An ideal counter that loses a tenth of its yeses got 22 such "wrong refusals" in a stopped run (`StoppedRunTest`). Now each open call counts against the refusals that returned after it was sent, which leaves none, and a planted bug that keeps one unit back is still found. Runs that reach their audit are judged as before.
 
 Our first guess, that starved sites had said `cut_off`, found no support. But the three runs' examples were not kept, so it is not proven that these were theirs. Four starved runs of three sites collapsed with no wrong refusal under either check, and had only 8 to 36 refusals in all.
+
+## The fifth: no gain, and a worse start
+
+`6ddf2ca0` adds to `40da86b5` a gap of at most 4 ms, five stewards, learnt loyalty, credits, and a training that also covers the shared log. The host took at most 0.7%, and no run had a wrong answer. The same `b8699f99` needed 2 more CPU seconds per million than in the fourth comparison, and had a much shorter tail, so compare only within a table.
+
+| | `b8699f99` | `6ddf2ca0` |
+|---|--:|--:|
+| p50, ms | 10.9; 9.4; 10.6 | 10.5; 9.3; 10.2 |
+| p99 | 30; 21; 27 | 37; 28; 31 |
+| p99.9 of all calls | 76; 64; 92 | 114; 81; 79 |
+| p99.9 of local calls | 48; 32; 41 | 60; 47; 52 |
+| Late, under load | 60; 31; 62 | **53,289; 11,659; 25,931** |
+| Late, after it | 11,134; 5,226; 9,341 | 1,485; 2,136; 2,969 |
+| CPU seconds per million | 51.8; 50.4; 51.1 | 51.6; 51.5; 51.6 |
+| Calls that waited for another site, % | 0.096 | 0.094 |
+| Opening the accounts, s | 68; 60; 57 | 64; 58; 61 |
+
+- **The load's start is a regression.** All of the new build's late answers under load were counted in its first 10 s, and the examples were sent in the first 1.7 s. `40da86b5` had at most 3 there. The cause is not traced. Try the training and warm-up first (`0176448e`), then the gap on cold nodes (`6c360547`), the stewards (`f9c3fb93`) and the credits (`76955b59`).
+- **The shorter gap did not give its 2 ms,** and the saving of CPU that `40da86b5` showed is gone. The p99 and the local p99.9 are higher in all three pairs. Time that change by itself on a quiet machine, and take it back unless it gains.
+- The audit has about a quarter of its late answers, as the fifth steward was meant to achieve.
