@@ -309,6 +309,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Fresh calls go first](fresh-calls-first.md) | Stands |
 | [The plain lane](the-plain-lane.md) | Stands |
 | [The whole peak on the new path](the-peak-on-the-new-path.md) | Figures, and where the bottleneck has gone |
+| [Training on one kind of cluster](training-one-kind.md) | Stands |
 | [Followers apply in bursts](followers-bursts.md) | Stands |
 | [Where the peak's processor time goes](where-the-peak-goes.md) | A record |
 | [One site beside PostgreSQL, on the new path](one-site-beside-postgresql.md) | A record |

@@ -81,7 +81,7 @@ The first three took a follower from about 1,400 packets a second to 700, a fron
 | A commit took two to four gaps, and a primary allowed only three records in flight. So its records began 4 to 9 ms late | It allows six |
 | The sequencer sent 98 direct heartbeats a second to followers that were one tick late | It waits for two |
 | A node with no part applies no calls, so its warm-up never ended. That took 10 to 24% of the sequencer's and the relays' cores under load | It goes by the entries |
-| Training and the warm-up played only undivided clusters | They play the node's kind. The gain was not measured |
+| Training and the warm-up played only undivided clusters | They play the node's kind. The gain was not measured, and the training's part was [taken back](training-one-kind.md) |
 | A trained install that was moved to another folder could not start | `ClassInitializer` finds the jars by their resources |
 | `bench` took a failover for over once any part said yes | It times each part |
 

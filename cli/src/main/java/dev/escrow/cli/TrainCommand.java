@@ -7,7 +7,6 @@ import dev.escrow.local.WarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
@@ -19,13 +18,16 @@ import picocli.CommandLine.Command;
             + " or install is enough, and in a checkout bench sees to it by itself.",
     footer = {"", "Example: ./escrow train"})
 final class TrainCommand implements Callable<Void> {
-  /** Their numbers of parts. One cache serves undivided and divided clusters alike. */
-  private static final List<Integer> KINDS_OF_CLUSTER = List.of(1, 2);
+  /**
+   * The cache keeps one profile for each method. A profile of both kinds of cluster gives every
+   * node slower code that takes longer to compile: see journal/training-one-kind.md.
+   */
+  private static final int UNDIVIDED = 1;
 
   @Override
   public Void call() throws IOException, InterruptedException {
     NodeCommand.initializeClasses();
-    KINDS_OF_CLUSTER.forEach(Rehearsal::run);
+    var _ = Rehearsal.run(UNDIVIDED);
     Path folder = Files.createTempDirectory("escrow-training-");
     try {
       Training.run(folder, NodeCommand::halt);
@@ -33,7 +35,7 @@ final class TrainCommand implements Callable<Void> {
       Folders.delete(folder);
     }
     // Nodes run this too, and code that was compiled without its profile would be thrown away.
-    KINDS_OF_CLUSTER.forEach(parts -> WarmUp.run(Integer.MAX_VALUE, parts, () -> {}, _ -> {}));
+    WarmUp.run(Integer.MAX_VALUE, UNDIVIDED, () -> {}, _ -> {});
     return null;
   }
 }
