@@ -94,7 +94,7 @@ class PackagesIT {
       assertThat(sources.getEntry(path + ".java")).isNotNull();
       assertThat(javadoc.getEntry(path + ".html")).isNotNull();
     }
-    assertThat(Run.HOME.resolve("docs/api.md"))
+    assertThat(Run.HOME.resolve("docs/libraries.md"))
         .content()
         .contains("<version>" + Release.VERSION + "</version>");
   }
