@@ -273,7 +273,7 @@ paths:
       operationId: freeze
       summary: Have every site in reach refuse the account's new redemptions and holds.
       description: >-
-        Takes the role `withdraw`, and no body. Repeat it until it is complete, and after adding a site.
+        Takes the role `withdraw`, and no body. Repeat it until it is complete. Before protocol version 13, repeat it after adding a site too.
       parameters:
         - $ref: "#/components/parameters/Account"
       responses:

@@ -93,7 +93,14 @@ A capture can still reach back to its hold. The deleted days' balance then count
 
 ## A second engine
 
-Spark 4.1.2 read two backups' `events` folders in place, with `day` as a partition and the query in [the manual](../docs/archive.md#its-files). Its invoices equalled those of `escrow invoices` byte for byte. One backup was of a real cluster's 3.8 million events for 100,002 accounts, and the other of a made month with 12 million events for 2 million. They had purchases, redemptions and withdrawals, but no refund or duplicate. Spark has not read the totals.
+Spark 4.1.2 read two backups' `events` folders in place, with `day` as a partition and the query below. Its invoices equalled those of `escrow invoices` byte for byte. One backup was of a real cluster's 3.8 million events for 100,002 accounts, and the other of a made month with 12 million events for 2 million. They had purchases, redemptions and withdrawals, but no refund or duplicate. Spark has not read the totals.
+
+```sql
+SELECT account,
+  sum(CASE WHEN type = 'redemption' THEN units WHEN type = 'duplicate' AND NOT undoes_withdrawal THEN -units ELSE 0 END)
+    - sum(if(type = 'refund', units, 0) - refunded) AS billed
+FROM parquet.`backup/events` WHERE day BETWEEN '2027-01-01' AND '2027-01-31' GROUP BY account;
+```
 
 ## What is left
 
