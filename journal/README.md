@@ -367,6 +367,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Entry | Status |
 |---|---|
 | [Packaging a node without the simulator](packaging.md) | Stands |
+| [A shorter manual](the-manual.md) | Stands |
 | [Converting the previous release's data](migration.md) | Stands |
 | Bug: [What only the migration knew](bug-what-only-the-migration-knew.md) | Fixed |
 | [An upgrade is two facts in each lane header](rolling-upgrades.md) | Stands |
