@@ -12,7 +12,7 @@ The sentences were already short, so rewording gained little. These kinds of tex
 |---|---|---|
 | Commands' options and exit codes | `--help`, which lies beside the code | `commands.md`, 9.0 to 2.5 KB |
 | Members of requests and responses | `openapi.yaml`, which a test holds against real responses | `api.md`, 11.7 to 5.7 KB, with the Java library moved to `libraries.md` |
-| The meaning of each metric, and the archiver's alerts | `/metrics` and the rules' own annotations | A table each in `sizing.md`, `parts.md` and `archive.md` |
+| Metrics on which no operator acts, and the archiver's alerts | `/metrics`, the code of the counters, and the rules' own annotations | A table each in `sizing.md`, `parts.md` and `archive.md` |
 | How a node does something that needs no operator | The internals, and this journal | `parts.md`, 9.9 to 4.6 KB |
 | Past runs, and tables that `escrow size` prints | The benchmarks, and [the runs of a day's IDs](a-day-of-ids.md) | `sizing.md`, 19.1 to 7.4 KB |
 | "From protocol version 12", on some thirty sentences | The changelog. The contract says once that the manual describes version 13 | `billing.md`, 7.0 to 4.7 KB |
