@@ -26,6 +26,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | Entry | Status |
 |---|---|
 | [Rebuilding the ledger](rebuilding-the-ledger.md) | Stands |
+| [The ledger's rarer paths, rule by rule](the-rarer-paths.md) | Stands |
+| [The edges of the promises, and the tests that guard each](edges-of-the-promises.md) | Stands |
 | [Keeping books from cumulative totals](cumulative-totals.md) | Stands |
 | [`insufficient` waits for a read barrier](read-barriers.md) | Stands |
 | [Holds need no message of their own](holds.md) | Stands |
