@@ -202,6 +202,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Cutting the packets of a large site's leader](the-leaders-packets.md) | Stands |
 | [The whole customer on real machines](whole-customer.md) | Stands |
 | [Parts on one-core machines](parts-on-one-core-machines.md) | Stands |
+| [A late relay in a flood](a-late-relay-in-a-flood.md) | Stands |
 | [Replicas compare digests, and a majority decides](comparing-replicas.md) | Stands |
 | [Nodes that come back with an old cluster file](stale-cluster-files.md) | Stands |
 | [Telling a restore from a loss of power](restore-or-power-loss.md) | Stands |
