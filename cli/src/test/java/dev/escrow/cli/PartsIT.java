@@ -90,11 +90,16 @@ class PartsIT {
     }
 
     accounts.forEach(account -> assertThat(remaining(account)).isEqualTo(BOUGHT - 2 * IAD_NODES));
+    List<String> jobs = cluster.nodes("iad").stream().map(node -> node.endpoint().name()).toList();
+    NodeProcess far = cluster.nodes("fra").getFirst();
     for (NodeProcess node : cluster.nodes("iad")) {
       SharedDemo.await("it has news of every part", () -> status(node).path("unheard").isEmpty());
       assertThat(http(node).get("/v1/losses").outcome()).isEqualTo("200");
       for (String account : accounts) {
-        assertThat(redemptionsAt(node, account)).isEqualTo(IAD_NODES);
+        // The purchase is in the feed of the account's steward, which may be either site.
+        assertThat(idsInFeed(node, account)).filteredOn(id -> !id.equals("order")).isEqualTo(jobs);
+        assertThat(idsInFeed(node, account).size() + idsInFeed(far, account).size())
+            .isEqualTo(1 + IAD_NODES);
       }
     }
   }
@@ -197,20 +202,19 @@ class PartsIT {
   }
 
   /** A page of one account's events may be empty, and say that there are more. */
-  private long redemptionsAt(NodeProcess node, String account) throws Exception {
+  private List<String> idsInFeed(NodeProcess node, String account) throws Exception {
     String query =
         "/v1/events?limit=10000&account=" + account + "&part=" + Parts.of(account, PARTS);
-    long events = 0;
+    List<String> ids = new ArrayList<>();
     JsonNode page = null;
     do {
       var response =
           http(node).get(query + "&after=" + (page == null ? 0 : page.path("next").asLong()));
       page = response.json();
       assertThat(response.outcome()).as(page.toString()).isEqualTo("200");
-      // The purchase is in the feed of the account's steward, which may be the other site.
-      events += page.findValuesAsText("id").stream().filter(id -> id.startsWith("iad-")).count();
+      page.path("events").forEach(event -> ids.add(event.path("id").asText()));
     } while (page.path("more").asBoolean());
-    return events;
+    return ids;
   }
 
   private List<String> idsThatPythonFollows() throws Exception {

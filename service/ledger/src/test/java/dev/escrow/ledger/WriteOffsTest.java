@@ -299,7 +299,8 @@ class WriteOffsTest extends LossStories {
     fence(WEST);
 
     assertThat(spentOnlyByTheFeeds()).isEqualTo(1);
-    assertThat(heldBySurvivors() + writtenOffAt(STEWARD) - spentOnlyByTheFeeds()).isEqualTo(95);
+    assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(96);
+    assertThat(spentOnlyByTheFeeds()).isEqualTo(1);
   }
 
   @Test
@@ -313,7 +314,8 @@ class WriteOffsTest extends LossStories {
     loseAndFence(HEIR, WEST);
 
     assertThat(spentOnlyByTheFeeds()).isEqualTo(5);
-    assertThat(heldBySurvivors() + writtenOffAt(STEWARD) - spentOnlyByTheFeeds()).isEqualTo(94);
+    assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(99);
+    assertThat(spentOnlyByTheFeeds()).isEqualTo(5);
   }
 
   private long spentOnlyByTheFeeds() {

@@ -38,10 +38,10 @@ class FallingWriteOffTest {
   void aCreditByTheFeedsDoesNotPayForARefundWhoseChargeIsForgotten() {
     fenceWithARefundButNotItsCharge();
     assertThat(sites.spentOnlyByTheFeeds(ACME, 1 << STEWARD)).isEqualTo(4);
+    long spent = sites.spentOnlyByTheFeeds(ACME, 1 << STEWARD);
+    assertThat(spent).isEqualTo(4);
 
-    sites.settle(
-        STEWARD,
-        new Request.Credit(ACME, writtenOff() - sites.spentOnlyByTheFeeds(ACME, 1 << STEWARD)));
+    sites.settle(STEWARD, new Request.Credit(ACME, writtenOff() - spent));
 
     assertThat(sites.ledger(STEWARD).held(ACME)).isEqualTo(20);
   }
