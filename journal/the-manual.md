@@ -29,4 +29,5 @@ That gave 133 KB, and so **missed the aim by a fifth.** What is left is the cont
 ## What following the pages found
 
 - The README asks only for a JDK, but `./escrow demo` stopped with "install Maven". The launcher now falls back on the wrapper.
+- `escrow help` was an unknown command, which suggested `escrow cancel`.
 - The launcher did not rebuild after a change in `archive/`.

@@ -1,5 +1,6 @@
 package dev.escrow.cli;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class Arguments {
 
   /** Tells options from values by their places, which the parser does by their looks. */
   static String[] forParser(CommandLine line, String[] given) {
-    String[] words = given.clone();
+    String[] words = withHelpAsAnOption(given);
     CommandLine command = line;
     for (int at = 0; at < words.length; at++) {
       String word = words[at];
@@ -73,6 +74,16 @@ final class Arguments {
   static boolean mayMistakeHelp(ParseResult command) {
     return command.isUsageHelpRequested()
         && command.matchedArgs().size() + command.unmatched().size() > 1;
+  }
+
+  /** Copies the words, and reads {@code help buy} as {@code buy --help}. */
+  private static String[] withHelpAsAnOption(String[] given) {
+    if (given.length == 0 || !given[0].equals("help")) {
+      return given.clone();
+    }
+    String[] words = Arrays.copyOfRange(given, 1, given.length + 1);
+    words[given.length - 1] = "--help";
+    return words;
   }
 
   /** A value that was left out must not swallow the next option. */

@@ -16,7 +16,7 @@ class ArgumentsTest {
   private final StringWriter errors = new StringWriter();
 
   @ParameterizedTest
-  @ValueSource(strings = {"-", "-1", "close", "${user.home}", "\"job\"", "a=b"})
+  @ValueSource(strings = {"-", "-1", "close", "help", "${user.home}", "\"job\"", "a=b"})
   void aWordThatIsNoOptionIsAValue(String word) {
     assertReads(word, "redeem", word, "1", "--id", word);
   }
@@ -58,6 +58,16 @@ class ArgumentsTest {
   @ValueSource(strings = {"-h", "--help", "cancel -h", "token issue --help", "--version"})
   void helpByItselfSucceeds(String command) {
     assertThat(run(command)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"help, escrow", "help cancel, cancel", "help token issue, issue"})
+  void theWordHelpAsksForIt(String words, String command) {
+    ParseResult parsed = Main.lineOf(Main.COMMANDS).parseArgs(words.split(" "));
+
+    assertThat(parsed.asCommandLineList().getLast())
+        .matches(line -> line.getCommandName().equals(command) && line.isUsageHelpRequested());
+    assertThat(run(words)).isZero();
   }
 
   @Test
