@@ -324,6 +324,8 @@ class ArchiveIT {
     assertThat(usage.usage()).map(ArchiveReply.DayUsage::site).contains("sin");
     assertThat(((ArchiveReply.BalancePage) archive.balances(990, "a")).accounts())
         .contains(new ArchiveReply.AccountBalance("acme", 988));
+    assertThat(((ArchiveReply.BalancePage) archive.balances(990, null)).accounts())
+        .contains(new ArchiveReply.AccountBalance("acme", 988));
     assertThat(((ArchiveReply.BalancePage) archive.balances(Long.MAX_VALUE, null)).accounts())
         .map(ArchiveReply.AccountBalance::account)
         .containsExactlyInAnyOrderElementsOf(ACCOUNTS);

@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -79,10 +80,14 @@ public final class ArchiveClient {
    * @param after the last page's next, or null for the first page
    */
   public ArchiveReply balances(long below, @Nullable String after) throws InterruptedException {
-    String bound = below == Long.MAX_VALUE ? "" : "below=" + below + "&";
-    return get(
-        "/v1/accounts?" + bound + (after == null ? "" : "from=" + encoded(after)),
-        ArchiveJson::balances);
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (below != Long.MAX_VALUE) {
+      query.add("below=" + below);
+    }
+    if (after != null) {
+      query.add("from=" + encoded(after));
+    }
+    return get("/v1/accounts" + query, ArchiveJson::balances);
   }
 
   private static String pathOf(String account) {
