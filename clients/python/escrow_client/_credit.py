@@ -7,6 +7,7 @@ from ._node import Members, Request
 from .results import Problem
 
 _SPENDING = ("redeem", "withdraw", "hold")
+_SILENT_ON_RIGHTS = ("refund", "balance")
 _PER_VERDICT = 1.25
 _PER_SECOND = 100.0
 _MOST_SAVED = 256.0
@@ -41,7 +42,7 @@ class Credit:
 
     def note(self, request: Request, answer: Members | Problem | None, now: float) -> None:
         call = request.in_batch
-        if call is None or answer is None:
+        if call is None or answer is None or call["op"] in _SILENT_ON_RIGHTS:
             return
         account = call["account"]
         with self._lock:

@@ -6,6 +6,7 @@ import time
 
 _DIGITS = "0123456789abcdefghjkmnpqrstvwxyz"
 _MINTED = re.compile(f"req_(.+)_([0-7][{_DIGITS}]{{25}})")
+_TO_PLAIN_DIGITS = str.maketrans(_DIGITS, "0123456789abcdefghijklmnopqrstuv")
 _MARK_MASK = 0xF << 76 | 0b11 << 62
 _VERSION_AND_VARIANT = 0x7 << 76 | 0b10 << 62
 
@@ -21,5 +22,5 @@ def site_of(request_id: str) -> str | None:
     match = _MINTED.fullmatch(request_id)
     if not match:
         return None
-    uuid = sum(_DIGITS.index(digit) << 5 * place for place, digit in enumerate(reversed(match[2])))
+    uuid = int(match[2].translate(_TO_PLAIN_DIGITS), 32)
     return match[1] if uuid & _MARK_MASK == _VERSION_AND_VARIANT else None

@@ -10,8 +10,9 @@ import struct
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, fields
-from typing import Any, TypeVar, cast
+from dataclasses import fields
+from functools import cache
+from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import urlsplit
 
 from ._merger import Merger
@@ -26,23 +27,25 @@ _RESET_ON_CLOSE = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 _FRESH_S = 0.2
 """An older stamp would cost an attempt too much of its time, and make it seem older than recent refusals."""
 
-_MERGED_S = 1.5
-"""A call with less time left goes alone, or it would cut the others' short."""
-
 _UNMERGED_S = 60
 """A node that has refused a batch may be upgraded meanwhile."""
+
+_AWAITING_OTHER_SITES = ("purchase", "refund", "balance")
 
 _Answer = Members | Problem | OSError
 
 
 def build(result: type[T], members: Members) -> T:
     """Leaves out the members that a later release has added."""
-    known: Any = result
-    return result(**{field.name: members[field.name] for field in fields(known) if field.name in members})
+    return result(**{name: members[name] for name in _names_in(cast(Any, result)) if name in members})
 
 
-@dataclass(frozen=True)
-class Request:
+@cache
+def _names_in(result: Any) -> list[str]:
+    return [field.name for field in fields(result)]
+
+
+class Request(NamedTuple):
     method: str
     path: str
     id: str | None = None
@@ -55,8 +58,8 @@ class Request:
     slack_s: float = 0.5
     """For how much longer the node may be silent."""
     is_cancel: bool = False
-    cancel: "Request | None" = None
-    """The request that cancels this one's ID."""
+    cancel: "Callable[[], Request] | None" = None
+    """Makes the request that cancels this one's ID."""
     release: "Release | None" = None
     """Set if this releases a hold that may have moved."""
     in_batch: Members | None = None
@@ -64,9 +67,21 @@ class Request:
     is_retry: bool = False
     """Set if an attempt at it has been undecided. The node then lets first attempts go before it."""
 
+    @property
+    def attempt_s(self) -> float:
+        return self.wait_s + self.slack_s
 
-@dataclass(frozen=True)
-class Release:
+    @property
+    def peers(self) -> object:
+        """A batch is answered when its slowest call is, so it has only calls for which this is the same."""
+        op = self.in_batch and self.in_batch["op"]
+        return self.site, op if op in _AWAITING_OTHER_SITES else None
+
+    def retried(self) -> "Request":
+        return self._replace(is_retry=self.method != "GET")
+
+
+class Release(NamedTuple):
     hold: Request
     """It has the path and the ID of the request that made the hold."""
     at: Callable[[str], Request]
@@ -124,20 +139,21 @@ class Node:
 
         now, kept = time.monotonic(), self._stamp  # A node that gives no stamps takes no batches either.
         answer = None
-        if request.in_batch and kept and kept[0] and now >= self._merges_from and deadline - now >= _MERGED_S:
-            kind = token, request.site, request.in_batch["op"] == "purchase"  # Those wait for other sites.
+        has_time = deadline - now >= request.attempt_s  # Otherwise it would cut the others' short.
+        if request.in_batch and kept and kept[0] and now >= self._merges_from and has_time:
             try:
-                answer = self._merger.send(kind, (request, deadline), send_group)
+                answer = self._merger.send((token, request.peers), (request, deadline), send_group)
             except InterruptedError as error:
                 answer = error
         return self._send_alone(request, token, deadline) if answer is None else answer
 
     def send_all(self, requests: list[Request], token: str, deadline: float) -> list[_Answer | None]:
-        """Sends them as one batch. The answers are None if the node takes no such batch, so that none has counted."""
+        """Sends peers as one batch. The answers are None if the node takes no such batch, so that none has counted."""
         if time.monotonic() < self._merges_from:
             return [None] * len(requests)
         calls = [(each.in_batch or {}) | {"retry": True} if each.is_retry else each.in_batch for each in requests]
-        whole = self._send_alone(Request("POST", "/v1/batch", body={"calls": calls}), token, deadline)
+        batch = Request("POST", "/v1/batch", body={"calls": calls}, wait_s=requests[0].wait_s)
+        whole = self._send_alone(batch, token, deadline)
         if isinstance(whole, Problem) and whole.code in ("no_such_path", "too_large"):
             self._merges_from = time.monotonic() + _UNMERGED_S
             return [None] * len(requests)
@@ -156,7 +172,7 @@ class Node:
         if request.id is not None:
             headers["Idempotency-Key"] = json.dumps(request.id)  # Quoted, so that an ID may have quotes itself.
         body = None if request.body is None else json.dumps(request.body).encode()
-        timeout_s = _left_s(request.wait_s + request.slack_s, deadline)
+        timeout_s = _left_s(request.attempt_s, deadline)
         connection = self._connection()
         try:
             if self._open(connection, timeout_s, deadline) < timeout_s / 10:  # As when a name's first address is dead.

@@ -6,9 +6,10 @@ from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from concurrent.futures import as_completed
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import cycle
+from typing import TypeVar
 
 from . import _background
 from ._merger import MOST_CALLS
@@ -24,6 +25,10 @@ _FINAL_IN_A_BATCH = (*_REFUSALS, "id_reused", "invalid")
 
 _SILENT_ON_EARLIER_ATTEMPTS = ("overloaded", "unauthenticated", "forbidden")
 _MOST_THREADS = 64
+_MOST_OPEN_BATCHES = 4
+"""A node lets about 4,000 of one account's calls wait for other sites."""
+
+T = TypeVar("T")
 
 
 class MovedJobs:
@@ -67,38 +72,43 @@ class Router:
             place: first for place, first in firsts.items()
             if isinstance(first, dict) or (first is not None and first.code in _FINAL_IN_A_BATCH)
         }
-        left = deque(place for place in range(len(requests)) if place not in answers)
 
-        def work() -> None:
-            with suppress(IndexError):
-                while True:
-                    place = left.popleft()
-                    answers[place] = self._go_on(requests[place], firsts.get(place), deadline)
+        def go_on(place: int) -> None:
+            answers[place] = self._go_on(requests[place], firsts.get(place), deadline)
 
-        for worker in [_background.start("escrow-batch", work) for _ in range(min(len(left), _MOST_THREADS))]:
-            worker.result()
+        _for_each([place for place in range(len(requests)) if place not in answers], go_on, _MOST_THREADS)
         return [answers[place] for place in range(len(requests))]
 
     def _attempt_all(self, requests: list[Request], deadline: float) -> dict[int, Members | Problem | None]:
         home = next(iter(self.sites.values()))
-        places: dict[tuple[Site, str | None], list[int]] = defaultdict(list)
+        places: dict[tuple[Site, object], list[int]] = defaultdict(list)
         for place, request in enumerate(requests):
-            job = request.release.hold if request.release else request
-            if not any(self._moved.has(site, job) for site in self.sites.values()):
-                places[self.sites.get(request.site or "", home), request.site].append(place)
+            if not self._has_moved(request.release.hold if request.release else request):
+                places[self.sites.get(request.site or "", home), request.peers].append(place)
         firsts: dict[int, Members | Problem | None] = {}
-        for (site, _), some in places.items():
-            for start in range(0, len(some), MOST_CALLS):
-                chunk = some[start:start + MOST_CALLS]
-                answers = site.attempt_all([requests[place] for place in chunk], deadline)
+        stalled: set[object] = set()  # The rest of those need their time to try other sites.
+
+        def attempt(batch: tuple[tuple[Site, object], int]) -> None:
+            group, start = batch
+            if group not in stalled:
+                chunk = places[group][start:start + MOST_CALLS]
+                answers = group[0].attempt_all([requests[place] for place in chunk], deadline)
                 firsts.update(zip(chunk, answers))
                 if all(isinstance(answer, Problem) and answer.undecided for answer in answers):
-                    break  # The others need their time to try other sites.
+                    stalled.add(group)
+
+        # A site gets more than one batch only once it has shown that it decides such calls.
+        _for_each([(group, 0) for group in places], attempt, _MOST_OPEN_BATCHES)
+        rest = [(group, start) for group, some in places.items() for start in range(MOST_CALLS, len(some), MOST_CALLS)]
+        _for_each(rest, attempt, _MOST_OPEN_BATCHES)
         return firsts
+
+    def _has_moved(self, job: Request) -> bool:
+        return len(self.sites) > 1 and any(self._moved.has(site, job) for site in self.sites.values())
 
     def _go_on(self, request: Request, first: Members | Problem | None, deadline: float) -> Members | Problem:
         is_retry = isinstance(first, Problem) and first.undecided
-        answer = self._call(replace(request, is_retry=is_retry), deadline)
+        answer = self._call(request.retried() if is_retry else request, deadline)
         may_have_counted = isinstance(first, Problem) and first.code == "unavailable"
         if may_have_counted and isinstance(answer, Problem) and answer.code in _SILENT_ON_EARLIER_ATTEMPTS:
             return Problem("unavailable", f"its first attempt was undecided, and its retry refused: {answer.detail}")
@@ -124,7 +134,7 @@ class Router:
         if turn > 0 and request.method != "GET":
             return _still_undecided(answer)
         if answer.code == "cancelled" and request.cancel:
-            return self._confirm_cancel(answer, request, request.cancel, deadline)
+            return self._confirm_cancel(answer, request, request.cancel(), deadline)
         return self._confirm_refusal(answer, request, deadline) if answer.code in _REFUSALS else answer
 
     def _ask(self, site: Site, request: Request, deadline: float) -> Members | Problem:
@@ -174,6 +184,18 @@ class Router:
         if moved := {site: request for site, request in others.items() if self._moved.has(site, release.hold)}:
             _ask_all(moved, min(deadline, time.monotonic() + self.failover_after_s), lambda _: True)
         return answer
+
+
+def _for_each(items: list[T], action: Callable[[T], None], most_threads: int) -> None:
+    left = deque(items)
+
+    def work() -> None:
+        with suppress(IndexError):
+            while True:
+                action(left.popleft())
+
+    for worker in [_background.start("escrow-batch", work) for _ in range(min(len(left), most_threads))]:
+        worker.result()
 
 
 def _ask_all(

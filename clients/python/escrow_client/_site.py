@@ -4,7 +4,6 @@ import random
 import threading
 import time
 from collections import Counter
-from dataclasses import replace
 from itertools import compress
 
 from ._credit import Credit
@@ -95,7 +94,7 @@ class Site:
                 if not answer.undecided:
                     return answer
                 last = answer
-                request = replace(request, is_retry=request.method != "GET")
+                request = request.retried()
                 if answer.code == "overloaded":
                     pause_s = _LONGEST_PAUSE_S
                 elif nodes:

@@ -4,7 +4,8 @@ import os
 import re
 import ssl
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
+from functools import partial
+from itertools import compress
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -30,6 +31,8 @@ from .results import (
     Yes,
 )
 
+_VALID_ID = re.compile("[!-~]{1,255}")
+_NEEDS_NO_QUOTING = re.compile("[A-Za-z0-9_.~-]*")
 _INVALID_ID = Problem("invalid", "a request ID is 1 to 255 visible ASCII characters")
 
 
@@ -82,22 +85,25 @@ class Client:
         """Spends all of the units or none."""
         return self._call(Yes, _redeem(account, id, units))
 
-    def batch(self, calls: Sequence[Mapping[str, Any]]) -> list[Yes | Hold | Problem]:
+    def batch(
+        self, calls: Sequence[Mapping[str, Any]]
+    ) -> list[Yes | Hold | Refund | Balance | PartialBalance | Problem]:
         """Makes many calls in few requests, and in no particular order. Each is decided and retried by itself.
 
         A call is like `{"op": "hold", "account": "acme", "id": "job-7", "units": 10}`. Its `op` is `redeem`,
-        `withdraw`, `purchase`, `hold`, `capture`, `extend` or `release`, and the rest are that method's arguments.
-        The results are in the order of the calls, and the timeout applies to all of them together.
+        `withdraw`, `purchase`, `hold`, `capture`, `extend`, `release`, `refund` or `balance`, and the rest are that
+        method's arguments. The results are in the calls' order, and the timeout applies to all of them together.
         """
         if unknown := {call["op"] for call in calls} - _OPS.keys():
             raise ValueError(f"a batch takes no op {unknown.pop()!r}")
         ops = [_OPS[call["op"]] for call in calls]
         requests = [make(**{name: call[name] for name in call if name != "op"}) for call, (_, make) in zip(calls, ops)]
-        answers = iter(self._router.call_all([request for request in requests if _has_valid_id(request)]))
+        are_valid = [_has_valid_id(request) for request in requests]
+        answers = iter(self._router.call_all(list(compress(requests, are_valid))))
         results: list[Any] = []
-        for request, (result, _) in zip(requests, ops):
-            answer = next(answers) if _has_valid_id(request) else _INVALID_ID
-            results.append(answer if isinstance(answer, Problem) else build(result, answer))
+        for is_valid, (read, _) in zip(are_valid, ops):
+            answer = next(answers) if is_valid else _INVALID_ID
+            results.append(answer if isinstance(answer, Problem) else read(answer))
         return results
 
     def lookup(self, account: str, id: str) -> Yes | Problem:
@@ -129,8 +135,7 @@ class Client:
 
     def refund(self, account: str, id: str, total_units: int) -> Refund | Problem:
         """Gives back units of a redemption or a capture, until so many have been in all."""
-        path = _path(account, "redemptions", id, "refund")
-        return self._call(Refund, Request("PUT", path, id, {"units": total_units}, _ids.site_of(id), wait_s=2))
+        return self._call(Refund, _refund(account, id, total_units))
 
     def withdraw(self, account: str, id: str, units: int) -> Yes | Problem:
         """Takes all of the units or none out of an account, even a frozen one."""
@@ -151,10 +156,8 @@ class Client:
 
     def balance(self, account: str) -> Balance | PartialBalance | Problem:
         """Asks every site, so it is far slower than a redemption."""
-        answer = self._router.call(Request("GET", _path(account), wait_s=2))
-        if isinstance(answer, Problem):
-            return answer
-        return build(Balance, answer) if answer["complete"] else build(PartialBalance, answer)
+        answer = self._router.call(_balance(account))
+        return answer if isinstance(answer, Problem) else _read_balance(answer)
 
     def local_balance(self, account: str) -> LocalBalance | Problem:
         """The home site's share of the account."""
@@ -229,7 +232,7 @@ class Client:
 
 
 def _has_valid_id(request: Request) -> bool:
-    return request.id is None or re.fullmatch("[!-~]{1,255}", request.id) is not None
+    return request.id is None or _VALID_ID.fullmatch(request.id) is not None
 
 
 def _purchase(account: str, id: str, units: int, expires_at: str | None = None) -> Request:
@@ -238,7 +241,7 @@ def _purchase(account: str, id: str, units: int, expires_at: str | None = None) 
 
 
 def _redeem(account: str, id: str, units: int) -> Request:
-    return _write("redeem", account, "redemptions", id, {"units": units}, _cancel(account, id))
+    return _write("redeem", account, "redemptions", id, {"units": units}, partial(_cancel, account, id))
 
 
 def _withdraw(account: str, id: str, units: int) -> Request:
@@ -246,7 +249,8 @@ def _withdraw(account: str, id: str, units: int) -> Request:
 
 
 def _hold(account: str, id: str, units: int, timeout_s: int = 3600) -> Request:
-    return _write("hold", account, "holds", id, {"units": units, "timeout_s": timeout_s}, _cancel(account, id))
+    body = {"units": units, "timeout_s": timeout_s}
+    return _write("hold", account, "holds", id, body, partial(_cancel, account, id))
 
 
 def _capture(account: str, site: str, id: str, units: int) -> Request:
@@ -262,17 +266,33 @@ def _release(account: str, site: str, id: str) -> Request:
         return _change_hold(account, site, id, "release", None)
 
     moved = None if _ids.site_of(id) else Release(_keyed("POST", _path(account, "holds"), id), at)
-    return replace(at(site), release=moved)
+    return at(site)._replace(release=moved)
 
 
-_OPS: dict[str, tuple[type[Yes | Hold], Callable[..., Request]]] = {
-    "purchase": (Yes, _purchase),
-    "redeem": (Yes, _redeem),
-    "withdraw": (Yes, _withdraw),
-    "hold": (Hold, _hold),
-    "capture": (Hold, _capture),
-    "extend": (Hold, _extend),
-    "release": (Hold, _release),
+def _refund(account: str, id: str, total_units: int) -> Request:
+    path, body = _path(account, "redemptions", id, "refund"), {"units": total_units}
+    in_batch = {"op": "refund", "account": account, "id": id} | body
+    return Request("PUT", path, id, body, _ids.site_of(id), wait_s=2, in_batch=in_batch)
+
+
+def _balance(account: str) -> Request:
+    return Request("GET", _path(account), wait_s=2, in_batch={"op": "balance", "account": account})
+
+
+def _read_balance(answer: Members) -> Balance | PartialBalance:
+    return build(Balance, answer) if answer["complete"] else build(PartialBalance, answer)
+
+
+_OPS: dict[str, tuple[Callable[[Members], object], Callable[..., Request]]] = {
+    "purchase": (partial(build, Yes), _purchase),
+    "redeem": (partial(build, Yes), _redeem),
+    "withdraw": (partial(build, Yes), _withdraw),
+    "hold": (partial(build, Hold), _hold),
+    "capture": (partial(build, Hold), _capture),
+    "extend": (partial(build, Hold), _extend),
+    "release": (partial(build, Hold), _release),
+    "refund": (partial(build, Refund), _refund),
+    "balance": (_read_balance, _balance),
 }
 
 
@@ -280,7 +300,9 @@ def _keyed(method: str, path: str, id: str, body: Members | None = None) -> Requ
     return Request(method, path, id, body, _ids.site_of(id))
 
 
-def _write(op: str, account: str, kind: str, id: str, body: Members, cancel: Request | None = None) -> Request:
+def _write(
+    op: str, account: str, kind: str, id: str, body: Members, cancel: Callable[[], Request] | None = None
+) -> Request:
     in_batch = {"op": op, "account": account, "id": id} | body
     return Request("POST", _path(account, kind), id, body, _ids.site_of(id), cancel=cancel, in_batch=in_batch)
 
@@ -295,4 +317,6 @@ def _cancel(account: str, id: str) -> Request:
 
 
 def _path(account: str, *rest: str) -> str:
-    return "/v1/accounts/" + "/".join(quote(segment, safe="") for segment in (account, *rest))
+    segments = account, *rest
+    is_plain = _NEEDS_NO_QUOTING.fullmatch("".join(segments))  # Quoting would be a third of a batched call's cost.
+    return "/v1/accounts/" + "/".join(segments if is_plain else [quote(segment, safe="") for segment in segments])

@@ -51,6 +51,18 @@ class AgainstDemo(unittest.TestCase):
         self.assertEqual([isinstance(end, Hold) and end.state for end in ends], ["captured"] * 50 + ["released"] * 50)
         demo.wait_for_available(self.account, 900 - 199 - 50)
 
+    def test_a_batch_takes_refunds_and_balances(self) -> None:
+        jobs = [{"account": self.account, "id": f"job-{job}"} for job in range(20)]
+        self.assertTrue(all(self.escrow.batch([{"op": "redeem", "units": 5} | job for job in jobs[:19]])))
+        refunds = self.escrow.batch([{"op": "refund", "total_units": 2} | job for job in jobs])
+        self.assertEqual([isinstance(refund, Refund) and refund.units for refund in refunds[:19]], [2] * 19)
+        self.check(refunds[19], Problem, code="not_found")
+        demo.wait_for_available(self.account, 900 - 19 * 3)
+
+        accounts = [self.account, demo.account_with(7)]
+        balances = self.escrow.batch([{"op": "balance", "account": account} for account in accounts])
+        self.assertEqual([isinstance(each, Balance) and each.remaining for each in balances], [900 - 19 * 3, 7])
+
     def test_a_refusal_is_false_and_decided(self) -> None:
         refusal = self.escrow.redeem(self.account, "large", 901)
         self.check(refusal, Problem, code="insufficient", undecided=False)

@@ -19,7 +19,7 @@ def yes(units: int) -> dict[str, object]:
 
 
 class StandIn(ThreadingHTTPServer):
-    """It leaves job-3 undecided whenever that comes in a batch."""
+    """It leaves the first attempts at some jobs undecided, if they come in a batch."""
 
     request_queue_size = 256
 
@@ -28,6 +28,8 @@ class StandIn(ThreadingHTTPServer):
         self.takes_batches = True
         self.refusal_of_singles: str | None = None
         self.delay_s = 0.0
+        self.undecided = {"job-3"}
+        self.later_batches = threading.Barrier(1)
         self.requests: list[str] = []
 
 
@@ -47,7 +49,10 @@ class Handler(BaseHTTPRequestHandler):
         self.server.requests.append(f"batch of {len(sent['calls'])}")
         if not self.server.takes_batches:
             return self.respond(404, problem("no_such_path"))
-        results = [problem("unavailable") if call["id"] == "job-3" else yes(call["units"]) for call in sent["calls"]]
+        if len(self.server.requests) > 1:
+            self.server.later_batches.wait(10)
+        undecided = self.server.undecided - {call["id"] for call in sent["calls"] if "retry" in call}
+        results = [problem("unavailable") if call["id"] in undecided else yes(call["units"]) for call in sent["calls"]]
         self.respond(200, {"results": results})
 
     def respond(self, status: int, members: object) -> None:
@@ -72,6 +77,16 @@ class Merging(unittest.TestCase):
     def test_a_batch_is_split_and_only_its_undecided_call_is_retried(self) -> None:
         self.assertEqual(self.batch(1_500), list(range(1_500)))
         self.assertEqual(self.node.requests, ["batch of 1000", "batch of 500", "retry"])
+
+    def test_the_batches_after_the_first_are_sent_together(self) -> None:
+        self.node.undecided, self.node.later_batches = set(), threading.Barrier(3)
+        self.assertEqual(self.batch(4_000), list(range(4_000)))
+        self.assertEqual(self.node.requests, ["batch of 1000"] * 4)
+
+    def test_a_site_that_decides_none_of_the_first_batch_gets_no_other(self) -> None:
+        self.node.undecided = {f"job-{job}" for job in range(1_000)}
+        self.assertEqual(self.batch(2_000), list(range(2_000)))
+        self.assertEqual(self.node.requests.count("batch of 1000"), 1)
 
     def test_a_node_of_an_older_release_gets_the_calls_one_by_one(self) -> None:
         self.node.takes_batches = False

@@ -21,14 +21,20 @@ export interface Settings {
 }
 
 /** One call of a batch. Its members are the arguments of the method that `op` names. */
-export type Call = { account: string; id: string } & (
+export type Call = { op: "balance"; account: string } | CallWithId;
+
+type CallWithId = { account: string; id: string } & (
   | { op: "redeem" | "withdraw"; units: number }
   | { op: "purchase"; units: number; expiresAt?: Date }
   | { op: "hold"; units: number; timeoutS?: number }
   | { op: "capture"; site: string; units: number }
   | { op: "extend"; site: string; timeoutS: number }
   | { op: "release"; site: string }
+  | { op: "refund"; totalUnits: number }
 );
+
+/** What a batch's call of that op resolves to, unless it meets a problem. */
+type AnswerTo<Op> = Op extends "balance" ? Balance | PartialBalance : Op extends "refund" ? Refund : Yes | Hold;
 
 interface EventQuery {
   after?: number | string;
@@ -83,13 +89,14 @@ export class Client {
   }
 
   /** Makes the calls at the same time, in few requests. Each is decided and retried by itself, and the results are in order. */
-  batch(calls: readonly Call[]): Promise<Result<Yes | Hold>[]> {
-    return Promise.all(calls.map((call) => this.#make(call)));
+  batch<C extends Call>(calls: readonly C[]): Promise<Result<AnswerTo<C["op"]>>[]> {
+    return Promise.all(calls.map((call) => this.#make(call) as Promise<Result<AnswerTo<C["op"]>>>));
   }
 
-  #make(call: Call): Promise<Result<Yes | Hold>> {
+  #make(call: Call): Promise<Result<AnswerTo<Call["op"]>>> {
+    if (typeof call.account !== "string") return Promise.resolve(problem("invalid", "the account is missing"));
+    if (call.op === "balance") return this.balance(call.account);
     const { account, id } = call;
-    if (typeof account !== "string") return Promise.resolve(problem("invalid", "the account is missing"));
     switch (call.op) {
       case "redeem":
       case "withdraw":
@@ -104,6 +111,8 @@ export class Client {
         return this.extend(account, call.site, id, call.timeoutS);
       case "release":
         return this.release(account, call.site, id);
+      case "refund":
+        return this.refund(account, id, call.totalUnits);
       default:
         return Promise.resolve(problem("invalid", "a batch takes no such op"));
     }
@@ -147,7 +156,8 @@ export class Client {
 
   /** Gives back units of a redemption or a capture, until so many have been in all. */
   refund(account: string, id: string, totalUnits: number): Promise<Result<Refund>> {
-    return this.#call({ ...keyed("PUT", path(account, "redemptions", id, "refund"), id, { units: totalUnits }), waitS: 2 });
+    const request = keyed("PUT", path(account, "redemptions", id, "refund"), id, { units: totalUnits });
+    return this.#call(mergeable("refund", account, id, { ...request, waitS: 2 }));
   }
 
   /** Takes all of the units or none out of an account, even a frozen one. */
@@ -174,7 +184,7 @@ export class Client {
 
   /** Asks every site, so it is far slower than a redemption. */
   balance(account: string): Promise<Result<Balance | PartialBalance>> {
-    return this.#call({ method: "GET", path: path(account), waitS: 2 });
+    return this.#call({ method: "GET", path: path(account), waitS: 2, inBatch: { op: "balance", account } });
   }
 
   /** The home site's share of the account. */

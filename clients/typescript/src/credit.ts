@@ -4,6 +4,7 @@ import type { Request } from "./node.js";
 import type { Result } from "./results.js";
 
 const SPENDING = ["redeem", "withdraw", "hold"];
+const SILENT_ON_RIGHTS = ["refund", "balance"];
 const PER_VERDICT = 1.25;
 const PER_MS = 0.1;
 const MOST_SAVED = 256;
@@ -30,7 +31,7 @@ export class Credit {
   }
 
   note({ inBatch: call }: Request, answer: Result<object>): void {
-    if (!call) return;
+    if (!call || SILENT_ON_RIGHTS.includes(call.op)) return;
     const lacked = this.#lacked.get(call.account);
     if (answer.ok) {
       if (this.#lacked.delete(call.account)) this.#credits += PER_VERDICT;

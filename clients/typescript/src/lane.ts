@@ -1,4 +1,4 @@
-// Bounds the connections that one kind of call has in use, and orders the calls that wait for one.
+// Bounds the connections or the attempts that one kind of call has in use, and orders the calls that wait for one.
 
 import { until } from "./time.js";
 
@@ -50,9 +50,13 @@ class Line {
 export class Lane {
   readonly #fresh = new Line();
   readonly #retries = new Line();
-  #free = MAX_CONNECTIONS;
+  #free: number;
 
-  /** Runs an exchange once there is room for its connection. */
+  constructor(room = MAX_CONNECTIONS) {
+    this.#free = room;
+  }
+
+  /** Runs an exchange once there is room for it. */
   async use<T>(deadline: number, isRetry: boolean, exchange: () => Promise<T>): Promise<T> {
     if (this.#free > 0) this.#free--;
     else await this.#awaitTurn(deadline, isRetry ? this.#retries : this.#fresh);

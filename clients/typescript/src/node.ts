@@ -18,7 +18,7 @@ export interface Request {
   id?: string;
   body?: object;
   /** The same as a call of a batch, if it may be merged with others. */
-  inBatch?: { op: string; account: string; id: string; units?: number };
+  inBatch?: { op: string; account: string; id?: string; units?: number };
   /** The only site that can decide it, if there is one. */
   site?: string;
   /** For how many seconds a node may work on one attempt; 1 by default. */
@@ -50,9 +50,6 @@ interface Answer {
 
 /** An older stamp would cost an attempt too much of its time, and make it seem older than recent refusals. */
 const FRESH_MS = 200;
-
-/** A call with less time left goes alone, or it would cut the others' short. */
-const MERGED_MS = 1_500;
 
 /** A node that has refused a batch may be upgraded meanwhile. */
 const UNMERGED_MS = 60_000;
@@ -110,11 +107,14 @@ export class Node {
 
   /** A node that gives no stamps takes no batches either. */
   #tryMerged(request: Request, token: string, deadline: number): Promise<Result<object> | undefined> | undefined {
-    const [{ inBatch, isRetry, lane, site }, now] = [request, performance.now()];
-    if (!inBatch || !this.#stamp || now < this.#mergesFrom || deadline - now < MERGED_MS) return undefined;
-    const kind = `${this.#laneOf(request)} ${isRetry} ${token}`;
+    const [{ inBatch, isRetry, lane, site, waitS }, now] = [request, performance.now()];
+    const givesNoStamps = !this.#stamp && this.#stampedAt > -Infinity;
+    // A call with too little time left goes alone, or it would cut the others' short.
+    if (!inBatch || givesNoStamps || now < this.#mergesFrom || deadline - now < attemptMs(request)) return undefined;
+    const kind = `${this.#laneOf(request)} ${waitS} ${isRetry} ${token}`;
     return this.#merger.send(kind, isRetry ? { ...inBatch, retry: true } : inBatch, deadline, async (calls, soonest) => {
-      const { status, body } = await this.#exchange({ method: "POST", path: "/v1/batch", body: { calls }, isRetry, lane, site }, token, soonest);
+      await this.#freshenStamp(soonest); // Reads have not asked for one.
+      const { status, body } = await this.#exchange({ method: "POST", path: "/v1/batch", body: { calls }, isRetry, lane, site, waitS }, token, soonest);
       const whole = parse(status, body) as Result<{ results: Problem[] }>;
       if (whole.ok && whole.results.length !== calls.length) throw new Error("a batch's results, from something other than a node");
       if (whole.ok) return whole.results.map((members) => resultOf(members, "code" in members));
@@ -145,14 +145,15 @@ export class Node {
     return lane && site === this.site ? lane : "far";
   }
 
-  async #exchangeNow({ method, path, id, body, isRetry, waitS = 1, slackMs = 500 }: Request, token: string, deadline: number): Promise<Answer> {
+  async #exchangeNow(attempt: Request, token: string, deadline: number): Promise<Answer> {
+    const { method, path, id, body, isRetry, waitS = 1 } = attempt;
     const headers: http.OutgoingHttpHeaders = { Prefer: `wait=${waitS}`, "Content-Type": "application/json", "Escrow-Stamp": "none" };
     headers.Host = this.#url.host; // TLS takes the name from it too.
     if (token) headers.Authorization = `Bearer ${token}`;
     if (isRetry) headers["Escrow-Retry"] = "true";
     if (id !== undefined) headers["Idempotency-Key"] = JSON.stringify(id); // Quoted, so that an ID may have quotes itself.
     // The timeout counts only a connection's silence: neither the wait for one, nor a long download.
-    const timeout = 1000 * waitS + slackMs;
+    const timeout = attemptMs(attempt);
     const lookup = this.addresses && lookupOf(this.addresses);
     const request = http.request(this.#url, { agent: this.#agent, lookup, method, path, headers, timeout });
     // It is dated only once it has its connection, since a stamp would grow old in the wait for one.
@@ -192,6 +193,10 @@ export class Node {
   close(): void {
     this.#agent.destroy();
   }
+}
+
+function attemptMs({ waitS = 1, slackMs = 500 }: Request): number {
+  return 1000 * waitS + slackMs;
 }
 
 function parse(status: number, body: string): Result<object> {

@@ -5,6 +5,7 @@ import { Credit } from "./credit.js";
 import type { Node, Request } from "./node.js";
 import type { Nodes } from "./nodes.js";
 import { type Problem, type Result, problem } from "./results.js";
+import { Room } from "./room.js";
 import { Standings } from "./standings.js";
 import type { Tokens } from "./tokens.js";
 
@@ -52,6 +53,7 @@ export class Site {
   readonly #standings = new Standings();
   readonly #budget = new RetryBudget();
   readonly #credit = new Credit();
+  readonly #room = new Room();
 
   constructor(private readonly nodes: Nodes, private readonly tokens: Tokens) {}
 
@@ -98,7 +100,8 @@ export class Site {
   async #attempt(picked: Node, request: Request, deadline: number, mayRenew = true): Promise<Result<object>> {
     const token = await this.tokens.current(deadline);
     if (token === undefined) return problem("unavailable", "the function for the token gave none in time");
-    const sent = await picked.send(request, token, deadline - performance.now());
+    const sent = await this.#room.use(request, deadline, () => picked.send(request, token, deadline - performance.now()));
+    if (!sent) return problem("unavailable", "the call's time was up while others of its kind were open");
     this.#standings.note(picked, sent);
     const answer = sent instanceof Error ? problem("unavailable", sent.message) : sent;
     if (!answer.ok || request.method === "PUT" || request.method === "DELETE") {

@@ -155,6 +155,18 @@ test("each call of a batch is decided by itself", async () => {
   await waitUntil(async () => ((balance) => "available" in balance && balance.available === 900 - 199 - 50)(await escrow.balance(account)));
 });
 
+test("a batch takes refunds and balances", async () => {
+  const [account, other] = [await newAccount(), await newAccount()];
+  const jobs = Array.from({ length: 20 }, (_, job) => ({ account, id: `job-${job}` }));
+  await escrow.batch(jobs.slice(1).map((job) => ({ op: "redeem", units: 5, ...job })));
+  const refunds = await escrow.batch(jobs.map((job) => ({ op: "refund", totalUnits: 2, ...job })));
+  assert.deepEqual(refunds.map((refund) => (refund.ok ? refund.units : refund.code)), ["not_found", ...Array<number>(19).fill(2)]);
+  await waitUntil(async () => ((balance) => "available" in balance && balance.available === 900 - 19 * 3)(await escrow.balance(account)));
+
+  const balances = await escrow.batch(jobs.map((_, job) => ({ op: "balance", account: job % 2 ? other : account })));
+  assert.deepEqual(balances.map((balance) => balance.ok && balance.remaining), jobs.map((_, job) => (job % 2 ? 900 : 900 - 19 * 3)));
+});
+
 test("the archiver's pages show an account's events", async () => {
   const account = await newAccount();
   await check(escrow.purchase(account, "order", 100, new Date("2999-01-01T00:00:00Z")), { ok: true });
