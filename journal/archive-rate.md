@@ -44,7 +44,7 @@ Each row is one profiled run of 20 million events on three cores. The fourth and
 | The same, sorted in Java | 48.1 s | 70.8 s | 9.1 | 15 |
 | Without that sort, with a sweep on three threads that pauses by its processor time, and with the last sweep beside the last merge | 58.5 s | 67.2 s | 9.6 | |
 
-That is 210,000 events a second before, and 282,000 after. The last row gave 297,000, but its sweep on three threads is only in `wip/archive.patch`, which has passed the module's tests and has yet to be linted. That row's third change is one of the tool, which used to end them one after the other. The version that sorts in Java gave 438,000 on six cores, where it had stored everything after 30.2 s and ended after 45.7.
+That is 210,000 events a second before, and 282,000 after. The last row gave 297,000. Its third change is one of the tool, which used to end them one after the other. The version that sorts in Java gave 438,000 on six cores, where it had stored everything after 30.2 s and ended after 45.7.
 
 A run of 30 million merges 85% of its events, against 64% in one of 20. Two such runs side by side, with one thread for the sweep and the nodes' limits on inlining, gave 263,000 and 270,000 at 10.4 and 10.7 µs. One on six cores had stored everything after 40.1 s and ended after 60.0, which is 500,000 a second. Those limits seemed to slow the copiers by more than they saved the compiler, so the archiver does not have them. The version before was not timed at that size.
 
@@ -52,6 +52,20 @@ A run of 30 million merges 85% of its events, against 64% in one of 20. Two such
 
 1. Write the first files from the batches' columns with a Parquet library, which saves the text and its parsing.
 2. Write a merge's files side by side, and take a sweep's list of accounts from memory, which saves 0.25 µs.
+
+## The sweep on several threads, by itself
+
+A sweep divides its accounts into ranges, and up to four threads each replay a range on a snapshot of their own. A later snapshot is as good as the first, since a late event drops its account's checkpoint, and a save that began before that drop does nothing.
+
+`archive-rate` ran 30 million events on three cores, with the two builds in turns. The machine's other cores were full, and its disk was shared.
+
+| The sweep | Events a second | µs for each event |
+|---|--:|--:|
+| On one thread | 260,000; 255,000 | 10.8; 10.6 |
+| **On three** | **309,000; 295,000; 289,000** | 9.1; 9.6; 9.7 |
+
+So it gains about 15%, and still misses 400,000. We had expected it only to shorten the last sweep, but it also saves processor time. We take it that fewer events have left memory before they are swept, but did not profile that.
+Up to four ranges of 20,000 accounts are now in memory at once, within the same heap.
 
 ## What failed
 

@@ -2,15 +2,27 @@ package dev.escrow.archive;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /**
  * Takes new events off their accounts' lots, once every site has been read past them, so that no
- * expiry or export has to go far back. It works on a snapshot while the feeds are copied.
+ * expiry or export has to go far back. It works on snapshots while the feeds are copied.
  */
 final class LotSweeper implements Task {
-  private static final int ACCOUNTS_PER_CHANGE = 20_000;
+  private static final int LEAST_ACCOUNTS_PER_CHANGE = 1_000;
+  private static final int MOST_ACCOUNTS_PER_CHANGE = 20_000;
+  private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  /** Some accounts are far busier than others, so each thread takes several ranges. */
+  private static final int RANGES = 4 * THREADS;
+
   private static final long LEAST_PAUSE_MILLIS = 2_000;
   private static final long MOST_PAUSE_MILLIS = 60_000;
 
@@ -27,24 +39,41 @@ final class LotSweeper implements Task {
    */
   @Override
   public Duration step() throws InterruptedException {
-    long begunNanos = cpuNanos();
     long untilMillis = archive.call(LotSweeper::begin);
     archive.commit();
+    List<String> accounts;
     try (Tables snapshot = archive.snapshot()) {
-      List<String> accounts = snapshot.lots().accountsToSweep(untilMillis);
-      for (int first = 0; first < accounts.size(); first += ACCOUNTS_PER_CHANGE) {
-        if (Thread.interrupted()) {
-          throw new InterruptedException();
-        }
-        int end = Math.min(accounts.size(), first + ACCOUNTS_PER_CHANGE);
-        Map<String, LotCheckpoints.Saved> advanced =
-            snapshot.lots().advance(accounts.subList(first, end), untilMillis);
-        archive.change(tables -> advanced.forEach(tables.lots().checkpoints()::save));
+      accounts = snapshot.lots().accountsToSweep(untilMillis);
+    }
+    int size =
+        Math.clamp(accounts.size() / RANGES, LEAST_ACCOUNTS_PER_CHANGE, MOST_ACCOUNTS_PER_CHANGE);
+    List<Callable<Long>> ranges = new ArrayList<>();
+    for (int first = 0; first < accounts.size(); first += size) {
+      List<String> range = accounts.subList(first, Math.min(accounts.size(), first + size));
+      ranges.add(() -> sweep(range, untilMillis));
+    }
+    long tookNanos = 0;
+    try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+      for (Future<Long> range : threads.invokeAll(ranges)) {
+        tookNanos += range.get();
       }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException known ? known : new IllegalStateException(e);
     }
     archive.change(tables -> tables.lots().checkpoints().endSweep(untilMillis));
-    long tookMillis = Duration.ofNanos(cpuNanos() - begunNanos).toMillis();
+    long tookMillis = Duration.ofNanos(tookNanos).toMillis();
     return Duration.ofMillis(Math.clamp(tookMillis, LEAST_PAUSE_MILLIS, MOST_PAUSE_MILLIS));
+  }
+
+  /** Returns the processor time that it took. Any snapshot since the sweep began will do. */
+  private long sweep(List<String> accounts, long untilMillis) {
+    long begunNanos = cpuNanos();
+    Map<String, LotCheckpoints.Saved> advanced;
+    try (Tables snapshot = archive.snapshot()) {
+      advanced = snapshot.lots().advance(accounts, untilMillis);
+    }
+    archive.change(tables -> advanced.forEach(tables.lots().checkpoints()::save));
+    return cpuNanos() - begunNanos;
   }
 
   private static long cpuNanos() {

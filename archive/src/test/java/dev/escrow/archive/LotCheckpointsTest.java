@@ -305,6 +305,34 @@ class LotCheckpointsTest {
         .containsExactly(965L);
   }
 
+  @Test
+  void aSweepOfSeveralRangesLeavesNoAccountBehind() throws Exception {
+    var east = new FakeFeed("east");
+    archive.change(tables -> tables.coverage().copyOnly(Set.of("east")));
+    east.stamp = 1;
+    List<String> accounts = IntStream.range(0, 2_500).mapToObj(i -> "a" + i).toList();
+    accounts.forEach(
+        name -> east.add(10, Event.Type.PURCHASE, name, "lot", 9_000, Instant.ofEpochMilli(5_000)));
+    for (int i = 0; i < accounts.size(); i++) {
+      east.add(100, Event.Type.REDEMPTION, accounts.get(i), "job", i + 1);
+    }
+    east.throughMillis = 200;
+    east.copyTo(archive);
+
+    var _ = new LotSweeper(archive).step();
+
+    archive.commit();
+    archive.close();
+    archive = new Archive(folder);
+    for (String path : new Folder(folder).paths()) {
+      Files.delete(folder.resolve(path));
+    }
+    Map<String, List<Lot>> left = archive.call(tables -> tables.lots().leftAt(accounts, 200));
+    for (int i = 0; i < accounts.size(); i++) {
+      assertThat(left.get(accounts.get(i))).map(Lot::units).containsExactly(8_999L - i);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAccountWithMoreEventsThanOneQueryTakesIsReplayedWhole(boolean isFromFiles)
