@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -41,6 +42,9 @@ class RetriedOverloadTest {
 
   private record Span(Tally usual, Tally refusals, Tally excess) {}
 
+  /** A flood's third second: its calls, the attempts that the nodes read, and its good answers. */
+  private record Flood(int calls, long read, int inTime) {}
+
   private final SplittableRandom random = new SplittableRandom(1);
   private List<String> names = List.of("fra", "iad", "sjc");
   private Story story = new Story(1, "iad");
@@ -51,8 +55,35 @@ class RetriedOverloadTest {
   @EnumSource
   void aFloodOfEmptyAccountsWaitsInItsCallers(Sites sites) {
     start(sites);
+    Flood flood = floodAndRecover(5_000);
+
+    assertThat(flood.read).isLessThan(flood.calls / 2);
+  }
+
+  /** The stewards of twenty nodes decide over a quarter of this one in time. */
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW_DISKS", "OF_TWENTY"})
+  void aFloodThatIsTheFirstToBeTimedDoesNotPassForALongRoute(Sites sites) {
+    startIdle(sites);
+    story.pass(500);
+    assertIsServed(floodAndRecover(2_000));
+  }
+
+  @Test
+  void norDoesOneThatComesWhenTheRoutesTimeIsOutdated() {
+    start(Sites.SLOW_DISKS);
+    story.pass(17_000);
+    assertIsServed(floodAndRecover(2_000));
+  }
+
+  private static void assertIsServed(Flood flood) {
+    assertThat(flood.inTime).isGreaterThan(flood.calls / 10);
+    assertThat(flood.read - flood.inTime).isLessThan(flood.calls * 3 / 8);
+  }
+
+  private Flood floodAndRecover(int accounts) {
     IntFunction<Call> flood =
-        _ -> Call.redeem("flooded-" + random.nextInt(5_000), story.ownId(), 1);
+        _ -> Call.redeem("flooded-" + random.nextInt(accounts), story.ownId(), 1);
     var _ = play(2_000, 40, flood);
     var _ = callsRead();
     Span during = play(1_000, 40, flood);
@@ -61,10 +92,10 @@ class RetriedOverloadTest {
     Span after = play(1_000, 0, flood);
     story.pass(500);
 
-    assertThat(read - during.usual.calls).isLessThan(during.excess.calls / 2);
     assertThat(during.usual.shareInTime()).isGreaterThan(0.99);
     assertThat(after.usual.shareInTime()).isGreaterThan(0.99);
     assertThat(after.refusals.shareInTime()).isGreaterThan(0.9);
+    return new Flood(during.excess.calls, read - during.usual.calls, during.excess.inTime);
   }
 
   @ParameterizedTest
@@ -115,6 +146,11 @@ class RetriedOverloadTest {
   }
 
   private void start(Sites sites) {
+    startIdle(sites);
+    var _ = play(1_000, 0, this::usualCall);
+  }
+
+  private void startIdle(Sites sites) {
     int nodes = sites == Sites.OF_TWENTY ? 20 : 3;
     names = sites == Sites.OF_TWENTY || sites == Sites.SLOW_DISKS ? names.subList(0, 2) : names;
     story =
@@ -137,6 +173,5 @@ class RetriedOverloadTest {
       }
     }
     story.pass(1_500);
-    var _ = play(1_000, 0, this::usualCall);
   }
 }

@@ -220,7 +220,11 @@ final class Admission {
     }
     isLimiting = false;
     for (StewardGate gate : gates.values()) {
-      gate.pass(elapsedNanos, Millis.toNanos(now.addedMillis()), syncNanos, budget.excessNanos());
+      gate.pass(
+          elapsedNanos,
+          Millis.toNanos(now.addedMillis()),
+          budget.syncNanos(),
+          budget.excessNanos());
       isLimiting |= gate.isLimiting();
     }
     budget.tick(syncNanos, isLimiting);

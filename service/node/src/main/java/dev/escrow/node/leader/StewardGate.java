@@ -52,10 +52,16 @@ final class StewardGate {
       demand.note(attempt.request.account());
     }
 
-    /** Its verdict needed a word from every site. A group that began amid a queue must know too. */
+    /**
+     * Its verdict needed a word from every site. A group that began amid a queue must know too. A
+     * route that is first timed amid a queue is taken to be no longer than is likely, or that queue
+     * would pass for distance.
+     */
     void wentTheWholeRoute(long nowNanos) {
+      long tookNanos = nowNanos - beganNanos;
       for (DelayLimit each : ofItsKind) {
-        each.time(nowNanos - beganNanos);
+        boolean isTrusted = open < MANY || each.knowsRoute();
+        each.time(isTrusted ? tookNanos : Math.min(tookNanos, likelyRouteNanos));
       }
     }
 
@@ -71,6 +77,7 @@ final class StewardGate {
       Stream.concat(ofReads.stream(), ofRedemptions.stream()).toList();
   private final AccountDemand demand = new AccountDemand();
   private final long listedRouteNanos;
+  private long likelyRouteNanos;
   private int open;
   private long limitingNanosLeft;
 
@@ -79,6 +86,7 @@ final class StewardGate {
    */
   StewardGate(long listedRouteNanos) {
     this.listedRouteNanos = listedRouteNanos;
+    likelyRouteNanos = listedRouteNanos;
   }
 
   boolean isLimiting() {
@@ -137,6 +145,7 @@ final class StewardGate {
    *     flood before its first calls are late
    */
   void pass(long elapsedNanos, long addedNanos, long syncNanos, long excessNanos) {
+    likelyRouteNanos = listedRouteNanos + addedNanos + COMMITS_PER_VERDICT * syncNanos;
     // What a route takes beyond its travel is commits, whose disks may be slower than this one.
     long commitsNanos = leastRouteNanos() - listedRouteNanos - addedNanos;
     long batchingNanos = Math.max(COMMITS_PER_VERDICT * syncNanos, commitsNanos / 2);

@@ -116,6 +116,11 @@ public final class DelayLimit {
     return route.nanos();
   }
 
+  /** Whether a call has lately been {@linkplain #time timed}. */
+  public boolean knowsRoute() {
+    return !route.isOutdated();
+  }
+
   public int openLongerThan(long ageNanos) {
     int younger = 0;
     for (long age = Math.min(ageNanos / SLOT_NANOS, SLOTS - 1); age >= 0; age--) {

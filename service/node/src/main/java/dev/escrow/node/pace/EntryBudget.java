@@ -109,6 +109,11 @@ public final class EntryBudget {
     return (long) delayNanos - least.nanos();
   }
 
+  /** What the site's syncs take, without the time for which a busy leader does not see them. */
+  public long syncNanos() {
+    return syncNanos;
+  }
+
   /** Disks slow down at any time, and an entry then waits for part of the sync before its own. */
   private long targetNanos(long slackNanos) {
     return Math.max(least.nanos(), 3 * syncNanos / 2) + slackNanos;

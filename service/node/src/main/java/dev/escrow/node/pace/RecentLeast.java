@@ -18,6 +18,11 @@ final class RecentLeast {
     return nanos;
   }
 
+  /** Whether the next time will be taken for the least, however long it is. */
+  boolean isOutdated() {
+    return ofThisPeriod == NONE && ofLastPeriod == NONE;
+  }
+
   /** Begins a period, and returns the least of the one that has ended, or 0 if it had none. */
   long nextPeriod() {
     ofLastPeriod = ofThisPeriod;
