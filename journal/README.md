@@ -197,6 +197,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [The vault: fragments in place of whole copies on a majority](the-vault.md) | Stands. A node of 60 keeps a 25th of every part |
 | [One budget at each leader](one-budget.md) | Stands |
 | [Credits for senders](credits.md) | Stands |
+| [A flood that is timed first, and a recovery that seemed to take 25 s](a-flood-timed-first.md) | Stands |
 | [Admitting calls for a steward before the log](admission-for-stewards.md) | Stands |
 | [One site on real one-core machines](one-core-machines.md) | A record |
 | [Cutting the packets of a large site's leader](the-leaders-packets.md) | Stands |

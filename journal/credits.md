@@ -79,7 +79,7 @@ Three sites of three nodes had four quiet cores and the quick compiler, and the 
 | Credits, forgetting all accounts at once | 0 | 3,400 | 1.9, in the 12 s that we watched |
 | Today | 4,526 | 3,400 | **25.1** |
 
-**So credits have not made this row safe.** In the last run refusals were in time again within about 2 s. But the backlog takes 30 s to drain, the nodes have a tenth of a core idle meanwhile, and one second with 0.9 cores of merges left only 77% of the refusals in time.
+**So credits have not made this row safe.** In the last run refusals were in time again within about 2 s. But the backlog takes 30 s to drain, the nodes have a tenth of a core idle meanwhile, and one second with 0.9 cores of merges left only 77% of the refusals in time. [A later trace](a-flood-timed-first.md#why-replay-empty-retried-took-25-s) blames the shared disk, and not the credits.
 The late calls of the load come in the flood's first second or so, before any account is known and before the steward's limit has begun.
 
 `bench` at 70,000 calls a second, with three times that for 10 s, used never to recover. In one run its backlog of 525,000 was gone 15 s after the surge, at 103,000 to 147,000 answers a second, and new calls were in time after 5.6 s. No answer was wrong or unsettled. Its driver shared the nodes' six cores and sent 28% of the calls well after they were due, so the run is no fair timing.
@@ -99,7 +99,7 @@ The feed's `ReadQueue` reads idle time no longer. A reader rests after a turn th
 
 ## What is left
 
-- **A flood that comes before any call has been timed is taken for a long route.** With syncs of 20 ms, a gate learned 560 ms in place of 285, and 15 of the flood's 40,000 calls a second were in time in place of 5,571. A first draft of `RetriedOverloadTest` failed on slow disks and in sites of twenty, with such a start and 2,000 accounts. It now has the real trigger's 5,000 accounts and second of usual load, so no test shows this. Holding a limiting gate's first time to the listed route and four syncs raised the calls in time from 0 to 1,050 on a later build, which is still no cure. `wip/recover.patch` has that, and a test that wants 4,000.
+- A flood that came before any call had been timed was taken for a long route. A first draft of `RetriedOverloadTest` failed on that, and was given a second of usual load and 5,000 accounts in place of 2,000. [It has since been cured](a-flood-timed-first.md), and the cold case is back.
 - Calls whose answers would be replays wait for credit too, since the sender cannot tell them.
 - `RetriedOverloadTest`'s surge passes on the old code too, since a simulated site's bottleneck is its leader. `RetryStormTest` shows that loop.
 
