@@ -84,12 +84,14 @@ final class Ballast {
   }
 
   final double rate = Double.parseDouble(System.getProperty("rate"));
+  final double dryShare = Double.parseDouble(System.getProperty("dry"));
   final double epochS = Double.parseDouble(System.getProperty("epoch"));
   final Map<String, EscrowClient> clients = new HashMap<>();
   final List<Writer> files = new ArrayList<>();
   final List<Account> accounts = Collections.synchronizedList(new ArrayList<>());
   final List<Account> ordinary = new ArrayList<>();
   final List<Account> ample = new ArrayList<>();
+  final List<Account> dry = new ArrayList<>();
   final List<Request> requests = Collections.synchronizedList(new ArrayList<>());
   final Queue<Account> nextHot = new ConcurrentLinkedQueue<>();
   final AtomicLong serial = new AtomicLong();
@@ -146,6 +148,10 @@ final class Ballast {
     for (int n = 0; n < files.size(); n++) {
       ample.add(account("ample"));
     }
+    for (int n = 0; dryShare > 0 && n < ORDINARY_ACCOUNTS; n++) {
+      dry.add(account("dry"));
+    }
+    each(dry, ACCOUNTS_AUDITED_AT_ONCE, account -> buy(account, 1));
     each(ample, ACCOUNTS_AUDITED_AT_ONCE, account -> buy(account, 1_000_000_000));
     // Some of these run dry in the first seconds, and a few more throughout.
     each(ordinary, ACCOUNTS_AUDITED_AT_ONCE, a -> buy(a, 20 + (long) (rate / 4 * random())));
@@ -192,7 +198,10 @@ final class Ballast {
   }
 
   void story() {
-    Account account = random() < HOT_SHARE ? hot : any(random() < 0.3 ? ample : ordinary);
+    Account account =
+        random() < dryShare
+            ? any(dry)
+            : random() < HOT_SHARE ? hot : any(random() < 0.3 ? ample : ordinary);
     boolean atHome = account != hot && random() < 0.7 && sites.contains(account.home);
     String site = atHome ? account.home : any(sites);
     long units = random() < 0.85 ? 1 : 2 + (long) (7 * random());

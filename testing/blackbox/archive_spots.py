@@ -2,6 +2,7 @@
 
 import importlib
 import json
+import shutil
 import sys
 import time
 from collections.abc import Iterator
@@ -10,6 +11,7 @@ from datetime import datetime, timedelta, timezone
 from urllib.error import HTTPError
 
 from archiver import PORT, start_archiver
+from billing_recorder import END_OF_TIME
 from billing_spots import command, freeze, refund, told
 from nemesis import ESCROW
 from staging import Cluster, expect, minted, spot, until
@@ -160,3 +162,34 @@ def old_events_go_and_their_totals_stay(c: Cluster) -> None:
     finally:
         archiver.kill()
         archiver.wait()
+
+
+@spot()
+def damaged_archive_is_put_back_from_its_backup(c: Cluster) -> None:
+    def statement() -> dict:
+        try:
+            return json.loads(c.fetch(f"http://127.0.0.1:{PORT}/v1/accounts/acme/statement?until={END_OF_TIME}", timeout_s=5))
+        except OSError as failure:
+            return json.load(failure) if isinstance(failure, HTTPError) else {}
+
+    folder, backup = c.folder / f"archive-{PORT}", c.folder / "backup"
+    c.open("acme")
+    for job in range(90):
+        c.surely(c.redeem, "acme", f"job-{job}", 2, c.names[job % 3])
+    with archiving(c):
+        assert until(lambda: statement().get("closing") == 720)
+        expect((done := c.escrow("backup", backup, "--from-archive", folder)).returncode == 0, "a running archive is backed up", told(done))
+    for path in folder.glob("events/*/*.parquet"):
+        content = bytearray(path.read_bytes())
+        content[len(content) // 3] ^= 0x55
+        path.chmod(0o600)
+        path.write_bytes(content)
+    done = c.escrow("backup", c.folder / "second-backup", "--from-archive", folder)
+    expect(done.returncode and ".parquet" in done.stderr, "a backup of a damaged archive fails, and names the file", told(done))
+    with archiving(c):
+        expect((reply := statement()).get("code") == "unavailable", "a statement that needs that file is `unavailable`", reply)
+    shutil.rmtree(folder)
+    shutil.copytree(backup, folder)
+    c.surely(c.redeem, "acme", "later", 20)
+    with archiving(c):
+        expect(until(lambda: statement().get("closing") == 700) and len(statement()["events"]) == 92, "the backup goes on, with each event once")

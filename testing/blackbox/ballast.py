@@ -15,12 +15,12 @@ CALLS_IN_A_FILE = 100_000  # A judge holds one file in memory.
 
 
 class Ballast:
-    def __init__(self, lab: Lab, folder: Path, rate: int, duration_s: float, omens: Omens):
+    def __init__(self, lab: Lab, folder: Path, rate: int, dry_share: float, duration_s: float, omens: Omens):
         """Returns once the accounts are open and the load has begun."""
         self.lab, self.omens = lab, omens
         jdk = subprocess.check_output([ESCROW.parent / ".mvn/find-jdk"], text=True).strip()
         # The audit replays each call, so there are twice as many.
-        settings = dict(rate=rate, epoch=now() - time.monotonic(), tls=lab.tls, files=8 + int(2 * rate * duration_s / CALLS_IN_A_FILE))
+        settings = dict(rate=rate, dry=dry_share, epoch=now() - time.monotonic(), tls=lab.tls, files=8 + int(2 * rate * duration_s / CALLS_IN_A_FILE))
         nodes = [f"{site}={','.join(f'{lab.address(site, node)}:8200' for node in range(size))}" for site, size in lab.sizes.items()]
         with open(folder / "ballast.log", "w") as log:
             self.process = subprocess.Popen(

@@ -9,7 +9,7 @@ from answers import Total, is_yes
 from hold_answers import STATUSES, may_count
 from loss import UNHEARD_S
 from timeline import Timeline
-from wire import ANSWERS, decider, minted_site
+from wire import ANSWERS, FROM_THE_ARCHIVE, decider, minted_site
 
 Call = dict[str, Any]
 Findings = Iterator[tuple[str, Call, str]]
@@ -37,7 +37,7 @@ class BillingAccount:
     """Totals that end in `_sent` count what may have happened by a time. The others count what callers knew by then."""
 
     def __init__(self, calls: list[Call], timeline: Timeline):
-        self.timeline, self.calls = timeline, sorted((c for c in calls if c["op"] != "statement"), key=lambda c: c["sent"])
+        self.timeline, self.calls = timeline, sorted((c for c in calls if c["op"] not in FROM_THE_ARCHIVE), key=lambda c: c["sent"])
         self.name, self.lost_site = calls[0]["account"], timeline.loss and timeline.loss["site"]
         self.bought_sent = Total((c["sent"], c["id"], c["units"]) for c in self.attempts("buy"))
         self.bought = Total((c["got"], c["id"], c["units"]) for c in self.yeses("buy"))

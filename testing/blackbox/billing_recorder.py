@@ -168,7 +168,9 @@ class BillingRecorder(Recorder):
     async def read_a_statement(self) -> None:
         """The audit asks for the same span again."""
         if self.wire.archive and self.attempts:
-            self.statements.append(await self.statement(self.random.choice(list(self.attempts)[-30:])))
+            account = self.random.choice(list(self.attempts)[-30:])
+            self.statements.append(await self.statement(account))
+            await self.wire.call("summary", None, None, account, query={})
 
     async def statement(self, account: str, **query: str) -> Call:
         return await self.wire.call("statement", None, None, account, query=query)
@@ -244,6 +246,8 @@ class BillingRecorder(Recorder):
         remaining = self.last_reads[account].get("reply", {}).get("remaining")
         while (await self.statement(account, until=END_OF_TIME)).get("reply", {}).get("closing") != remaining and now() < (STEP_ENDS.get() or 0):
             await asyncio.sleep(1)
+        for page in "summary", "usage":
+            await self.wire.call(page, None, None, account, query={})
 
     async def repeat_statement(self, first: Call) -> None:
         await self.statement(first["account"], until=first["reply"]["until"])

@@ -4,6 +4,7 @@ import unittest
 from typing import Any
 
 from billing_recorder import END_OF_TIME
+from feed_answers import wrong_invoice
 from hold_answers import Call
 from hold_selftest import call, found
 from timeline import Timeline
@@ -56,9 +57,11 @@ def honest() -> dict[str, Call]:
         cancel=call(10.3, "cancel", "dropped", reply=CANCELLED),
         dropped=call(10.4, "redeem", "dropped", 1, "cancelled"),
         early=call(11, "statement", query={}, reply=statement(EVENTS[:2], 4)),
+        summary=call(11.5, "summary", query={}, reply=dict(remaining=5, as_of=UNTIL, complete=True)),
         lookup=call(30, "lookup", "big", code="not_found", phase="resolve"),
         local=call(31, "local", phase="resolved", reply=dict(site="a", held=5, frozen=False)),
         view=call(32, "read", phase="resolved", reply=VIEW),
+        usage=call(32.5, "usage", phase="resolved", query={}, reply=dict(usage=[dict(purchased=10, redeemed=6, refunded=4, withdrawn=3)])),
         last=call(33, "statement", phase="resolved", query=dict(until=END_OF_TIME), reply=statement(EVENTS, 5, END_OF_TIME)))
     return {name: each | dict(account="x.billing1") for name, each in calls.items()} | dict(
         page=call(2.5, "events", reply=page(EVENTS[:2]), **feed), feed=call(34, "events", reply=page(EVENTS), **feed))
@@ -67,6 +70,11 @@ def honest() -> dict[str, Call]:
 class Billing(unittest.TestCase):
     def test_an_honest_record_passes(self) -> None:
         self.assertEqual(found(honest()), set())
+
+    def test_an_invoice_bills_what_a_drained_account_had_bought(self) -> None:
+        calls = [call(1, "read", phase="resolved", reply=dict(purchased=9)), call(2, "redeem", "more", 1, "insufficient", expect="insufficient")]
+        lines = [dict(purchased="9", redeemed="9", billed="9"), dict(purchased="9", redeemed="10", billed="10"), {}]
+        self.assertEqual([len(list(wrong_invoice(calls, line))) for line in lines], [0, 1, 1])
 
     def late(self, *calls: Call) -> set[str]:
         """Site c is cut off from 10 s to 20 s."""
@@ -146,6 +154,8 @@ class Billing(unittest.TestCase):
             ("event_without_a_cause", "feed", dict(reply=page([*EVENTS, EVENTS[3] | dict(seq=5)]))),
             ("feeds_do_not_add_up", "feed", dict(reply=page([*EVENTS, event(5, "refund", 2, "2")]))),
             ("wrong_ref", "feed", dict(reply=page([*EVENTS[:3], EVENTS[3] | dict(ref="2")]))),
+            ("wrong_page", "summary", dict(reply=dict(remaining=10, as_of=UNTIL, complete=True))),
+            ("wrong_page", "usage", dict(reply=dict(usage=[dict(purchased=10, redeemed=12, refunded=4, withdrawn=3)]))),
             ("wrong_statement", "early", dict(reply=statement(EVENTS[:1], 10))),
             ("wrong_statement", "early", dict(reply=statement(EVENTS[:2], 5))),
             ("wrong_statement", "last", dict(reply=statement(EVENTS[:3], 8, END_OF_TIME)))]

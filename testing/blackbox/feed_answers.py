@@ -32,6 +32,20 @@ def seconds(time: str) -> float:
     return datetime.fromisoformat(time.replace("Z", "+00:00")).timestamp()
 
 
+def remaining_by(page: dict[str, Any]) -> int:
+    if "usage" in page:
+        return sum(day["purchased"] + day["refunded"] - day["redeemed"] - day["withdrawn"] for day in page["usage"])
+    return page["remaining"]
+
+
+def wrong_invoice(calls: list[Call], line: dict[str, str]) -> Findings:
+    """The audit has read what a ballast's account had bought, and has then spent all of it."""
+    reads = [c for c in calls if (c["phase"], c["op"]) == ("resolved", "read") and "purchased" in c.get("reply", {})]
+    if reads and any(c.get("expect") == c["code"] == "insufficient" for c in calls):
+        if {line.get(column) for column in ("purchased", "redeemed", "billed")} != {str(reads[-1]["reply"]["purchased"])}:
+            yield "wrong_invoice", reads[-1], f"its invoice is {line}"
+
+
 def feed_of(read: Call) -> Feed:
     return read["site"], read["query"].get("part")
 
@@ -62,6 +76,8 @@ class Feeds:
             yield from self.events_match_answers(self.by_account[name], before_the_drain)
             yield from self.adds_up(self.by_account[name], before_the_drain)
             yield from self.statements(self.by_account[name], [c for c in calls if c["op"] == "statement" and is_yes(c)])
+            if not self.timeline.loss:
+                yield from self.summaries(self.by_account[name], [c for c in calls if c["op"] == "summary" and is_yes(c)])
 
     def acknowledged_at(self, event: Event) -> float:
         return min((c["got"] for c in self.accounts.get(event["account"], []) if is_yes(c) and c["reply"].get("replayed") is False
@@ -120,6 +136,17 @@ class Feeds:
             for last in [c for c in calls if c.get("query") == dict(until=END_OF_TIME)][-1:]:
                 if last.get("reply", {}).get("closing") != remaining:
                     yield "wrong_statement", last, f"it closes with {last.get('reply', {}).get('closing', last['code'])}, and {remaining} remain"
+            for page in (c for c in calls if c["op"] in ("summary", "usage") and c["phase"] == "resolved"):
+                if not is_yes(page) or remaining_by(page["reply"]) != remaining and not (self.timeline.loss and page["op"] == "usage"):
+                    yield "wrong_page", page, f"it gives {page.get('reply', page['code'])}, and {remaining} remain"
+
+    def summaries(self, events: list[Event], summaries: list[Call]) -> Findings:
+        """A summary has every event before its time, and may have any later one."""
+        for call in summaries:
+            before = sum(change(e) for e in events if seconds(e["time"]) < seconds(call["reply"]["as_of"]))
+            later = [change(e) for e in events if seconds(e["time"]) >= seconds(call["reply"]["as_of"])]
+            if not sum(min(0, units) for units in later) <= call["reply"]["remaining"] - before <= sum(max(0, units) for units in later):
+                yield "wrong_page", call, f"the events before its time add up to {before}, and the later ones are {later}"
 
     def statements(self, events: list[Event], statements: list[Call]) -> Findings:
         complete: dict[str, Call] = {}

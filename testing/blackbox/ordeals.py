@@ -480,7 +480,9 @@ LINKS = ["lossy_links", "udp_blocked", "tcp_blocked", "long_packets_dropped", "d
 MEMBERS = ["change_members", "change_members_in_a_storm", "retire_then_kill_all"]
 TEAMS = ["destroy_team", "team_returns_empty", "pause_team", "destroy_half", "destroy_both_halves", "destroy_team_in_a_blackout",
          "destroy_team_in_a_spread", "destroy_team_in_a_repair"]
+VAULT = ["destroy_team_after_rot", "destroy_team_amid_rot", "destroy_team_after_a_change"]
 DURING_A_JOIN = ["isolate", "isolate_one_way", "flap", "kill_leader", "pause_leader", "kill_all", "empty_disks"]
 GROUPS = dict(demo=SCENES, cuts=CUTS, nodes=NODE_FAULTS, inside=IN_A_SITE, links=LINKS, members=MEMBERS, index=INDEX_FAULTS,
-              slices=SLICE_FAULTS, teams=TEAMS)
-Ordeals.MEET_A_CUT = Nemesis.MEET_A_CUT + MEMBERS + TEAMS + ["monkey", "restarts_in_catch_up", "unplug_minority", "unplug_from_site", "power_cut"]
+              slices=SLICE_FAULTS, teams=TEAMS, vault=VAULT)
+Ordeals.MEET_A_CUT = Nemesis.MEET_A_CUT + MEMBERS + TEAMS + VAULT + [
+    "monkey", "restarts_in_catch_up", "unplug_minority", "unplug_from_site", "power_cut"]

@@ -1,8 +1,11 @@
 """The scenes that destroy a part's team, or half of a site, with its disks. They need `--parts` and a site of 20 nodes or more."""
 
 import os
+import re
 import shutil
 import time
+from contextlib import suppress
+from pathlib import Path
 
 from nemesis import READY_LIMIT_S
 from ordeals import Ordeals, together
@@ -140,3 +143,52 @@ class TeamScenes(Ordeals):
         for node in team:
             self.demo.order(do="restart", site=site, node=str(node))
         self.await_ready(killed + faults)
+
+    def rot(self, site: str, nodes: list[int]) -> dict[Path, bytes]:
+        """Changes one byte of each file in their vaults, while they run. Returns what the files then hold."""
+        rotten = {}
+        for path in (path for node in nodes for path in self.demo.data(site, node).glob("state/vault/*/*.*")):
+            with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
+                content = bytearray(file.read())
+                offset = self.random.randrange(len(content))
+                content[offset] ^= 0x55
+                os.pwrite(file.fileno(), content[offset:offset + 1], offset)
+                rotten[path] = bytes(content)
+        self.note(f"{len(rotten)} files are damaged in the vaults of {sorted(nodes)}")
+        return rotten
+
+    def total(self, site: str, metric: str) -> float:
+        pages = (self.demo.ask(site, node, "/metrics") or b"" for node in self.demo.members(site))
+        return sum(float(value) for page in pages for value in re.findall(rf"^{metric}\S* (\S+)", page.decode(), re.MULTILINE))
+
+    def destroy_team_after_rot(self, site: str) -> None:
+        """The fragments of half of the site rot. Once none of them is left and all nodes are ready, the team is destroyed."""
+        def is_left(path: Path) -> bool:
+            with suppress(FileNotFoundError):
+                return path.read_bytes() == rotten[path]
+            return False
+
+        part, metric = self.some_part(), "escrow_vault_damaged_files_total"
+        team = self.doomed(site, part)
+        nodes = [node for node in self.shuffled(site) if node not in team][:self.count(site) // 2]
+        before, start = self.total(site, metric), now()
+        with self.faulty(site, nodes, "rot"):
+            rotten = self.rot(site, nodes)
+            while left := [path for path in rotten if is_left(path)]:
+                if now() > start + WHOLE_LIMIT_S:
+                    return self.write(do="stuck", site=site, node="all", why=f"{len(left)} damaged files stay, such as {left[0]}", start=now())
+                time.sleep(0.2)
+        self.note(f"they were gone after {now() - start:.1f} s, and the nodes had found {self.total(site, metric) - before:.0f} of them damaged")
+        self.outlive(site, self.doomed(site, part), "destroy_team_after_rot")
+
+    def destroy_team_amid_rot(self, site: str) -> None:
+        """The team and the nodes whose fragments have just rotted make half of the site. It needs 22 nodes or more."""
+        team = self.doomed(site, self.some_part())
+        nodes = [node for node in self.shuffled(site) if node not in team][:self.count(site) // 2 - len(team)]
+        with self.faulty(site, nodes, "rot"):
+            self.rot(site, nodes)
+            self.outlive(site, team, "destroy_team_amid_rot")
+
+    def destroy_team_after_a_change(self, site: str) -> None:
+        """The nodes that have left are switched off, so fragments and teams must have followed the new members."""
+        self.change_members(site, afterwards=lambda site, _: self.destroy_team(site))

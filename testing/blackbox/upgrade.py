@@ -1,4 +1,4 @@
-"""Upgrades a lab by docs/operating.md, under load, to the release that testing/tools/build-next-release makes."""
+"""Upgrades a lab under load: from an earlier release to this one, or from this one to what testing/tools/build-next-release makes."""
 
 import functools
 import subprocess
@@ -9,13 +9,17 @@ from nemesis import ESCROW
 from ordeals import Ordeals, together
 from wire import now
 
+EARLIER_RELEASES = {"ac67605f": ESCROW.parent / "target/release-protocol-12/escrow", "650ff4a0": ESCROW.parent / "target/release-1.0/escrow"}
+
 
 class Upgrade:
     """What the command or the nodes' status get wrong goes into the timeline as `broken`."""
 
     def __init__(self, nemesis: Ordeals, lab: Lab):
-        self.nemesis, self.lab, self.next_release = nemesis, lab, lab.folder / "next-release/bin/escrow"
-        subprocess.run([ESCROW.parent / "testing/tools/build-next-release", self.next_release.parents[1]], check=True)
+        self.nemesis, self.lab, self.old_release, self.next_release = nemesis, lab, lab.release, ESCROW
+        if self.old_release == ESCROW:
+            self.next_release = lab.folder / "next-release/bin/escrow"
+            subprocess.run([ESCROW.parent / "testing/tools/build-next-release", self.next_release.parents[1]], check=True)
 
     def expect(self, holds: object, why: str) -> None:
         if not holds:
@@ -29,7 +33,7 @@ class Upgrade:
         def in_turn(site: str) -> None:
             for node in (node for of_site, node in nodes if of_site == site):
                 with self.nemesis.down(site, [node], "stop", "upgrade"):
-                    self.lab.releases[site, node] = ESCROW if back else self.next_release
+                    self.lab.releases[site, node] = self.old_release if back else self.next_release
 
         together(*(functools.partial(in_turn, site) for site in self.nemesis.sites))
 
@@ -45,6 +49,7 @@ class Upgrade:
         nemesis = self.nemesis
         self.roll([node for node in nemesis.all_nodes() if self.lab.releases.get(node) != self.next_release])
         self.lab.release = self.next_release
+        newest = self.lab.status(*nemesis.all_nodes()[0])["protocol"]["newest"]
         self.expect(self.active_versions() == self.old_versions, "the version changed before it was finalized")
         site, victim, scene = nemesis.random.choice(nemesis.sites), nemesis.random.choice(nemesis.sites), nemesis.random.choice(scenes)
         forgetful = nemesis.minority(site) * (site != victim)
@@ -61,4 +66,4 @@ class Upgrade:
         self.expect(self.lab.operate("upgrade", "--finalize") is not None, "it could not be finalized")
         with nemesis.down(site, forgetful, "kill", "disks from before the upgrade"):
             nemesis.roll_back(site, forgetful)
-        self.expect(self.active_versions() == {max(self.old_versions) + 1}, f"the active versions are {self.active_versions()}")
+        self.expect(self.active_versions() == {newest} != self.old_versions, f"the active versions are {self.active_versions()}")

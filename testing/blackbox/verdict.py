@@ -1,5 +1,6 @@
 """Reads a record, applies every check, and prints what was found."""
 
+import csv
 import functools
 import gc
 import itertools
@@ -19,8 +20,9 @@ import lateness
 import readiness
 import strict
 from answers import Account, rules_out
+from archiver import INVOICES
 from billing_answers import BillingAccount
-from feed_answers import Feeds
+from feed_answers import Feeds, wrong_invoice
 from hold_answers import HoldAccount
 from loss import Bereft
 from timeline import Timeline
@@ -92,6 +94,7 @@ class Summary:
     excused: Counter[str] = field(default_factory=Counter)
     found: Counter[str] = field(default_factory=Counter)
     calls_by_second: Counter[int] = field(default_factory=Counter)
+    turned_away: Counter[str] = field(default_factory=Counter)
     examples: dict[str, list[dict]] = field(default_factory=dict)
     waits_ms: dict[tuple[str, str], list[float]] = field(default_factory=dict)
 
@@ -109,6 +112,19 @@ def read_record(path: Path) -> list[dict]:
     return record
 
 
+def check_invoices(path: Path, calls: list[dict], found: dict) -> int:
+    """Returns how many of the ballast's accounts it has compared."""
+    if not path.exists():
+        return 0
+    invoices, accounts = {line["account"].removeprefix("'"): line for line in csv.DictReader(path.read_text().splitlines())}, defaultdict(list)
+    for call in (c for c in calls if (c["account"] or "").startswith("ballast.")):
+        accounts[call["account"]].append(call)
+    for name, own_calls in accounts.items():
+        for promise, call, why in wrong_invoice(own_calls, invoices.get(name) or {}):
+            found.setdefault(promise, []).append((call, why))
+    return len(accounts)
+
+
 def summarise(timeline: Timeline, noise: list[dict], paths: list[Path]) -> Summary:
     gc.disable()  # It would take most of the time, and each process judges only one part.
     calls = [line for path in paths for line in read_record(path) if "account" in line]
@@ -116,10 +132,13 @@ def summarise(timeline: Timeline, noise: list[dict], paths: list[Path]) -> Summa
     by_id = defaultdict(list)
     for call in calls:
         by_id[call["account"], call["id"]].append(call)
+    invoiced = check_invoices(paths[0].with_name(INVOICES), calls, found)
     summary = Summary(Counter(calls=len(calls), accounts=len({c["account"] for c in calls} - {None}), ruled_out=ruled_out(by_id),
+                              invoiced=invoiced,
                               batched=sum("batch" in c for c in calls), in_company=sum(c.get("batch", 0) > 1 for c in calls)),
                       Counter(c["code"] for c in calls), excused, Counter({promise: len(cases) for promise, cases in found.items()}),
-                      Counter(int(c["sent"]) for c in calls if c["phase"] == "load"))
+                      Counter(int(c["sent"]) for c in calls if c["phase"] == "load"),
+                      Counter(c["detail"] for c in calls if c["code"] == "overloaded"))
     for promise, cases in found.items():
         for n, (call, why) in enumerate(cases):
             cause = causes.cause(promise, call, timeline, noise) if promise.startswith("late_") else None
@@ -142,7 +161,11 @@ def report(summary: Summary, timeline: Timeline, folder: Path) -> None:
               f"were written off, {loss['counted'] - loss['fenced_from']:.1f} s after the order; {len(timeline.blocked)} payments were blocked")
     if summary.totals["batched"]:
         print(f"{summary.totals['batched']} calls went in batches, {summary.totals['in_company']} of them with others")
+    if summary.totals["invoiced"]:
+        print(f"the invoices of {summary.totals['invoiced']} accounts were compared with their balances")
     print("answers:", dict(summary.answers.most_common()))
+    for detail, count in summary.turned_away.most_common(5):
+        print(f"{count:7} overloaded: {detail}")
     print(f"{summary.totals['ruled_out']} IDs were refused, or not found, after an attempt was told `unavailable`")
     for excuse, count in summary.excused.most_common():
         print(f"{count:7} {excuse}")

@@ -20,7 +20,9 @@ SUCCESS_HAS = dict(buy={"units", "replayed"}, redeem={"units", "site", "replayed
                    withdraw={"units", "site", "replayed"}, lookup_withdrawal={"units", "site"}, lookup_purchase={"units"},
                    refund={"units", "complete", "replayed"}, freeze={"sites", "complete"}, unfreeze={"sites", "complete"},
                    cancel={"cancelled", "units", "site"},
-                   events={"events", "next", "more", "through"}, statement={"opening", "closing", "events", "until", "complete"})
+                   events={"events", "next", "more", "through"}, statement={"opening", "closing", "events", "until", "complete"},
+                   summary={"remaining", "as_of", "complete"}, usage={"usage", "complete"})
+FROM_THE_ARCHIVE = ("statement", "summary", "usage")
 PHASE: contextvars.ContextVar[str | None] = contextvars.ContextVar("phase", default=None)  # For a task that is ahead of the others.
 _MINTED = re.compile(r"req_([a-z]+)_[0-7][0-9a-hjkmnp-tv-z]{25}")
 _EPOCH_S = time.time() - time.monotonic()
@@ -72,7 +74,7 @@ class Wire:
     async def call(self, op, site, node, account, request_id=None, units=None, **labels):
         while self.must_wait():
             await asyncio.sleep(0.2)
-        url = self.archive if op == "statement" else self.nodes[site][node]
+        url = self.archive if op in FROM_THE_ARCHIVE else self.nodes[site][node]
         call = dict(op=op, site=site, node=node, account=account, id=request_id, units=units,
                     phase=PHASE.get() or self.phase, sent=now(), **labels)
         patience_s = call.get("patience_s") or TIMEOUT_S + call.get("wait", 0)
