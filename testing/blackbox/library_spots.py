@@ -116,9 +116,10 @@ def customers_pages_in_every_library(c: Cluster) -> None:
         archiver.kill()
         archiver.wait()
         archiver = start_archiver(c, f"--token-keys={c.prod / 'token-keys.json'}")
-        time.sleep(7)
+        due[0] += " sin"
+        until(lambda: program(c, "Python", PAGES["Python"], url, admin, account) == due)
         for language, lines in read(admin, account).items():
-            expect(lines == ["917 13 sin", *due[1:]], f"after the archiver's crash, {language} is told which site is behind", lines)
+            expect(lines == due, f"after the archiver's crash, {language} is told which site is behind", lines)
     finally:
         archiver.kill()
         archiver.wait()

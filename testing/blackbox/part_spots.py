@@ -11,9 +11,9 @@ def one_primary_stops_only_its_part(c: Cluster) -> None:
     accounts = [f"acme-{n}" for n in range(20)]
     c.open(*accounts, units=90_000)
     expect(c.call("GET", "/v1/events", "fra")["status"] == 400, "a read of the feed without `part` gets 400")
-    part_of = {event["account"]: part for part in range(2) for event in c.call("GET", f"/v1/events?part={part}", "fra")["events"]}
     for account in accounts:
         c.surely(c.redeem, account, "first", 10)
+    part_of = {event["account"]: part for part in range(2) for event in c.call("GET", f"/v1/events?part={part}")["events"]}
     for how, undo in ("pause", "resume"), ("kill", "restart"):
         status = until(lambda: [s for node in c.members("iad") if (s := c.status("iad", node)).get("leads") and len(set(s["primaries"]) - {-1}) == 2])[0]
         sequencer = next(node for node in c.members("iad") if c.status("iad", node).get("leads"))
