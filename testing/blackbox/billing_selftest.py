@@ -73,7 +73,7 @@ class Billing(unittest.TestCase):
 
     def test_an_invoice_bills_what_a_drained_account_had_bought(self) -> None:
         calls = [call(1, "read", phase="resolved", reply=dict(purchased=9)), call(2, "redeem", "more", 1, "insufficient", expect="insufficient")]
-        lines = [dict(purchased="9", redeemed="9", billed="9"), dict(purchased="9", redeemed="10", billed="10"), {}]
+        lines: list[dict[str, str]] = [dict(purchased="9", redeemed="9", billed="9"), dict(purchased="9", redeemed="10", billed="10"), {}]
         self.assertEqual([len(list(wrong_invoice(calls, line))) for line in lines], [0, 1, 1])
 
     def late(self, *calls: Call) -> set[str]:

@@ -137,7 +137,9 @@ class Feeds:
                 if last.get("reply", {}).get("closing") != remaining:
                     yield "wrong_statement", last, f"it closes with {last.get('reply', {}).get('closing', last['code'])}, and {remaining} remain"
             for page in (c for c in calls if c["op"] in ("summary", "usage") and c["phase"] == "resolved"):
-                if not is_yes(page) or remaining_by(page["reply"]) != remaining and not (self.timeline.loss and page["op"] == "usage"):
+                if page["code"] == "timeout":
+                    yield "late_page", page, "the archiver did not answer"
+                elif not is_yes(page) or remaining_by(page["reply"]) != remaining and not (self.timeline.loss and page["op"] == "usage"):
                     yield "wrong_page", page, f"it gives {page.get('reply', page['code'])}, and {remaining} remain"
 
     def summaries(self, events: list[Event], summaries: list[Call]) -> Findings:

@@ -65,6 +65,17 @@ for (let first = 0; first < {JOBS}; first += 1000) {{
   console.log(results.map((result) => result.ok ? "yes" : result.code).join("\\n"));
 }}
 """)
+REFUNDS = dict(Python="""
+import sys, escrow_client
+escrow = escrow_client.Client(dict(iad=sys.argv[2:]), token=sys.argv[1])
+calls = [dict(op="refund", account="Python", id=f"job-{n % 2000}", units=1) for n in range(4000)]
+print(sum(map(bool, escrow.batch(calls))), *{view.remaining for view in escrow.batch([dict(op="balance", account="Python")] * 50)})
+""", TypeScript="""
+const escrow = new Client({ sites: { iad: args.slice(1) }, token: args[0] });
+const results = await Promise.all(Array.from({ length: 4000 }, (_, n) => escrow.refund("TypeScript", `job-${n % 2000}`, 1)));
+const views = await Promise.all(Array.from({ length: 50 }, () => escrow.balance("TypeScript")));
+console.log(results.filter((result) => result.ok).length, ...new Set(views.map((view) => view.remaining)));
+""")
 
 
 def program(c: Cluster, language: str, body: str, *words: str) -> list[str]:
@@ -130,8 +141,8 @@ def libraries_batch_while_leaders_die(c: Cluster) -> None:
     """Python calls `batch`, and TypeScript merges its calls by itself. Each asks for 100 units more than its account has."""
     c.open(*BATCHES, units=JOBS - 100)
 
-    def send(language: str) -> list[str]:
-        return program(c, language, BATCHES[language], c.cluster["token"], *c.cluster["sites"]["iad"][:3])
+    def send(language: str, programs: dict[str, str] = BATCHES) -> list[str]:
+        return program(c, language, programs[language], c.cluster["token"], *c.cluster["sites"]["iad"][:3])
 
     with ThreadPoolExecutor() as callers:
         firsts, kills = {language: callers.submit(send, language) for language in BATCHES}, 0
@@ -144,6 +155,7 @@ def libraries_batch_while_leaders_die(c: Cluster) -> None:
         before, after = first.result(), send(language)
         expect(all(now == "yes" for then, now in zip(before, after, strict=True) if then == "yes"), f"{language}'s yeses outlast {kills} kills", set(before))
         expect((after.count("yes"), after.count("insufficient")) == (JOBS - 100, 100), "just as many jobs are paid for as the account had units", set(after))
+        expect((told := send(language, REFUNDS)) == ["4000 2000"], "2,000 refunds that are each sent twice count once", told)
 
 
 @spot()
