@@ -430,6 +430,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [What the independent check found in release 1.0](checking-release-1.md) | Stands |
 | [What the independent check found in parts, batches and the archive's files](checking-parts-and-batches.md) | Stands |
 | [What the independent check found in teams, the vault and repeated refusals](checking-teams-and-the-vault.md) | Stands |
+| [What the independent check found under floods, rot and upgrades](checking-floods-rot-and-upgrades.md) | Stands |
 | [Fresh seeds and planted bugs for release 1.0](seeds-and-planted-bugs-of-release-1.md) | Stands |
 | [What reviews found that the seeds did not](what-reviews-found.md) | A record |
 | Bug: [The simulator took a held grant for lost rights](bug-held-grants-taken-for-lost.md) | Fixed |
