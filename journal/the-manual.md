@@ -29,5 +29,6 @@ That gave 133 KB, and so **missed the aim by a fifth.** What is left is the cont
 ## What following the pages found
 
 - The README asks only for a JDK, but `./escrow demo` stopped with "install Maven". The launcher now falls back on the wrapper.
+- Both releases and this build all called themselves 1.0.0. The documented upgrade would have unpacked the new package over the running one, which is also the way back, and `escrow status` showed one version in the middle of a roll. The build is now 1.1.0.
 - `escrow help` was an unknown command, which suggested `escrow cancel`.
 - The launcher did not rebuild after a change in `archive/`.
