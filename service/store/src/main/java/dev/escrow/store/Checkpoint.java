@@ -6,10 +6,9 @@ import dev.escrow.store.file.FrameFile;
 import dev.escrow.store.file.Manifest;
 import dev.escrow.store.file.Workspace;
 import dev.escrow.store.ids.Charges;
-import dev.escrow.store.spool.SpillingSpool;
+import dev.escrow.store.spool.Tails;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 
 /**
@@ -20,32 +19,21 @@ final class Checkpoint {
   private final Workspace workspace;
   private final String folder;
   private final Runnable done;
-  private final FrameFile tailsFile;
-  private final List<SpillingSpool.Snapshot> spools = new ArrayList<>();
+  private final Tails spools;
   private final List<FrameFile> held = new ArrayList<>();
   private final Charges.Snapshot[] charges = new Charges.Snapshot[IdKind.ALL.size()];
   private List<FrameFile> imageFiles = List.of();
   private int partsLeft = charges.length + 2;
 
-  Checkpoint(Workspace workspace, String folder, Runnable done) {
+  Checkpoint(Workspace workspace, String folder, Tails spools, Runnable done) {
     this.workspace = workspace;
     this.folder = folder;
     this.done = done;
-    tailsFile = workspace.create("spool");
-    held.add(tailsFile);
+    this.spools = spools;
   }
 
-  void save(
-      List<Charges> liveCharges,
-      Collection<SpillingSpool> liveSpools,
-      SnapshotChain chain,
-      Snapshot image) {
-    for (SpillingSpool spool : liveSpools) {
-      SpillingSpool.Snapshot snapshot = spool.snapshot();
-      snapshot.spans().forEach(span -> hold(span.file()));
-      spools.add(snapshot);
-    }
-    saveTails(0);
+  void save(List<Charges> liveCharges, SnapshotChain chain, Snapshot image) {
+    spools.write(this::partSaved);
     for (IdKind kind : IdKind.ALL) {
       liveCharges
           .get(kind.ordinal())
@@ -69,30 +57,6 @@ final class Checkpoint {
     held.add(file);
   }
 
-  /** What the spools hold in memory goes into one file, from this spool on. */
-  private void saveTails(int first) {
-    workspace.compute(
-        () -> {
-          int next = first;
-          while (next < spools.size() && !tailsFile.wantsFlush()) {
-            SpillingSpool.Snapshot spool = spools.get(next);
-            if (spool.tail().isEmpty()) {
-              next++;
-            } else {
-              spools.set(next, spool.withSomeTailIn(tailsFile));
-            }
-          }
-          return next;
-        },
-        next -> {
-          if (next < spools.size()) {
-            tailsFile.flush(() -> saveTails(next));
-          } else {
-            tailsFile.finish(this::partSaved);
-          }
-        });
-  }
-
   private void partSaved() {
     if (--partsLeft == 0) {
       workspace.compute(this::describe, this::publish);
@@ -102,7 +66,7 @@ final class Checkpoint {
   private Manifest.Writer describe() {
     var manifest = new Manifest.Writer();
     Arrays.stream(charges).forEach(snapshot -> snapshot.save(manifest));
-    manifest.out().all(spools, spool -> spool.save(manifest));
+    spools.save(manifest);
     manifest.out().all(imageFiles, manifest::file);
     return manifest;
   }
@@ -113,6 +77,7 @@ final class Checkpoint {
         folder,
         () -> {
           held.forEach(FrameFile::release);
+          spools.release();
           done.run();
         });
   }

@@ -29,6 +29,7 @@ import dev.escrow.store.lsm.Slice;
 import dev.escrow.store.lsm.WorkListener;
 import dev.escrow.store.spool.SpillingSpool;
 import dev.escrow.store.spool.SpoolRead;
+import dev.escrow.store.spool.Tails;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -357,7 +358,8 @@ public final class Store {
    * waits out a full disk, and calls {@code done} once all is durable. One runs at a time.
    */
   public void checkpoint(String folder, Snapshot image, Runnable done) {
-    new Checkpoint(workspace, folder, done).save(chargesByKind, spools.values(), snapshots, image);
+    var tails = new Tails(workspace, spools.values(), settings.spoolBytes());
+    new Checkpoint(workspace, folder, tails, done).save(chargesByKind, snapshots, image);
   }
 
   /** The names of the files that {@link #checkpoint} has saved there. This works off the loop. */

@@ -42,6 +42,14 @@ public enum Spools {
     return range * PER_NAME;
   }
 
+  /**
+   * The lowest number of a spool that keeps its records for about as long as this one does. Only
+   * the slots' charges go together: each is forgotten as its slot settles the same generations.
+   */
+  public static int firstTrimmedWith(int number) {
+    return number / PER_NAME == CHARGES.range ? CHARGES.number() : number;
+  }
+
   public LedgerStorage.Spool on(LedgerStorage storage) {
     return on(storage, 0);
   }

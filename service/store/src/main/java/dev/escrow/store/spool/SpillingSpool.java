@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A spool whose older records lie in blocks on disk, and whose tail is in memory. One that is
- * trimmed promptly is all tail. A tail that outgrows its allowance is written to a new file.
+ * trimmed promptly is all tail. A tail that outgrows its allowance is written to a new file, unless
+ * a checkpoint has already {@linkplain Tails saved} its older part.
  *
  * <p>A cut of days leaves millions of blocks in tens of thousands of files. So those files are kept
  * closed, and each lists its own blocks.
@@ -38,14 +39,16 @@ public final class SpillingSpool implements LedgerStorage.Spool {
    */
   public record Span(FrameFile file, long indexPosition, long start, long end) {}
 
-  /** A spool at one moment. Its first span may begin before its start. */
+  /**
+   * A spool at one moment. Its first span may begin before its start.
+   *
+   * @param tail the records that no span has
+   */
   public record Snapshot(int number, long start, long end, List<Span> spans, List<byte[]> tail) {
-    /** Moves one flush's worth of the tail into a span. */
-    public Snapshot withSomeTailIn(FrameFile file) {
-      List<byte[]> moved = firstRecords(tail, FrameFile.STEP_BYTES);
+    Snapshot withTailIn(Span span) {
       List<Span> all = new ArrayList<>(spans);
-      all.add(new SpanWriter(moved, end - tail.size(), file).addAll());
-      return new Snapshot(number, start, end, all, tail.subList(moved.size(), tail.size()));
+      all.add(span);
+      return new Snapshot(number, start, end, all, List.of());
     }
 
     public void save(Manifest.Writer manifest) {
@@ -64,6 +67,11 @@ public final class SpillingSpool implements LedgerStorage.Spool {
   private Ring<Span> spans = new Ring<>();
   private Ring<byte[]> tail = new Ring<>();
   private long tailBytes;
+
+  // The tail's oldest records that are in spans too, and their weight.
+  private int savedRecords;
+  private long savedBytes;
+
   private long start;
   private long end;
   private boolean spilling;
@@ -150,7 +158,19 @@ public final class SpillingSpool implements LedgerStorage.Spool {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(spoolNumber, start, end, List.copyOf(spans), tail.copy());
+    List<byte[]> unsaved = tail.copy().subList(savedRecords, tail.size());
+    return new Snapshot(spoolNumber, start, end, List.copyOf(spans), unsaved);
+  }
+
+  /** Takes on a span in a closed file, unless a trim or another span has overtaken it. */
+  void adopt(Span span) {
+    long savedEnd = tailStart() + savedRecords;
+    if (span.end() > savedEnd && (spans.isEmpty() || span.start() == savedEnd)) {
+      keep(span);
+      while (tailStart() + savedRecords < span.end()) {
+        savedBytes += weight(tail.get(savedRecords++));
+      }
+    }
   }
 
   /** Empties the spool. Its files went with the workspace that it had. */
@@ -159,6 +179,8 @@ public final class SpillingSpool implements LedgerStorage.Spool {
     spans = new Ring<>();
     tail = new Ring<>();
     tailBytes = 0;
+    savedRecords = 0;
+    savedBytes = 0;
     start = 0;
     end = 0;
     spilling = false;
@@ -185,6 +207,9 @@ public final class SpillingSpool implements LedgerStorage.Spool {
   }
 
   private void maybeSpill() {
+    if (tailBytes >= allowanceBytes) {
+      dropSavedTail();
+    }
     if (spilling || tailBytes < allowanceBytes) {
       return;
     }
@@ -218,7 +243,7 @@ public final class SpillingSpool implements LedgerStorage.Spool {
     maybeSpill();
   }
 
-  /** Takes in all the records of the spill that it overtakes, whose file then goes unused. */
+  /** The file of the spill that it overtakes goes unused. */
   private void spillInHaste() {
     FrameFile file = workspace.create("spool" + spoolNumber);
     Span packed = new SpanWriter(firstRecords(tail, maxTailBytes()), tailStart(), file).addAll();
@@ -229,16 +254,18 @@ public final class SpillingSpool implements LedgerStorage.Spool {
   }
 
   private void replaceTail(Span packed) {
-    if (packed.end() > tailStart()) {
-      keep(packed);
-      if (isReadWithoutWaiting) {
-        int spilled = (int) (packed.end() - tailStart());
-        int kept = Math.ceilDiv(spilled, KEPT_PER_SPILL);
-        justSpilled =
-            new Block(packed.end() - kept, List.copyOf(tail.subList(spilled - kept, spilled)));
-      }
-      dropTailBefore(packed.end());
+    adopt(packed);
+    dropSavedTail();
+  }
+
+  private void dropSavedTail() {
+    long savedEnd = tailStart() + savedRecords;
+    if (isReadWithoutWaiting && savedRecords > 0) {
+      int kept = Math.ceilDiv(savedRecords, KEPT_PER_SPILL);
+      justSpilled =
+          new Block(savedEnd - kept, List.copyOf(tail.subList(savedRecords - kept, savedRecords)));
     }
+    dropTailBefore(savedEnd);
   }
 
   private long maxTailBytes() {
@@ -280,7 +307,12 @@ public final class SpillingSpool implements LedgerStorage.Spool {
 
   private void dropTailBefore(long number) {
     while (tailStart() < number) {
-      tailBytes -= weight(tail.removeFirst());
+      int bytes = weight(tail.removeFirst());
+      tailBytes -= bytes;
+      if (savedRecords > 0) {
+        savedRecords--;
+        savedBytes -= bytes;
+      }
     }
   }
 
@@ -290,7 +322,7 @@ public final class SpillingSpool implements LedgerStorage.Spool {
 
   /** The size of the records that are only in memory. */
   public long unwrittenBytes() {
-    return tailBytes - (long) RECORD_OVERHEAD_BYTES * tail.size();
+    return tailBytes - savedBytes - (long) RECORD_OVERHEAD_BYTES * (tail.size() - savedRecords);
   }
 
   private static int weight(byte[] record) {
