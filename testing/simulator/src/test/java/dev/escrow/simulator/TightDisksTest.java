@@ -469,7 +469,8 @@ class TightDisksTest {
   /** The next checkpoints would lift the disks by a level, so what they free is taken too. */
   private static void holdAt(Story story, String site, DiskSpace level) {
     shrinkUntil(story, site, level);
-    for (int step = 0; step < 100; step++) {
+    // What a checkpoint frees in the last steps takes a few more to be taken.
+    for (int step = 0; step < (levelOf(story, site).isBetterThan(level) ? 110 : 100); step++) {
       if (levelOf(story, site).isBetterThan(level)) {
         disksOf(story, site).forEach(disk -> disk.setCapacity(disk.totalBytes() - (16 << 10)));
       }
