@@ -303,6 +303,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [The benchmark's driver kept the peak collapsed](a-fair-benchmark.md) | Stands |
 | [The busiest sites need not be stewards](sparing-the-busiest-sites.md) | Stands, but five stewards are now kept |
 | [Where a call's time goes at the peak, and why the slowest were slowest](the-disk-in-the-tail.md) | Stands |
+| [Where the bytes on the disk come from](bytes-on-the-disk.md) | Stands |
 | [Learning how loyal accounts are](learning-loyalty.md) | Stands |
 | [Three seams: the flat batch, the budget and a part's log](seams-of-the-redesign.md) | A plan |
 | [Plain redemptions travel as flat batches](flat-batches.md) | A batch's header is one attempt, divided where its calls fare differently |
