@@ -18,7 +18,8 @@ final class Bugs {
               BillingBugs.ALL,
               MoveBugs.ALL,
               BatchBugs.ALL,
-              ReplicationBugs.ALL)
+              ReplicationBugs.ALL,
+              VaultBugs.ALL)
           .flatMap(List::stream)
           .toList();
 
