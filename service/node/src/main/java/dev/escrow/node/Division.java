@@ -5,6 +5,7 @@ import dev.escrow.base.MalformedException;
 import dev.escrow.host.Host;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.config.StandIns;
@@ -71,6 +72,7 @@ final class Division implements Contacts {
             site,
             new LinkedHashSet<>(cluster.listed(host.self().site())),
             parts,
+            ProtocolVersion.NEWEST,
             settings.log().fittedTo(host.disk().totalBytes()),
             this,
             (part, members) -> Teams.of(parts, members).team(part));

@@ -57,7 +57,9 @@ final class DividedNode {
     this.parts = parts;
     this.opener = opener;
     Host site = new Host(host.self(), host.loop(), host.disk(), host.bootMemory(), new Lane(parts));
-    shared = new SharedLog(site, founders, parts, settings, new Gateways(), this::team);
+    shared =
+        new SharedLog(
+            site, founders, parts, /* version= */ 1, settings, new Gateways(), this::team);
   }
 
   static String folderOf(int part) {

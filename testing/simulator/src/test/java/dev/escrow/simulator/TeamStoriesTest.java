@@ -14,7 +14,9 @@ import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.FeedSums;
 import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Reach;
 import dev.escrow.node.Node;
 import dev.escrow.node.SiteMember;
@@ -34,6 +36,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites of 21 nodes, in which a team of ten is a minority. See journal/teams.md. */
 @Tag("long")
@@ -157,6 +160,90 @@ class TeamStoriesTest {
     story.cutPower(team.getLast());
 
     assertThat(divided.longestGapMillis(CLERK, 0, 2_000)).isLessThan(500);
+  }
+
+  @Test
+  void aTeamThatIsHeardButCannotCopyTheLogGetsStandIns() {
+    begin(3, NODES);
+    trimTheLog(FRA);
+    List<NodeRef> team = divided.team(FRA, 0);
+    story
+        .world
+        .wires()
+        .filter(
+            (_, to, channel, _) ->
+                channel == Channel.CATCH_UP && team.contains(new NodeRef(to.site(), to.number())));
+    team.forEach(story::cutPower);
+    team.forEach(node -> story.cluster.restart(node, Fault.Disk.EMPTY, 0));
+    story.pass(4_000);
+
+    assertThat(team).noneMatch(story.cluster::isReady);
+    divided.redeem(CLERK, 0, "early", 7).gets("yes", 500);
+    assertThat(divided.redeem(CLERK, 0, "early", 7).replayed()).isTrue();
+  }
+
+  @Test
+  void standInsThatAreDownWhenTheyAreDismissedAreNotCalledRetired() {
+    begin(3, NODES);
+    List<NodeRef> team = divided.team(FRA, 0);
+    team.forEach(story::cutPower);
+    story.pass(5_000);
+    List<NodeRef> standIns = new ArrayList<>(divided.team(FRA, 0));
+    standIns.removeAll(team);
+    assertThat(standIns).hasSize(3);
+    divided.redeem(divided.primary(IAD, 0), 0, "copied-by-stand-ins", 1).gets("yes", 500);
+    story.pass(15_000);
+    divided.team(IAD, 0).forEach(story::cutPower);
+    story.world.wires().filter((_, _, channel, _) -> channel == Channel.INDEX);
+    team.forEach(node -> story.cluster.restart(node, Fault.Disk.EMPTY, 0));
+    story.pass(3_000);
+
+    standIns.forEach(story::cutPower);
+    story.pass(12_000);
+
+    Node primary = divided.node(divided.primary(FRA, 0), 0);
+    assertThat(divided.team(FRA, 0)).as("which may have the last copies").containsAll(standIns);
+    assertThat(primary.status().alarms()).noneMatch(alarm -> alarm.contains("retired nodes"));
+  }
+
+  @Test
+  void noPartAcceptsAVersionBeforeTheNodesThatRunNoPartHaveSaidThatTheyKnowIt() {
+    begin(3, NODES);
+    NodeRef primary = divided.primary(FRA, 0);
+    assertThat(answerToNextVersion(primary)).as("since no node knows it").isEqualTo(Code.INVALID);
+    NodeRef sequencer = divided.sequencer(FRA);
+    assertThat(divided.team(FRA, 0)).doesNotContain(sequencer);
+
+    story.cutPower(sequencer);
+    story.pass(2_000);
+    assertThat(answerToNextVersion(primary)).isEqualTo(Code.UNAVAILABLE);
+
+    story.cluster.restart(sequencer, Fault.Disk.INTACT, 0);
+    story.pass(2_000);
+    assertThat(answerToNextVersion(primary)).isEqualTo(Code.INVALID);
+  }
+
+  private Code answerToNextVersion(NodeRef at) {
+    Reply reply = ask(at, 0, (it, done) -> it.acceptVersion(ProtocolVersion.NEWEST + 1, done));
+    return ((Reply.Problem) reply).code();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aStewardsStandInsRefuseAfterAFenceWithNoOperator() {
+    begin(NODES, 3);
+    NodeRef clerk = new NodeRef(IAD, CLERK.node());
+    divided.team(IAD, 0).forEach(story::cutPower);
+    nodes(0, 3).forEach(story::cutPower);
+    story.pass(8_000);
+    for (int part = 0; part < PARTS; part++) {
+      assertThat(this.<Reply>ask(clerk, part, (it, done) -> it.fence("fra", false, done)))
+          .isInstanceOf(Reply.Yes.class);
+    }
+    story.pass(15_000);
+
+    String answer = divided.redeem(clerk, 0, "too-much", UNITS).answer();
+    assertThat(KnownBug.showsAs("unavailable", answer)).isEqualTo("insufficient");
   }
 
   @Test

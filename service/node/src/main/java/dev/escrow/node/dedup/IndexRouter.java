@@ -97,7 +97,7 @@ public final class IndexRouter {
   /** The home nodes for which a recovery has had to wait, a bit each. */
   private long missing;
 
-  /** The nodes that could not leave when the log last asked, a bit each. */
+  /** The retired nodes that could not leave when the log last asked, a bit each. */
   private long detained;
 
   IndexRouter(
@@ -384,7 +384,7 @@ public final class IndexRouter {
     boolean may =
         !ledger.indexInput().guardsCopies()
             || (choice.isDividedAmong(log.stayingMembers()) && safekeeping.mayLeave(node));
-    detained = may ? detained & ~(1L << node) : detained | 1L << node;
+    detained = may || log.staysInSite(node) ? detained & ~(1L << node) : detained | 1L << node;
     return may;
   }
 

@@ -44,9 +44,10 @@ public final class VersionAcceptance {
   }
 
   private boolean allMembersKnow(int wanted) {
-    return log.summaries().stream()
-        .map(ReplicaSummary::decode)
-        .allMatch(summary -> summary.isPresent() && summary.get().newestVersion() >= wanted);
+    return log.versionKnownToSite() >= wanted
+        && log.summaries().stream()
+            .map(ReplicaSummary::decode)
+            .allMatch(summary -> summary.isPresent() && summary.get().newestVersion() >= wanted);
   }
 
   void tick() {

@@ -77,6 +77,14 @@ public interface ReplicatedLog {
    */
   List<byte[]> summaries();
 
+  /**
+   * The newest version that all of the site's nodes know, where some are not among the {@link
+   * #members}. It is 0 until each has said so. Only a node that {@link #leads} may ask.
+   */
+  default int versionKnownToSite() {
+    return Integer.MAX_VALUE;
+  }
+
   /** The node believed to lead, or {@link #NOBODY}. */
   int leader();
 
@@ -145,6 +153,11 @@ public interface ReplicatedLog {
 
   /** The members less those that are to leave, or all of them while a newcomer has yet to join. */
   List<Integer> stayingMembers();
+
+  /** Whether a member that is to leave this log stays in its site, as a dismissed stand-in does. */
+  default boolean staysInSite(int member) {
+    return false;
+  }
 
   /** The member that usually leads, and so should get other work last. It is mostly nobody. */
   default int usualLeader() {

@@ -56,8 +56,10 @@ sealed interface Note {
    * @param inTouch the nodes that run the part and have been heard lately
    * @param heir whom the primary should name if it hands over, or nobody
    * @param yields whether it should do so now
+   * @param knownVersion the newest that every member of the site has said that it knows, or 0
    */
-  record Advice(boolean paused, DiskSpace space, long inTouch, int heir, boolean yields) {}
+  record Advice(
+      boolean paused, DiskSpace space, long inTouch, int heir, boolean yields, int knownVersion) {}
 
   record Poll(int part, long number, List<NodeId> askers) implements OfPart {}
 

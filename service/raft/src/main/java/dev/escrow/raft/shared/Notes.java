@@ -62,7 +62,7 @@ final class Notes {
         out.count(it.cadence().gapNanos() - 1).word(it.cadence().slotNanos());
         Advice advice = it.advice();
         out.flag(advice.paused()).count(advice.space().ordinal()).bits(advice.inTouch());
-        out.count(advice.heir() + 1L).flag(advice.yields());
+        out.count(advice.heir() + 1L).flag(advice.yields()).count(advice.knownVersion());
       }
       case Poll it ->
           out.tag(3)
@@ -116,7 +116,13 @@ final class Notes {
               in.count(),
               in.flag() ? Optional.of(readPing(in)) : Optional.empty(),
               new Cadence(in.below(Integer.MAX_VALUE) + 1L, in.word()),
-              new Advice(in.flag(), in.oneOf(DiskSpace.ALL), in.bits(), readNode(in), in.flag()));
+              new Advice(
+                  in.flag(),
+                  in.oneOf(DiskSpace.ALL),
+                  in.bits(),
+                  readNode(in),
+                  in.flag(),
+                  in.below(Integer.MAX_VALUE)));
       case 3 ->
           new Poll(
               in.below(parts),

@@ -533,6 +533,11 @@ public final class PartLog implements ReplicatedLog {
   }
 
   @Override
+  public int versionKnownToSite() {
+    return requireNonNull(primacy).advice().knownVersion();
+  }
+
+  @Override
   public List<Integer> members() {
     return members.nodes();
   }
@@ -540,6 +545,11 @@ public final class PartLog implements ReplicatedLog {
   @Override
   public List<Integer> stayingMembers() {
     return staying.nodes();
+  }
+
+  @Override
+  public boolean staysInSite(int member) {
+    return view.membership().goal().contains(member);
   }
 
   /** A large team's plan keeps the node with the part's own number free for that. */

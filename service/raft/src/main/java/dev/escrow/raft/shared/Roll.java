@@ -29,6 +29,7 @@ final class Roll {
     long heardNanos;
     OptionalLong returnedNanos = OptionalLong.empty();
     long round = -1;
+    boolean isStarting;
   }
 
   final long term;
@@ -72,6 +73,15 @@ final class Roll {
     return isNews;
   }
 
+  /** A node starts until it has the site's log and counts in it. */
+  void noteStarting(int node, boolean isStarting) {
+    members[node].isStarting = isStarting;
+  }
+
+  boolean isStarting(int node) {
+    return members[node].isStarting;
+  }
+
   void exited(int node) {
     members[node].isHeard = false;
   }
@@ -93,6 +103,10 @@ final class Roll {
   long saved(int node, int part) {
     Holding holding = members[node].summary.of(part);
     return holding == null ? 0 : holding.savedIndex();
+  }
+
+  int versionKnownTo(Members nodes) {
+    return nodes.nodes().stream().mapToInt(node -> members[node].summary.version()).min().orElse(0);
   }
 
   Stock stock(int node) {

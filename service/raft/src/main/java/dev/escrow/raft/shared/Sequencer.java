@@ -74,6 +74,7 @@ final class Sequencer {
   private long tickedNanos;
   private long nextImprovementTick;
   private DiskSpace space;
+  private int knownVersion;
   private boolean isSettling;
   private boolean hasEnded;
 
@@ -209,7 +210,8 @@ final class Sequencer {
       if (tenure.hasWord(now)) {
         Cadence cadence = metronome.cadenceOf(tenure.part);
         Word word =
-            tenure.takeWord(term(), log.paused(), space, inTouch[tenure.part], cadence, now);
+            tenure.takeWord(
+                term(), log.paused(), space, knownVersion, inTouch[tenure.part], cadence, now);
         network.send(tenure.primary(), word);
       }
     }
@@ -225,6 +227,7 @@ final class Sequencer {
     long deafNanos = now - tickedNanos - (log.backed() ? 2 * TICK_NANOS : 0);
     tickedNanos = now;
     space = log.majoritySpace();
+    knownVersion = roll.versionKnownTo(replica.members());
     metronome.tick(replica.members().size(), idlePercent(), now);
     Casting casting = casting();
     for (Tenure tenure : tenures) {

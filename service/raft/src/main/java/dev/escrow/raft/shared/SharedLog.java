@@ -70,6 +70,7 @@ public final class SharedLog {
   private final Host host;
   private final Members founders;
   private final int parts;
+  private final int version;
   private final RaftLog.Settings settings;
   private final NoteNetwork network;
   private final FoldedLog folded;
@@ -102,11 +103,16 @@ public final class SharedLog {
   private long heardTerm;
   private long heardLeaderNanos;
 
-  /** The founders are as for a {@link RaftLog}. The settings are those of the whole disk. */
+  /**
+   * The founders are as for a {@link RaftLog}. The settings are those of the whole disk.
+   *
+   * @param version the newest that this release knows. The primaries hear the least of them all
+   */
   public SharedLog(
       Host host,
       Set<Integer> founders,
       int parts,
+      int version,
       RaftLog.Settings settings,
       Contacts contacts,
       TeamPlan plan) {
@@ -116,6 +122,7 @@ public final class SharedLog {
     this.host = host;
     this.founders = Members.of(founders);
     this.parts = parts;
+    this.version = version;
     this.settings = settings;
     teams = Teams.ofAll(parts);
     network = new NoteNetwork(host, parts, new Arrivals());
@@ -341,7 +348,8 @@ public final class SharedLog {
     boolean speedMatters =
         log.members().size() >= Casting.LARGE_NODES && !host.loop().hasSpareProcessors();
     summary =
-        new Summary(speedMatters ? host.loop().referenceNanos() : 0, vault.stock(), holdings)
+        new Summary(
+                version, speedMatters ? host.loop().referenceNanos() : 0, vault.stock(), holdings)
             .encode();
   }
 
@@ -558,6 +566,7 @@ public final class SharedLog {
         long term = in.count();
         long round = heard.roundAt(in.word());
         heard.hear(node, in.blob(), machine.condition(), host.loop().nanos());
+        heard.noteStarting(node, !backs);
         isNewRound =
             backs
                 && term == heard.term

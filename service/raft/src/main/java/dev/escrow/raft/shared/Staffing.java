@@ -56,6 +56,8 @@ final class Staffing {
     Team team = teams.byPart().get(part);
     long goal = membership.goal().bits();
     long heard = heardAmong(membership.members(), nowNanos);
+    // A node that has yet to catch up with the site's log may be long in coming to its parts.
+    long up = Members.ofBits(heard).where(node -> !roll.isStarting(node)).bits();
     long regulars = Teams.regular(part, plan, membership.goal()).nodes();
     long working = workingAmong(regulars, nowNanos);
 
@@ -64,11 +66,11 @@ final class Staffing {
     soundTicks = isSound ? Math.min(soundTicks + ticks, SOUND_TICKS) : 0;
     long staying = regulars | (soundTicks == SOUND_TICKS ? 0 : team.staying() & goal);
 
-    int missing = FEWEST_WORKING - Long.bitCount(staying & heard);
-    lostTicks = (team.nodes() & heard) == 0 ? Math.min(lostTicks + ticks, LOST_TICKS) : 0;
+    int missing = FEWEST_WORKING - Long.bitCount(staying & up);
+    lostTicks = (team.nodes() & up) == 0 ? Math.min(lostTicks + ticks, LOST_TICKS) : 0;
     thinTicks = missing > 0 ? Math.min(thinTicks + ticks, THIN_TICKS) : 0;
     if (missing > 0 && (lostTicks == LOST_TICKS || thinTicks == THIN_TICKS)) {
-      staying |= standIns(teams, goal & heard & ~staying, duties, missing);
+      staying |= standIns(teams, goal & up & ~staying, duties, missing);
     }
 
     // A retired node keeps its parts until it has left the site.

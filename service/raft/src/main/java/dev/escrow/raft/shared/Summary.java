@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node tells the sequencer of its parts, in each of Raft's reports.
  *
+ * @param version the newest that its release knows, or 0 if it has not said
  * @param speedNanos see {@link Loop#referenceNanos}. It is 0 if unknown or of no concern
  */
-record Summary(int speedNanos, Stock stock, List<Holding> holdings) {
-  static final Summary NONE = new Summary(0, Stock.NONE, List.of());
+record Summary(int version, int speedNanos, Stock stock, List<Holding> holdings) {
+  static final Summary NONE = new Summary(0, 0, Stock.NONE, List.of());
 
   /**
    * @param volunteers whether this run could lead the part at once
@@ -31,7 +32,7 @@ record Summary(int speedNanos, Stock stock, List<Holding> holdings) {
   }
 
   byte[] encode() {
-    Encoder out = new Encoder().count(speedNanos);
+    Encoder out = new Encoder().count(version).count(speedNanos);
     stock.write(out);
     for (Holding it : holdings) {
       out.count(it.part).word(it.run).flag(it.volunteers).flag(it.hasOtherDuty);
@@ -42,12 +43,13 @@ record Summary(int speedNanos, Stock stock, List<Holding> holdings) {
 
   static Summary decode(byte[] bytes, int parts) {
     Decoder in = new Decoder(bytes);
+    int version = in.below(Integer.MAX_VALUE);
     int speedNanos = in.below(Integer.MAX_VALUE);
     Stock stock = Stock.read(in, parts);
     List<Holding> holdings = new ArrayList<>();
     while (in.hasMore()) {
       holdings.add(new Holding(in.below(parts), in.word(), in.flag(), in.flag(), in.count()));
     }
-    return new Summary(speedNanos, stock, holdings);
+    return new Summary(version, speedNanos, stock, holdings);
   }
 }

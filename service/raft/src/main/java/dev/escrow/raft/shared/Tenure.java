@@ -191,8 +191,14 @@ final class Tenure {
   }
 
   Word takeWord(
-      long term, boolean paused, DiskSpace space, long inTouch, Cadence cadence, long nowNanos) {
-    var advice = new Advice(paused, space, inTouch, heir, yields);
+      long term,
+      boolean paused,
+      DiskSpace space,
+      int knownVersion,
+      long inTouch,
+      Cadence cadence,
+      long nowNanos) {
+    var advice = new Advice(paused, space, inTouch, heir, yields, knownVersion);
     var word =
         new Word(
             part,

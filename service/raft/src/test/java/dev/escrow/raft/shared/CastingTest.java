@@ -24,7 +24,7 @@ class CastingTest {
   private Casting casting(Condition... conditions) {
     var holdings = List.of(new Holding(0, 7, true, false, 1), new Holding(1, 8, true, false, 1));
     for (int node : NODES.nodes()) {
-      roll.hear(node, new Summary(0, Stock.NONE, holdings).encode(), conditions[node], 0);
+      roll.hear(node, new Summary(0, 0, Stock.NONE, holdings).encode(), conditions[node], 0);
     }
     return new Casting(
         roll, Teams.ofAll(PARTS), Membership.foundedBy(NODES), IntStream.of(SEQUENCER, 1, 2), 0);

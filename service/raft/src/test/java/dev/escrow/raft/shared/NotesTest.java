@@ -44,7 +44,7 @@ class NotesTest {
 
   static Stream<Note> notes() {
     var facts = new Facts(1, 3, 300, new Link(-1, 2), new SiteFacts(6, 4, 0, true, false));
-    var advice = new Advice(true, DiskSpace.LOW, -2, 63, false);
+    var advice = new Advice(true, DiskSpace.LOW, -2, 63, false, 13);
     return Stream.of(
         new Offer(1, PING, 40, new Release(7, 3, 8), List.of(facts)),
         new Resignation(1, new Resign(3, true, NOBODY)),
