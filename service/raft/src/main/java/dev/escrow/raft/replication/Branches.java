@@ -59,6 +59,10 @@ final class Branches {
     return choice.branches;
   }
 
+  boolean hasRelayAt(int node) {
+    return serving.contains(node);
+  }
+
   /** The present relays stay if they can, since a change may reorder a branch's entries. */
   private List<Integer> choose(List<Integer> nodes, Predicate<Integer> fit) {
     List<Integer> chosen =

@@ -2,10 +2,13 @@ package dev.escrow.raft.replication;
 
 import dev.escrow.raft.model.Entry;
 import dev.escrow.raft.model.EntryBatch;
+import dev.escrow.raft.model.Position;
 import dev.escrow.raft.wire.Message.Append;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * A follower's reorder buffer. Entries that come through one relay can overtake those that come
@@ -18,19 +21,31 @@ final class EarlyEntries {
   /** About half a second of the busiest site's log. */
   static final long MAX_BYTES = 2 << 20;
 
-  private final TreeMap<Long, Entry> byIndex = new TreeMap<>();
+  /** A second of the busiest shared log, whose {@link Stragglers} keep entries while they copy. */
+  static final long MAX_SHARED_BYTES = 16 << 20;
+
+  private record Kept(Position previous, Entry entry) {}
+
+  private final long maxBytes;
+  private final TreeMap<Long, Kept> byIndex = new TreeMap<>();
   private int leaderTerm;
   private long commitIndex;
   private long bytes;
+
+  EarlyEntries(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /** Keeps entries that did not fit the log. The oldest make room, since a resend covers those. */
   void keep(Append append) {
     enter(append.term());
     commitIndex = Math.max(commitIndex, append.commitIndex());
+    Position previous = append.batch().previous();
     for (Entry entry : append.batch().entries()) {
-      bytes += byIndex.put(entry.index(), entry) == null ? entry.bytes() : 0;
+      bytes += byIndex.put(entry.index(), new Kept(previous, entry)) == null ? entry.bytes() : 0;
+      previous = entry.position();
     }
-    while (bytes > MAX_BYTES) {
+    while (bytes > maxBytes) {
       removeFirst();
     }
   }
@@ -46,14 +61,37 @@ final class EarlyEntries {
       return append;
     }
     List<Entry> entries = new ArrayList<>(batch.entries());
-    for (Entry next; (next = byIndex.get(entries.getLast().index() + 1)) != null; ) {
-      entries.add(next);
+    for (Kept next; (next = byIndex.get(entries.getLast().index() + 1)) != null; ) {
+      entries.add(next.entry);
     }
     return new Append(
         append.term(),
         Math.max(commitIndex, append.commitIndex()),
         append.leaderNanos(),
         new EntryBatch(batch.previous(), entries));
+  }
+
+  /**
+   * Puts the kept entries before the append's, if they bridge the whole way from an entry that the
+   * log has. A copy from a peer can have brought the log that far.
+   */
+  Append bridge(Append append, Predicate<Position> isInLog) {
+    enter(append.term());
+    var entries = new ArrayDeque<>(append.batch().entries());
+    Position previous = append.batch().previous();
+    while (!isInLog.test(previous)) {
+      Kept kept = byIndex.get(previous.index());
+      if (kept == null) {
+        return append;
+      }
+      entries.addFirst(kept.entry);
+      previous = kept.previous;
+    }
+    return new Append(
+        append.term(),
+        append.commitIndex(),
+        append.leaderNanos(),
+        new EntryBatch(previous, List.copyOf(entries)));
   }
 
   void forgetThrough(long index) {
@@ -71,6 +109,6 @@ final class EarlyEntries {
   }
 
   private void removeFirst() {
-    bytes -= byIndex.pollFirstEntry().getValue().bytes();
+    bytes -= byIndex.pollFirstEntry().getValue().entry.bytes();
   }
 }

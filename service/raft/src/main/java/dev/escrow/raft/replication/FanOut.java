@@ -85,7 +85,7 @@ final class FanOut {
    * @param staleIndex a relay that has synced less than this is too slow
    */
   void send(Append append, long staleIndex) {
-    List<Integer> streaming = followers.members(followers::streaming);
+    List<Integer> streaming = followers.members(followers::isFed);
     sendThroughRelays(streaming, append, staleIndex);
     if (!relayed()) {
       passages.clear();
@@ -154,6 +154,11 @@ final class FanOut {
     return taken;
   }
 
+  /** At either level. */
+  boolean relays(int node) {
+    return roles.relays(node) || branches.hasRelayAt(node);
+  }
+
   /** What the followers were last told. */
   boolean leaderIsBusy() {
     return leaderIsBusy;
@@ -179,7 +184,7 @@ final class FanOut {
     }
 
     // Entries serve those who answer them. When there are none, the heartbeat goes the same way.
-    List<Integer> streaming = followers.members(followers::streaming);
+    List<Integer> streaming = followers.members(followers::isFed);
     if (passages.isEmpty()) {
       sendThroughRelays(streaming, heartbeat, staleIndex);
     }

@@ -45,6 +45,12 @@ final class Followers {
     long wantedLeaveTick = Long.MIN_VALUE / 2;
     long nextResendTick;
 
+    /** When it last said that it had synced more. */
+    long advancedTick;
+
+    /** Until then it is sent new entries though it has a gap. See {@link Stragglers}. */
+    long fedUntilTick;
+
     /** Whether it has reported a gap since its last resend had time to arrive. */
     boolean awaitsResend;
 
@@ -93,6 +99,9 @@ final class Followers {
     }
     follower.counts = response.counts();
     follower.reported = response.footing();
+    if (response.syncedIndex() > follower.syncedIndex) {
+      follower.advancedTick = now;
+    }
     follower.syncedIndex = Math.max(follower.syncedIndex, response.syncedIndex());
     follower.commitIndex = response.commitIndex();
     follower.space = response.space();
@@ -108,9 +117,14 @@ final class Followers {
     return follower;
   }
 
-  /** Whether new entries are sent to it. The others get only heartbeats. */
+  /** Whether it takes new entries as they come. */
   boolean streaming(int node) {
     return get(node).footing == Footing.FOLLOWING && heardLately(node);
+  }
+
+  /** Whether new entries are sent to it. The others get only heartbeats. */
+  boolean isFed(int node) {
+    return streaming(node) || (now < get(node).fedUntilTick && heardLately(node));
   }
 
   boolean heardLately(int node) {

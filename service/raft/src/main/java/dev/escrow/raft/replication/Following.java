@@ -47,7 +47,7 @@ public final class Following {
   private final Relay relay;
   private final StateMachine machine;
   private final OwnMachine own;
-  private final EarlyEntries early = new EarlyEntries();
+  private final EarlyEntries early;
   private final Bursts bursts = new Bursts();
   private int leader = NOBODY;
   private int leaderTerm;
@@ -101,6 +101,9 @@ public final class Following {
     this.consensus = consensus;
     this.recovery = recovery;
     this.catchUp = catchUp;
+    early =
+        new EarlyEntries(
+            machine.isShared() ? EarlyEntries.MAX_SHARED_BYTES : EarlyEntries.MAX_BYTES);
   }
 
   /** The leader of the current term, if it has spoken lately. */
@@ -167,7 +170,7 @@ public final class Following {
 
   /** Adds the entries to the replica if they fit. Nothing is applied yet. */
   public void take(int sender, int broughtBy, Append received) {
-    Append append = early.extend(received);
+    Append append = early.extend(machine.isShared() ? rejoin(received) : received);
     EntryBatch batch = busy() ? EntryBatch.emptyAfter(append.batch().previous()) : append.batch();
     // A new leader may know of fewer commits than this node, and MicroRaft ignores what starts
     // there.
@@ -177,7 +180,7 @@ public final class Following {
             sender, new Append(append.term(), append.commitIndex(), append.leaderNanos(), news));
     matchedIndex = Math.max(append.term() == leaderTerm ? matchedIndex : 0, matched);
     adrift = matched == Consensus.MISMATCH;
-    if (adrift && broughtBy != sender && !busy()) {
+    if (adrift && broughtBy != sender && (machine.isShared() || !busy())) {
       early.keep(received);
     }
     early.forgetThrough(matchedIndex);
@@ -199,6 +202,15 @@ public final class Following {
     if (batch.entries().size() == 1 && replica.members().equals(replica.committedMembers())) {
       syncer.flush();
     }
+  }
+
+  /** One of the {@link Stragglers} copies only until its log meets what the relays have brought. */
+  private Append rejoin(Append received) {
+    Append append = early.bridge(received, replica::holds);
+    if (!append.batch().isEmpty() && replica.holds(append.batch().previous())) {
+      catchUp.wantNoMoreEntries();
+    }
+    return append;
   }
 
   /** Answers at once, unless the entries' sync will. So a slow disk does not look like silence. */

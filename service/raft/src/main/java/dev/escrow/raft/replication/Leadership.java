@@ -74,6 +74,7 @@ public final class Leadership {
   private final FanOut fanOut;
   private final Turns turns;
   private final Resends resends;
+  private final Stragglers stragglers;
   private final Position opening;
   private final boolean afterOutage;
   private Listing file = Listing.NONE;
@@ -128,6 +129,7 @@ public final class Leadership {
     fanOut = new FanOut(peers, replica, followers, roles, own, machine);
     turns = new Turns(peers, replica, followers, loop, machine);
     resends = new Resends(peers, consensus, followers, roles, fanOut, this::inSlices);
+    stragglers = new Stragglers(peers, followers, roles, fanOut, machine);
     opening = replica.last();
     goalIndex = opening.index();
     Arrays.fill(recentCommits, replica.committed().index());
@@ -465,7 +467,9 @@ public final class Leadership {
         replica.members().contains(node)
             ? consensus.entriesAfter(node, follower.commitIndex)
             : null;
-    if (missing != null && !shouldCopyInstead(node, missing)) {
+    if (missing != null && stragglers.takesOn(missing) && isCommitting()) {
+      stragglers.mend(node);
+    } else if (missing != null && !shouldCopyInstead(node, missing)) {
       resends.request(node, missing, before);
     } else if ((established() || followers.now() >= ACQUAINTED_TICKS) && !callersComeFirst()) {
       peers.send(node, new Behind(sourceFor(follower)));
@@ -482,6 +486,10 @@ public final class Leadership {
         && established()
         && canCommit()
         && !callersComeFirst();
+  }
+
+  private boolean isCommitting() {
+    return canCommit() && replica.committed().index() > committedAMomentAgo();
   }
 
   private boolean canCommit() {

@@ -131,6 +131,13 @@ public final class CatchUp {
     }
   }
 
+  /** Ends the copy if all that it waits for is more entries. */
+  public void wantNoMoreEntries() {
+    if (unanswered instanceof WantEntries && partOffer == null && copy == null) {
+      stop();
+    }
+  }
+
   /** Notes how far the leader says that the site has committed. */
   public void hearOfCommit(long index) {
     if (index > siteCommitIndex) {
