@@ -125,8 +125,9 @@ final class Casting {
    * Among equals the present fronts stay, since a new one runs cold code for a while.
    *
    * @param frontsByPart the present ones
+   * @param keepers the nodes that spread a part into the vault, one bit each
    */
-  long fronts(int part, int primary, int count, long[] frontsByPart) {
+  long fronts(int part, int primary, int count, long[] frontsByPart, long keepers) {
     if (teams.among(membership.members(), part).size() < LARGE_NODES) {
       return 0;
     }
@@ -137,7 +138,8 @@ final class Casting {
       }
     }
     Comparator<Integer> bestFirst =
-        byFitness(part)
+        Comparator.comparing((Integer node) -> (keepers >> node & 1) != 0)
+            .thenComparing(byFitness(part))
             .thenComparingInt(node -> otherParts[node])
             .thenComparingInt(teams::load)
             .thenComparing(node -> (frontsByPart[part] >> node & 1) == 0)
