@@ -175,7 +175,7 @@ class TeamStoriesTest {
                 channel == Channel.CATCH_UP && team.contains(new NodeRef(to.site(), to.number())));
     team.forEach(story::cutPower);
     team.forEach(node -> story.cluster.restart(node, Fault.Disk.EMPTY, 0));
-    story.pass(4_000);
+    story.pass(13_000);
 
     assertThat(team).noneMatch(story.cluster::isReady);
     divided.redeem(CLERK, 0, "early", 7).gets("yes", 500);

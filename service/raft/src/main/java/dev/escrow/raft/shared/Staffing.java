@@ -67,7 +67,7 @@ final class Staffing {
     long staying = regulars | (soundTicks == SOUND_TICKS ? 0 : team.staying() & goal);
 
     int missing = FEWEST_WORKING - Long.bitCount(staying & up);
-    lostTicks = (team.nodes() & up) == 0 ? Math.min(lostTicks + ticks, LOST_TICKS) : 0;
+    lostTicks = (team.nodes() & heard) == 0 ? Math.min(lostTicks + ticks, LOST_TICKS) : 0;
     thinTicks = missing > 0 ? Math.min(thinTicks + ticks, THIN_TICKS) : 0;
     if (missing > 0 && (lostTicks == LOST_TICKS || thinTicks == THIN_TICKS)) {
       staying |= standIns(teams, goal & up & ~staying, duties, missing);
