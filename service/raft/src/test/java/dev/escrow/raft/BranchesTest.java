@@ -3,11 +3,9 @@ package dev.escrow.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.host.Network.Channel;
-import dev.escrow.raft.model.Members;
 import dev.escrow.raft.wire.Wire;
 import dev.escrow.world.Wires;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,7 +20,7 @@ class BranchesTest {
   private static final int PARTS = 3;
   private static final int NODES = 60;
 
-  private final Site site = new Site(1, NODES, PARTS);
+  private final Site site = new Site(1, NODES, PARTS).found();
 
   /** Its first byte names the site's network or a part's. */
   private static boolean bringsEntries(byte[] message) {
@@ -49,7 +47,7 @@ class BranchesTest {
 
   @Test
   void noNodeSendsOverFourCopiesAndNoPrimarySendsAny() {
-    site.found().runMillis(500);
+    site.runMillis(500);
     Map<Integer, Set<Integer>> tree = tree();
 
     assertThat(tree.values()).allMatch(receivers -> receivers.size() <= 4);
@@ -58,29 +56,8 @@ class BranchesTest {
   }
 
   @Test
-  void aKeeperNeitherRelaysNorIsAFront() {
-    site.teamNodes = 10;
-    site.entryBytes = 600;
-    site.found();
-    site.awaitMillis("every part has a keeper", () -> keepers().size() == PARTS);
-    site.runMillis(250);
-
-    long fronts = IntStream.range(0, PARTS).mapToLong(site.shared(site.leader())::fronts).sum();
-    assertThat(Long.bitCount(fronts)).isEqualTo(2 * PARTS);
-    assertThat(keepers())
-        .doesNotContainAnyElementsOf(tree().keySet())
-        .doesNotContainAnyElementsOf(Members.ofBits(fronts).nodes());
-  }
-
-  private List<Integer> keepers() {
-    return site.wanted().stream()
-        .filter(node -> site.shared(node).vault().sentBytes() > 0)
-        .toList();
-  }
-
-  @Test
   void theSiteCommitsOnAndCatchesUpWhenEveryRelayOfTheSecondLevelLosesPower() {
-    site.found().runMillis(500);
+    site.runMillis(500);
     int sequencer = site.leader();
     Map<Integer, Set<Integer>> before = tree();
     Set<Integer> lost = new TreeSet<>(before.keySet());

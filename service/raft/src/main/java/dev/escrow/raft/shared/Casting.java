@@ -125,9 +125,8 @@ final class Casting {
    * Among equals the present fronts stay, since a new one runs cold code for a while.
    *
    * @param frontsByPart the present ones
-   * @param keepers the nodes that spread a part into the vault, one bit each
    */
-  long fronts(int part, int primary, int count, long[] frontsByPart, long keepers) {
+  long fronts(int part, int primary, int count, long[] frontsByPart) {
     if (teams.among(membership.members(), part).size() < LARGE_NODES) {
       return 0;
     }
@@ -138,8 +137,7 @@ final class Casting {
       }
     }
     Comparator<Integer> bestFirst =
-        Comparator.comparing((Integer node) -> (keepers >> node & 1) != 0)
-            .thenComparing(byFitness(part))
+        byFitness(part)
             .thenComparingInt(node -> otherParts[node])
             .thenComparingInt(teams::load)
             .thenComparing(node -> (frontsByPart[part] >> node & 1) == 0)

@@ -167,16 +167,6 @@ final class Floors {
     return parts().filter(part -> custody(part).isKeptBy(node)).mapToLong(it -> 1L << it).sum();
   }
 
-  /** The nodes that are some part's keeper, one bit each. */
-  long keepers() {
-    long keepers = 0;
-    for (int part = 0; part < curators.size(); part++) {
-      int keeper = custody(part).commission().keeper();
-      keepers |= custody(part).isKeptBy(keeper) ? 1L << keeper : 0;
-    }
-    return keepers;
-  }
-
   /** Whether every node whose checkpoint is below the floor should save one. */
   boolean wantsCheckpoints() {
     return ticks < wantsCheckpointsUntilTick;

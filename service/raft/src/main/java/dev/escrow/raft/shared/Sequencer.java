@@ -68,9 +68,6 @@ final class Sequencer {
   /** The parts, one bit each, whose next team is in the log but has not been applied. */
   private long restaffed;
 
-  /** As of the last tick, one bit each. */
-  private long keepers;
-
   private @Nullable Inquiry inquiry;
 
   private long ticks;
@@ -232,7 +229,6 @@ final class Sequencer {
     space = log.majoritySpace();
     knownVersion = roll.versionKnownTo(replica.members());
     metronome.tick(replica.members().size(), idlePercent(), now);
-    keepers = floors.keepers();
     Casting casting = casting();
     for (Tenure tenure : tenures) {
       int part = tenure.part;
@@ -246,7 +242,7 @@ final class Sequencer {
       if ((ticks + part) % FRONTS_EVERY_TICKS == 0 && roll.isAcquainted(now)) {
         int inherited = ticks < KEEP_FRONTS_TICKS ? Long.bitCount(fronts[part]) : 0;
         int count = Math.max(inherited, Casting.MIN_FRONTS + tenure.traffic.extraFronts());
-        fronts[part] = casting.fronts(part, tenure.chosen(), count, fronts, keepers);
+        fronts[part] = casting.fronts(part, tenure.chosen(), count, fronts);
       }
     }
     if (ticks % STAFF_EVERY_TICKS == 0 && log.backed()) {
@@ -356,11 +352,6 @@ final class Sequencer {
       duties += (tenure.chosen() == node ? 2 : 0) + (int) (fronts[tenure.part] >> node & 1);
     }
     return duties;
-  }
-
-  /** A keeper's spread fills its core and its link, so it weighs as much as leading. */
-  int dutiesBesideRelaying(int node) {
-    return dutiesOf(node) + 2 * (int) (keepers >> node & 1);
   }
 
   boolean mayJoin(int newcomer) {

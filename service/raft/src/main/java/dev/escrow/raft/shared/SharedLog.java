@@ -673,7 +673,7 @@ public final class SharedLog {
 
     @Override
     public int dutiesOf(int node) {
-      return sequencer == null ? 0 : sequencer.dutiesBesideRelaying(node);
+      return sequencer == null ? 0 : sequencer.dutiesOf(node);
     }
 
     /** A node that leads a part, or runs more than others do, should not order or relay. */
