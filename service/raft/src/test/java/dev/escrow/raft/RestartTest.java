@@ -100,6 +100,20 @@ class RestartTest {
   }
 
   @Test
+  void afterAnOutageANodeThatLacksAFewEntriesIsBackWithTheOthers() {
+    Site site = Site.running(1, 3);
+    site.awaitEntries(100);
+    int first = site.followers().getFirst();
+    site.losePower(List.of(first));
+    site.awaitEntries(5);
+    site.losePower(site.founders);
+    site.start(site.founders);
+
+    site.awaitEntries(1);
+    assertThat(site.awaitMillis("it catches up", () -> site.ready(first))).isLessThan(500);
+  }
+
+  @Test
   void aCopyThatCallersNeedIsMadeAtOnce() {
     Site site = Site.running(1, 3);
     List<Integer> followers = site.followers();

@@ -48,6 +48,9 @@ public final class Leadership {
   /** After an outage, the callers that were turned away come back within about this time. */
   private static final int RUSH_TICKS = 160;
 
+  /** A node that was up until the outage lacks fewer entries than this, which are soon copied. */
+  private static final int FEW_ENTRIES = 64;
+
   /** A new leader keeps its place for 5 s, however slow its machine, except after an outage. */
   private static final int SETTLED_TICKS = 200;
 
@@ -471,7 +474,8 @@ public final class Leadership {
       stragglers.mend(node);
     } else if (missing != null && !shouldCopyInstead(node, missing)) {
       resends.request(node, missing, before);
-    } else if ((established() || followers.now() >= ACQUAINTED_TICKS) && !callersComeFirst()) {
+    } else if ((established() || followers.now() >= ACQUAINTED_TICKS)
+        && (!callersComeFirst() || lacksFewEntries(follower))) {
       peers.send(node, new Behind(sourceFor(follower)));
     }
   }
@@ -502,6 +506,12 @@ public final class Leadership {
    */
   private boolean callersComeFirst() {
     return afterOutage && followers.now() < RUSH_TICKS && canCommit();
+  }
+
+  /** Keeping such a node out would spare the site nothing, and leave it none to lose. */
+  private boolean lacksFewEntries(Follower follower) {
+    return follower.commitIndex > 0
+        && replica.committed().index() - follower.commitIndex < FEW_ENTRIES;
   }
 
   /**
