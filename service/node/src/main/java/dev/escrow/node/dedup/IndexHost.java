@@ -147,10 +147,12 @@ public final class IndexHost {
 
   /**
    * Whether this follower is still making up for its restart. Until it has, its site could not lose
-   * another node without delaying callers.
+   * another node without delaying callers. After an outage the site needs it for its callers at
+   * once, and no other replica is further on.
    */
   public boolean isCatchingUp() {
     return router == null
+        && log.joinedWorkingSite()
         && host.loop().nanos() - unreadyNanos < LONGEST_CATCH_UP_NANOS
         && IntStream.range(0, replicas.size())
             .anyMatch(slot -> isHomeOf(slot) && replicas.get(slot).isCatchingUp());
