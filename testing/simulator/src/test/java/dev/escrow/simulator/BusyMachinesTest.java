@@ -2,9 +2,12 @@ package dev.escrow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.node.status.NodeStatus;
 import dev.escrow.workload.faults.NodeRef;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers stay on time while loops pause and commits are slow, as on real machines. */
 class BusyMachinesTest {
@@ -34,6 +37,22 @@ class BusyMachinesTest {
     story.overwork(story.follower("syd", 1), 130);
     story.overwork(story.follower("syd", 2), 130);
     asked.gets("yes", 200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a follower cannot tell what a call waits for: see journal/stalls-in-a-cut.md",
+      withExceptions = KnownBug.class)
+  void inAPartitionAFollowersLocalCallOutwaitsAStallOfItsLeader() {
+    var story = partitioned("iad", "syd", "sin");
+    story.buy("syd", story.mintedId("syd"), 1).gets("yes", 200);
+    story.pass(1000);
+
+    Call call = Call.redeem(Story.ACCOUNT, story.mintedId("syd"), 1);
+    Story.Asked asked = story.ask(story.follower("syd", 1), call);
+    story.overwork(story.leader("syd"), 170);
+
+    asked.knownToBeUnavailable().gets("yes", 200);
   }
 
   @Test
