@@ -76,7 +76,7 @@ Those runs had 65 and 3 late answers under load, and 25,648 and 39,610 in the au
 **One wait looks needless.** A node listens for 20 ticks of 50 ms before its roll call, and each tick waited for slices of the replay, of 256 KiB each. So that second took 2.1 to 2.6 s, and ended 0.12 to 0.55 s after the replay, in five starts.
 With slices of 16 KiB it ended before the replay in nearly all of the 80 starts above. Those were other starts on other cores, so the gain of up to half a second is inferred. **That change was taken back:** with it, `RecoveryTest` had 9,112 late answers after its outage, against none without it. Why is not traced.
 
-**Not traced.** In six restarts of a whole site, the last node counted only 4 to 6 s after the site had its leader. The figure is so steady that we suspect a timeout in catching up. A fault in those seconds lengthens the chain.
+In six restarts of a whole site, the last node counted only 4 to 6 s after the site had its leader. A fault in those seconds lengthens the chain. That [was later traced and shortened](ready-after-an-outage.md).
 
 ## Wrong trails
 

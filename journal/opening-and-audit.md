@@ -50,3 +50,36 @@ We profiled 12 sites of one node as they opened 25,000 accounts a second on eigh
 
 If followers cost as much, 36 nodes' loops need about 840 CPU seconds for 2 million accounts, which is 26 s of all 32 cores before any compiler, listener or driver (computed).
 A fifth of the small site's loop applies copies of sales, and about as much again decodes messages. So storing the copies unopened would save at most a quarter of the whole, and cannot meet the target by itself. It was not built.
+
+## The audit on cold nodes
+
+**The late answers are the cost of compiling, on 36 nodes at once.** We had suspected the stewards' queues, and their choice. But the count follows how much the nodes have run, on one build: `b1a99179` with a cache trained on undivided clusters.
+
+| Before the audit, on 36 nodes and 32 cores | Late in it, in each run |
+|---|--:|
+| The whole of `peak.json` | 0 |
+| Its first 40 s, with about 1,100 refusals | 2,690; 5,146 |
+| `faults.json` at a tenth, in which every site has restarted nodes | 16,025 |
+
+We profiled seven nodes through the last of these audits, which lasted about 2.5 s. These are processor seconds.
+
+| | The compilers | The loop |
+|---|--:|--:|
+| Each of the six nodes of two stewards | 1.1 to 1.5 | 0.7 to 1.1 |
+| A node of `jnb`, which is no steward | 1.2 | 0.9 |
+
+So 36 nodes want about 78 s of processor time, which is all that 32 cores have in that time (computed). The compilers take 59% of it, and a steward is no busier than another site. A call that must hear from all 12 sites has 88 ms to spare, and meets the longest wait of 12 loops for a core.
+The stewards' loops are flat: applying entries takes 55%, and reviewing books 15%. Only 6% was interpreted.
+
+We then gave 12 sites of one node eight cores, after 20 s of the peak at a twentieth. Each row is one run. The rest of the machine was full, and the cores could not carry the audit in any of them.
+
+| | Late | The optimisers, s in the first 5 s | The loops |
+|---|--:|--:|--:|
+| As shipped, with a log of compilations | 53,265 | 9.2 | 8.0 |
+| The optimiser at a niceness of 10 from the load's end | 46,041 | 6.0 | 12.4 |
+| No uncommon traps | 40,758 | 9.1 | 8.7 |
+
+- **Traps are not the cause.** In the audit's first 4 s each node logged about 700 events of compiling, and 37 traps. Without traps the optimisers took as long. That run also left 42 balances unread after 10 s of retries, each of which was `unavailable` after 850 ms.
+- **A lower priority gives the loops half as much time again.** It might cure the whole machine, where the loops alone need 40% of the cores, but it was not run there. One-core nodes have it already. It is not the default for others, since [starved compilers have sunk restarted nodes](cold-starts.md), and the opening is bound by them.
+  Try it next from a node's second minute on, and time the peak and `churn.json` with it.
+- [The warm-up](warming-up.md) plays this very pattern, but ends when real load begins, so a benchmark's nodes hardly run it.

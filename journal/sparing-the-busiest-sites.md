@@ -38,4 +38,4 @@ With four stewards, the peak's closing audit had 1,200 to 4,000 late answers, ag
 `StewardChoice` now spares a busy site only while five central ones remain. That gives ord, sjc, dub, fra and dxb, and still spares iad.
 In a profile of the peak, being one of four stewards added about 21% of a core to a leader's process. As one of five, fra's should go from 68 to 85%, and sjc's from 86 to 82, beside iad's 83. So the busiest leader is no busier (computed).
 
-**That did not end the late answers.** One run with these five had 1,431 in its audit, and one with the four had 6,269. Other work filled the machine in both, and the builds and the threads' priorities differed too. A comparison on a quiet machine is still to be made.
+**That did not end the late answers.** One run with these five had 1,431 in its audit, and one with the four had 6,269. Other work filled the machine in both, and the builds and the threads' priorities differed too. A later profile [puts them down to compiling](opening-and-audit.md#the-audit-on-cold-nodes), on stewards and other sites alike.
