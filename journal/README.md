@@ -323,6 +323,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [Room for bursts](room-for-bursts.md) | Partly superseded by [pacing-a-site](pacing-a-site.md) |
 | [Recovering on one core](one-core.md) | Stands |
 | [The first seconds after an outage](after-an-outage.md) | Stands |
+| [Being ready after an outage](ready-after-an-outage.md) | Stands |
 | [Slack on small machines](slack-on-small-machines.md) | A record |
 | [36 nodes on one machine](crowded-machine.md) | A record |
 | [The last late answers of `faults` and `churn`](late-on-one-machine.md) | A record |
