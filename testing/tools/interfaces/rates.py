@@ -23,6 +23,11 @@ def by_library(calls):
 
 
 def by_http(calls):
+    """Nothing is retried, so it sends no more of one account's refunds at once than a site lets wait."""
+    return [result for start in range(0, len(calls), 4_000) for result in post(calls[start:start + 4_000])]
+
+
+def post(calls):
     body = json.dumps({"calls": calls}).replace("total_units", "units")
     headers = {"Authorization": f"Bearer {demo['token']}", "Content-Type": "application/json", "Prefer": "wait=30"}
     node.request("POST", "/v1/batch", body, headers)
