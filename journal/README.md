@@ -311,6 +311,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [An overload ends when its cause does](ending-an-overload.md) | Stands |
 | [A library that keeps sending, however many calls wait](a-library-that-keeps-sending.md) | Stands |
 | [Batches in the Python and TypeScript libraries](batches-in-the-libraries.md) | Stands |
+| [Each call through each interface](each-call-through-each-interface.md) | Stands |
 | [Fresh calls go first](fresh-calls-first.md) | Stands |
 | [The plain lane](the-plain-lane.md) | Stands |
 | [The whole peak on the new path](the-peak-on-the-new-path.md) | Figures, and where the bottleneck has gone |

@@ -24,4 +24,4 @@ The demo and the caller shared three cores of a crowded machine, so only the rat
 | TypeScript, 2,000 calls open, calls a second | 1,046; 2,120; 2,147 | 9,826; 11,136; 7,057 |
 | Python, `batch` of 10,000 holds, s | | 2.0; 1.2; 1.3 |
 
-The aim for the last row was 0.5 s, which these cores miss. Its ten requests go one after another. We did not profile either library, or time them on a quiet machine.
+The aim for the last row was 0.5 s, which these cores miss. Its ten requests went one after another, until [a later change](each-call-through-each-interface.md) that also added refunds and balances.

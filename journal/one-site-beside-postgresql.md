@@ -31,3 +31,38 @@ This is one profile of a skewed flood at 242,000 calls a second, on three cores 
 
 In the skewed floods above the nodes filled five of the eight cores, and the load takes about one more. So a loop that never limited the rate could add a third at most, which would give about 1.8 times PostgreSQL *(computed)*.
 The next step is to draft and encode entries off the loop, which is a quarter of its work. Twice the rate also needs [less work on the followers](where-the-peak-goes.md#what-is-left).
+
+## Again, on a busy Xeon
+
+The same method ran at `eccc0002` on eight cores of a Xeon virtual machine. Its other 24 cores were full of builds and tests, which shared the disk and the memory, so the tails say little. The host took under 2%, and every audit passed.
+
+| | The site | PostgreSQL | The ratio in each turn |
+|---|--:|--:|--:|
+| A skewed flood, thousands a second | 545; 567; 577 | 337; 358 | 1.62; 1.58 |
+| Its CPU seconds per million | 8.8; 8.7; 8.2 | 20.1; 19.0 | |
+| A flood on one account | 608; 726; 653 | 545; 600 | 1.12; 1.21 |
+| Its CPU seconds per million | 7.4; 6.7; 7.4 | 9.5; 8.8 | |
+| p99.9 at 33,000 a second, ms | 11.9; 189; 10.6 | 7.8; 6.4 | |
+| p99.9 at 60,000 a second on one account, ms | 39.9; 13.8; 8.6 | 39.5; 8.7 | |
+
+PostgreSQL's third turn was not run. **Nothing was changed on the flood's path,** so the higher first ratio is the machine's. The spell of 189 ms is not traced.
+
+A skewed flood of `b8699f99` was profiled on the same cores at 550,000 a second. **The leader's loop is the limit:** it ran for 82% of the time and waited for a core for 11%, while the cores were 21% idle.
+
+| The leader's loop | Share |
+|---|--:|
+| Applying entries, of which the IDs take 15, loading rows 12 and the feed 5 | 56% |
+| Writing an entry, of which encoding takes 6 and decoding it again 5 | 15% |
+| Looking its IDs up in the tables that are in memory | 11% |
+| Sending it | 7% |
+
+No method has over 5%, and the largest are loads that miss the caches. The readers and writers of the files of IDs take 28% of the three nodes' time, and the leader's listeners 20%.
+
+| What we considered | At most *(argued)* | Why it was not built |
+|---|--:|---|
+| The leader keeps an entry's columns as it encodes them | 5% of the loop | It is within the runs' spread, and the leader would no longer apply the same bytes as its followers |
+| Lookups skip the tables in memory, which applying probes anyway | 9% of the loop | Admission reads the findings, and a follower that had already written such a table would read the disk on its loop |
+| Quicker checks of names and IDs | 2% of the nodes' time | It is not on the loop |
+| Drafting and encoding on a second thread | A quarter of the loop | It changes when calls are dated and admitted. The idle cores would cap the gain at about a quarter too |
+
+The last would give about twice PostgreSQL's skewed rate on this machine, and 1.5 times on one account *(computed)*.

@@ -83,3 +83,17 @@ We then gave 12 sites of one node eight cores, after 20 s of the peak at a twent
 - **A lower priority gives the loops half as much time again.** It might cure the whole machine, where the loops alone need 40% of the cores, but it was not run there. One-core nodes have it already. It is not the default for others, since [starved compilers have sunk restarted nodes](cold-starts.md), and the opening is bound by them.
   Try it next from a node's second minute on, and time the peak and `churn.json` with it.
 - [The warm-up](warming-up.md) plays this very pattern, but ends when real load begins, so a benchmark's nodes hardly run it.
+
+## The whole machine's budget
+
+Once the JVM was again trained on an undivided cluster only (`ed131201`), one opening took about 50 s. Its threads were sampled every 1.5 s.
+
+| Cores of 32 | In all | The optimising compiler | The loops | Accounts a second |
+|---|--:|--:|--:|--:|
+| The first 15 s | 25 to 32 | 11 to 25 | 2 to 10 | Up to 30,000 |
+| The last 25 s | 24 to 26 | 1 to 4 | 13 to 15 | 50,000 |
+
+That is about 1,350 CPU seconds, of which the loops take 600 and the compiler 380. **So the best window or pace would still take 42 s, and 30 s without any compiling** *(computed)*. The target of 25 s needs the loops' work cut by over a quarter as well.
+A profile of 12 simulated sites was flat again. Copies of sales took 11% of the thread, decoding messages 9%, deciding purchases 7% and placing rights 7%. We changed nothing.
+
+What the opening measures is largely 36 JVMs that compile the same code on one machine, and 36 replicas of each sale. On a machine for each node, only the stewards' loops would bound it.

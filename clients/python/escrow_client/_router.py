@@ -26,7 +26,7 @@ _FINAL_IN_A_BATCH = (*_REFUSALS, "id_reused", "invalid")
 _SILENT_ON_EARLIER_ATTEMPTS = ("overloaded", "unauthenticated", "forbidden")
 _MOST_THREADS = 64
 _MOST_OPEN_BATCHES = 4
-"""A node lets about 4,000 of one account's calls wait for other sites."""
+"""A node lets about 4,000 of one account's calls wait for a decision."""
 
 T = TypeVar("T")
 

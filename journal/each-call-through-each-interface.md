@@ -1,0 +1,39 @@
+# Each call through each interface
+
+Status: current.
+
+**The problem.** 10,000 holds from Python took 1.2 to 2 s, against a target of 0.5. Nobody had timed the other calls in bulk. `testing/tools/interfaces/run` now does, and checks every answer.
+
+**The worst gap was elsewhere.** Python and TypeScript never merged refunds or balances, though `POST /v1/batch` takes both. Each held a connection for a round trip between sites, so 10,000 took twenty times as long as from Java.
+
+## Measurements
+
+These are the milliseconds for 10,000 calls that are made together. The holds, captures and refunds are on one account, and the purchases and balances on 10,000. Three sites of one node, with TLS and wide-area delays, shared three cores of a crowded machine with the caller.
+Each row is one round on warm nodes (TypeScript's first row had a cold caller), in the order of its library's changes. So differences of under a third mean nothing.
+
+| | Purchases | Holds | Captures | Refunds | Balances |
+|---|--:|--:|--:|--:|--:|
+| Java, unchanged | 543 | 102 | 70 | 786 | 480 |
+| TypeScript before | 931 | 337 | 279 | 14,218 | 11,738 |
+| Refunds and balances are merged | 686 | 276 | 287 | 7,367 | 1,073 |
+| At most 4,000 refunds and 1,000 balances are open | 649 | 309 | 304 | 1,183 | 3,164 |
+| **Each account may have 16 more** | 726 | 418 | 282 | 1,140 | 588 |
+| Python, with up to ten requests open | 948 | 270 | 319 | 5,141 | 888 |
+| **With up to four** | 1,316 | 345 | 329 | 1,301 | 1,383 |
+
+## What was changed
+
+- **Both libraries merge refunds and balances,** and take them in `batch`. They share requests only with their own kind, since they wait longer than other calls. Their answers say nothing about an account's rights, so they earn no [credit](credits.md).
+- **Python sends a batch's requests side by side.** The first goes alone, so that a site which decides nothing is left with only 1,000 calls in doubt, as before.
+- **Python does less for each call.** It makes a cancel's request only if that is needed, quotes a path only if it must, looks a result's fields up once, and keeps requests in tuples. Against a stand-in that answers at once, a hold fell from 27-38 µs to 14-26, and from 37-58 to 18-26 under a minted ID (five rounds each).
+
+## What went wrong
+
+- **Sending everything at once made refunds four to six times slower than sending 4,000 at a time.** We first looked for something quadratic in the ledger, and its profile showed nothing. A site lets 8,192 of one account's refunds wait. The other 1,808 were `overloaded`, and then paid the libraries' pause of a second and their budget for retries. A node also honours `Prefer: wait` for only 4,096 of one account's calls.
+  So Python keeps four requests open, which costs its purchases and balances about 0.4 s. TypeScript counts the open calls (`room.ts`).
+- **One limit for all balances tripled their time** on distinct accounts, which the site would all have taken. TypeScript now follows the site's own rule, by which each account has 16 places of its own.
+- **A balance asked for a stamp,** so that it could be merged. It then queued behind redemptions for a local connection, which `waiting.test.ts` caught. Only a merged request asks now.
+
+## What is left
+
+A site lets only about 1,000 of one account's balances wait, and 2,000 beyond each account's own 16. Python's `batch` can have 4,000 open, so thousands of balances of the same few accounts are retried. That case was not timed.
