@@ -21,6 +21,25 @@ Each row is one round on warm nodes (TypeScript's first row had a cold caller), 
 | Python, with up to ten requests open | 948 | 270 | 319 | 5,141 | 888 |
 | **With up to four** | 1,316 | 345 | 329 | 1,301 | 1,383 |
 
+**The result** is from one run of the tool at `eccc0002`, with three sites of three on eight cores, while the full tests shared the machine. Each cell is the median of five rounds, in milliseconds. Bare HTTP sends 4,000 calls at a time.
+
+| Calls | Interface | Purchases | Holds | Captures | Refunds | Balances |
+|--:|---|--:|--:|--:|--:|--:|
+| 1 | Java | 267 | 10 | 6 | 321 | 283 |
+| 1 | Bare HTTP | 264 | 8 | 10 | 322 | 278 |
+| 1 | Python | 268 | 15 | 7 | 323 | 285 |
+| 1 | TypeScript | 264 | 8 | 10 | 284 | 275 |
+| 100 | Java | 298 | 18 | 16 | 366 | 302 |
+| 100 | Bare HTTP | 272 | 10 | 10 | 397 | 288 |
+| 100 | Python | 280 | 18 | 17 | 413 | 295 |
+| 100 | TypeScript | 283 | 15 | 14 | 403 | 295 |
+| 10,000 | Java | 619 | 69 | 91 | 1,017 | 481 |
+| 10,000 | Bare HTTP | 1,193 | 145 | 179 | 1,285 | 1,134 |
+| 10,000 | Python | 1,438 | 296 | 258 | 1,375 | 1,360 |
+| 10,000 | TypeScript | 754 | 430 | 367 | 1,452 | 785 |
+
+Up to 100 calls, every interface waits only for the site or for the wide area. **10,000 holds from Python take 0.3 s.** The earlier Python library was not run on these cores, so its 1.2 to 2 s is no like comparison.
+
 ## What was changed
 
 - **Both libraries merge refunds and balances,** and take them in `batch`. They share requests only with their own kind, since they wait longer than other calls. Their answers say nothing about an account's rights, so they earn no [credit](credits.md).
