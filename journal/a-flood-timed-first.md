@@ -66,3 +66,21 @@ While a backlog drains, the nodes still turn away about 40% of the retries that 
 
 [The check of release 1](checking-release-1.md#late-answers-that-remain) found a busy account's calls `overloaded` for 1.5 s after a heal, and the simulator did not show it. With the library, retries and slow machines it does, after a site of one node has been paused for 3 s.
 The saved-up calls make that site's commits slow, which starts its limits at 256 calls, and those need about three rounds to grow to what the steward can decide. Of the calls made 1 to 2.5 s after the pause, 1.6% were late. After a cut, or on machines eight times as fast, none was. `RunningShortTest` expects that failure.
+
+## A flood during a cut
+
+The independent check found that a flooded steward says `steward_busy` in a cut's second second, where a verdict is due in 200 ms. We suspected the gate, whose retries keep to their floor while entries are delayed.
+
+In one run nine real nodes had 12,000 calls a second on 4,000 empty accounts, which is about all that they decide, and the calls were retried for ever. One site was cut off five times, for 4 s. The table gives the first attempts a second in each cut's last two seconds.
+
+| Cut | The gate | A verdict in 200 ms | `overloaded` | `unavailable` |
+|---|---|--:|--:|--:|
+| 1 | As it is | 1,900 to 3,700 | 1,400 to 2,800 | 5,800 |
+| 2 | Retries do not yield during a cut | 6,300 | 1,400 to 1,500 | 4,100 to 4,300 |
+| 3 | None during a cut | 5,100 to 5,800 | 0 | 6,300 to 6,800 |
+| 4 | As it is | 6,200 | 1,200 to 1,500 | 4,400 to 4,500 |
+| 5 | Retries do not yield during a cut | 5,800 to 6,300 | 1,300 to 1,600 | 4,100 to 4,800 |
+
+The first cut met code that had never run. Apart from that, taking the gate away only turned `overloaded` into `unavailable`, so we changed nothing. In the simulator too, marked retries were as late with no gate. A cut's first second decides nothing, so it saves up a second of calls, and a flood that already fills the sites cannot work those off.
+
+Two ideas are untried. The gate allows a call 345 ms even in a partition, where its attempt ends in under 200 ms, and could allow less. And the retry of a call that was parked in the first second repeats all of its work, though the cut has just decided that call.
