@@ -2,7 +2,7 @@
 
 Status: current.
 
-**Decision.** A steward's gate allows for the syncs that `EntryBudget` has filtered, and not for those that a busy leader sees. A route that is first timed with 256 calls open is taken to be no longer than the cluster file and four syncs imply. Nothing else in [admission](admission-for-stewards.md) or [credits](credits.md) has changed.
+**Decision.** A steward's gate allows for the syncs that `EntryBudget` has filtered, and not for those that a busy leader sees. A route that is first timed with 256 calls open is taken to be no longer than the cluster file and four syncs imply. A retried flood recovers in 0.9 s on quiet cores, but not amid merges or stalls of the disk. Nothing else in [admission](admission-for-stewards.md) or [credits](credits.md) has changed.
 
 ## The flood that passed for a long route
 
@@ -31,7 +31,7 @@ A steward with slow disks that an asking site has never timed is taken to be qui
 
 ## Why `replay empty-retried` took 25 s
 
-We guessed that credits drained the backlog too fast, filled the processors, and left refusals no room when a merge came. That was wrong.
+We guessed that credits drained the backlog too fast, filled the processors, and left refusals no room when a merge came. We found two causes, and neither is the credits: stalls of the disk, and [merges that take a quarter of the processors](#all-of-the-triggers-beside-other-work).
 
 The replay reports the *last* half second in which under 90% of the refusals were in time, and it watches for as long as the backlog lasts, which is about 30 s. One run on the unchanged code, with each gate traced, had this:
 
@@ -44,12 +44,35 @@ The replay reports the *last* half second in which under 90% of the refusals wer
 
 In the bad second the nodes had *more* idle time, and the leaders of all three sites saw syncs of 40 to 70 ms together. They share one disk, which other work on the machine used too. The retries had fallen to their floor, as they should. A later stall of the same kind lasted 4 s, with 1.4 cores idle, and made local calls wait 240 ms. A refusal waits for about eight commits, so no admission can keep it in time then.
 
-We did not keep the run of 25.1 s, so that its bad second was such a stall is likely and not shown. Its notes speak of merges, whose writes reach the same disk.
+We did not keep the run of 25.1 s. Its notes speak of one second with 0.9 cores of merges, so it probably met the other cause.
 
 | `replay empty-retried`, with the change above, one run each | Recovery, s | The load's late calls, of 250,000 | The backlog is gone after, s |
 |---|--:|--:|--:|
 | On the disk, while a probe's syncs stayed under 40 ms | 0.9 | 269 | Over 30 |
 | With the nodes' folders in memory | 0.9 | 731 | 25.3 |
+
+## All of the triggers, beside other work
+
+Each row is one run of `32f4f9c1`. The first six were played in turn on one cluster (`replay steps`), so the later ones met larger merges. **The whole CI ran on the same machine and disk.** It took up to 0.7 of the nodes' four cores in the first two rows, and next to nothing in the fifth and sixth. No answer was wrong.
+
+| `replay` | The load in time during the trigger | Recovery of the load; of refusals, s | The backlog is gone after, s | Its target |
+|---|--:|--:|--:|---|
+| `empty` | 97.0% | 0; 0.8 | 1.0 | Recovery met, 99% missed |
+| `reads` | 93.8% | 0; 0.3 for balances | 0.3 | Recovery met, 99% missed |
+| `starve` | 62% | 0; 0 | 1.8 | Met |
+| `surge2` | 100% | 0; 0 | 0.3 | Met |
+| `empty-retried` | 87.0% | 0; **11.9** | Over 30 | **Missed** |
+| `surge5` | 137,000 a second, of 146,000 decided | 0.3; 18.3 | 22.3 | It drains |
+| `burst` | 97,500 a second, of 103,500 decided | 17.6; 18.1 | 24.0 | It drains |
+| `bench-surge` | 113,000 to 140,000 decided a second, in samples | 9.7 | About 20 | It drains, but the run is invalid: its driver fell behind |
+
+We did not measure the capacity, so goodput is not compared with it.
+
+**`empty-retried` still misses when it meets a wave of merges.** Background threads took 0.9 to 1.2 of the four cores from the flood's start until 4 s after its end, and a third to a half of the refusals were late in each of those last seconds. They were in time as soon as the merges ended, with the backlog still draining. The figure of 11.9 s comes from a later second, in which a separate probe's syncs took up to 252 ms.
+Every late second of refusals after `surge5` but the last had 0.8 to 1.0 cores of background work too. `burst` was in time within about a second, and had two later dips, which we did not trace.
+
+**What to try next.** Merges yield to slow syncs (`WriteBudget`), but not to a full processor, so they should heed the entries' delay as other background work does.
+The load's late calls come in a flood's first two seconds. The gates admit about 13,000 calls before they begin to limit, and those delay entries by 100 to 190 ms for over a second. An earlier start was tried only on cores with slack, where neither rule had a late call.
 
 ## What gained nothing
 

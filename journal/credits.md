@@ -79,7 +79,7 @@ Three sites of three nodes had four quiet cores and the quick compiler, and the 
 | Credits, forgetting all accounts at once | 0 | 3,400 | 1.9, in the 12 s that we watched |
 | Today | 4,526 | 3,400 | **25.1** |
 
-**So credits have not made this row safe.** In the last run refusals were in time again within about 2 s. But the backlog takes 30 s to drain, the nodes have a tenth of a core idle meanwhile, and one second with 0.9 cores of merges left only 77% of the refusals in time. [A later trace](a-flood-timed-first.md#why-replay-empty-retried-took-25-s) blames the shared disk, and not the credits.
+**So credits have not made this row safe.** In the last run refusals were in time again within about 2 s. But the backlog takes 30 s to drain, the nodes have a tenth of a core idle meanwhile, and one second with 0.9 cores of merges left only 77% of the refusals in time. [A later trace](a-flood-timed-first.md#why-replay-empty-retried-took-25-s) blames merges and the shared disk, and not the credits.
 The late calls of the load come in the flood's first second or so, before any account is known and before the steward's limit has begun.
 
 `bench` at 70,000 calls a second, with three times that for 10 s, used never to recover. In one run its backlog of 525,000 was gone 15 s after the surge, at 103,000 to 147,000 answers a second, and new calls were in time after 5.6 s. No answer was wrong or unsettled. Its driver shared the nodes' six cores and sent 28% of the calls well after they were due, so the run is no fair timing.
