@@ -68,7 +68,7 @@ Each row is one run of `32f4f9c1`. The first six were played in turn on one clus
 
 We did not measure the capacity, so goodput is not compared with it.
 
-**`empty-retried` still misses when it meets a wave of merges.** Background threads took 0.9 to 1.2 of the four cores from the flood's start until 4 s after its end, and a third to a half of the refusals were late in each of those last seconds. They were in time as soon as the merges ended, with the backlog still draining. The figure of 11.9 s comes from a later second, in which a separate probe's syncs took up to 252 ms.
+**`empty-retried` still misses when it meets a wave of merges.** Background threads took 0.9 to 1.2 of the four cores from the flood's start until 4 s after its end, and up to two thirds of the refusals were late in those last seconds. They were in time as soon as the merges ended, with the backlog still draining. The figure of 11.9 s comes from a later second, in which a separate probe's syncs took up to 252 ms.
 Every late second of refusals after `surge5` but the last had 0.8 to 1.0 cores of background work too. `burst` was in time within about a second, and had two later dips, which we did not trace.
 
 **What to try next.** Merges yield to slow syncs (`WriteBudget`), but not to a full processor, so they should heed the entries' delay as other background work does.
