@@ -38,14 +38,16 @@ The same method ran at `eccc0002` on eight cores of a Xeon virtual machine. Its 
 
 | | The site | PostgreSQL | The ratio in each turn |
 |---|--:|--:|--:|
-| A skewed flood, thousands a second | 545; 567; 577 | 337; 358 | 1.62; 1.58 |
-| Its CPU seconds per million | 8.8; 8.7; 8.2 | 20.1; 19.0 | |
-| A flood on one account | 608; 726; 653 | 545; 600 | 1.12; 1.21 |
-| Its CPU seconds per million | 7.4; 6.7; 7.4 | 9.5; 8.8 | |
-| p99.9 at 33,000 a second, ms | 11.9; 189; 10.6 | 7.8; 6.4 | |
-| p99.9 at 60,000 a second on one account, ms | 39.9; 13.8; 8.6 | 39.5; 8.7 | |
+| A skewed flood, thousands a second | 545; 567; 577 | 337; 358; 312 | 1.62; 1.58; 1.85 |
+| Its CPU seconds per million | 8.8; 8.7; 8.2 | 20.1; 19.0; 16.3 | |
+| A flood on one account | 608; 726; 653 | 545; 600; 583 | 1.12; 1.21; 1.12 |
+| Its CPU seconds per million | 7.4; 6.7; 7.4 | 9.5; 8.8; 7.4 | |
+| p99.9 at 33,000 a second, ms | 11.9; 189; 10.6 | 7.8; 6.4; 14.4 | |
+| p99.9 at 60,000 a second on one account, ms | 39.9; 13.8; 8.6 | 39.5; 8.7; 9.7 | |
 
-PostgreSQL's third turn was not run. **Nothing was changed on the flood's path,** so the higher first ratio is the machine's. The spell of 189 ms is not traced.
+PostgreSQL's third turn came 26 minutes late, and other tests could use its cores, so the third ratios may flatter the site. **Nothing was changed on the flood's path,** so the higher first ratio is the machine's. The spell of 189 ms is not traced.
+
+The first version, `cb9b9be`, ran once straight after that turn, with the load generator of `a9bec722`. It carried 144,000 skewed calls a second at 19.2 CPU seconds per million, and 122,000 on one account at 19.4. Its p99.9 at 33,000 a second was 9.7 ms. Our time limit ended it before its audit had.
 
 A skewed flood of `b8699f99` was profiled on the same cores at 550,000 a second. **The leader's loop is the limit:** it ran for 82% of the time and waited for a core for 11%, while the cores were 21% idle.
 
