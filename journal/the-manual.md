@@ -30,7 +30,7 @@ That gave 133 KB, and so **missed the aim by a fifth.** What is left is the cont
 
 The pages were followed once on real processes, from the unpacked package: the README's example, every call of the API, the archive's commands, a divided demo, and a cluster of three sites with TLS. That cluster was founded by `ac67605f`, upgraded by the changelog's steps, and then had a node replaced, its stewardship moved, its steward fenced, credited and reopened, a site added and drained, and a node declared lost. Every step did what its page says. Four faults showed:
 
-- The README asks only for a JDK, but `./escrow demo` stopped with "install Maven". The launcher now falls back on the wrapper.
+- The README asks only for a JDK, but `./escrow demo` stopped with "install Maven". The launcher now falls back on the wrapper, with which a fresh clone built in three minutes on three cores.
 - Both releases and this build all called themselves 1.0.0. The documented upgrade would have unpacked the new package over the running one, which is also the way back, and `escrow status` showed one version in the middle of a roll. The build is now 1.1.0.
 - `escrow help` was an unknown command, which suggested `escrow cancel`.
 - The launcher did not rebuild after a change in `archive/`.
