@@ -4,13 +4,16 @@ import static dev.escrow.simulator.Story.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.Decoders;
 import dev.escrow.workload.faults.NodeRef;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A planned change of leader is no fault, so callers must not notice it. */
 class HandOverTest {
@@ -39,6 +42,32 @@ class HandOverTest {
       asked.forEach(call -> call.gets("yes", 400));
       assertThat(asked).noneMatch(Story.Asked::replayed);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a leader stops 400 ms after it has handed over, however slow its links are",
+      withExceptions = KnownBug.class)
+  void aHandOverTurnsNoCallAwayOverASlowLink() {
+    var story = new Story(3, "iad", "fra", "sin");
+    story.buy("sin", story.mintedId("sin"), 10_000).gets("yes", 500);
+    for (String other : List.of("iad", "fra")) {
+      story.delayOneWay(other, "sin", 400);
+      story.delayOneWay("sin", other, 400);
+    }
+    story.pass(8000);
+    NodeRef asker = story.follower("iad", 2);
+
+    story.world.schedule(1_000_000_000, () -> story.handOver("sin"));
+    List<Story.Asked> asked = new ArrayList<>();
+    for (int call = 0; call < 100; call++) {
+      asked.add(story.ask(asker, Call.redeem(ACCOUNT, story.mintedId("sin"), 1)));
+      story.pass(40);
+    }
+
+    List<String> answers = asked.stream().map(Story.Asked::answer).toList();
+    assertThat(answers).isSubsetOf("yes", "unavailable");
+    KnownBug.showsUpTo(20, Collections.frequency(answers, "unavailable"), "are unavailable");
   }
 
   /** A far site still sends to the first leader when the third has taken over: seed 70002562. */
