@@ -32,8 +32,17 @@ Since the ledger's clock can lose time in an election, it dated a call across on
 
 ## A handover over a slow link
 
-This is open, and no test shows it. An independent tester sent 25 calls a second for sin to a follower at iad, on real processes, and stopped a leader with SIGTERM. With 200 ms added each way, 12 and 20 of about 74 calls were `unavailable` in two handovers at sin, and 1 and 6 in two at iad.
+This is open. An independent tester sent 25 calls a second for sin to a follower at iad, on real processes, and stopped a leader with SIGTERM. With 200 ms added each way, 12 and 20 of about 74 calls were `unavailable` in two handovers at sin, and 1 and 6 in two at iad.
 With 60 or 120 ms, at most 2 were, and with no added delay or no handover, none. A build from before the latest fixes for slow links did much the same. That breaks P29 and P32.
 
 The cause is not traced. The answers came after 0.47 to 1.3 s, many at one instant, which suggests that the far site is taken to be silent while the new leaders find each other.
 We played the same calls in the simulator, with a handover at either site and 60 or 200 ms added, and each got its yes in time.
+
+**The simulator does show it on a slower link.** A leader's process ends 400 ms after it has handed over, and the far site sends to it for a round trip. These are the calls of 100 that were `unavailable`, in one run each, with a handover at `sin`. One at `iad` gave about the same, and without a handover there were none.
+
+| Added each way, ms | 200 | 250 | 300 | 400 | 200, if the process ends after 20 ms |
+|---|--:|--:|--:|--:|--:|
+| `unavailable` | 0 | 4 | 6 | 10 | 10 |
+
+So the calls grow with the time by which the round trip outlasts the process. We infer that real processes meet the same at 200 ms. Blocking the new leader's connections for 1 or 2 s turned no call away.
+The cure to try is to stay until every site in reach has addressed the successor. `HandOverTest.aHandOverTurnsNoCallAwayOverASlowLink` is expected to fail until then.

@@ -97,3 +97,5 @@ That is about 1,350 CPU seconds, of which the loops take 600 and the compiler 38
 A profile of 12 simulated sites was flat again. Copies of sales took 11% of the thread, decoding messages 9%, deciding purchases 7% and placing rights 7%. We changed nothing.
 
 What the opening measures is largely 36 JVMs that compile the same code on one machine, and 36 replicas of each sale. On a machine for each node, only the stewards' loops would bound it.
+
+The simulator has no compilers. `BurstOfDrainsTest` shows only the lack of slack, with 10,300 late answers on slow cores.

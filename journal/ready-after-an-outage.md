@@ -42,3 +42,14 @@ A node that was down for some seconds before the outage lacks more than 64 entri
 
 **A trial that showed nothing.** Three sites of three lost their power in turn on three busy cores, without a start-up cache, once for each build. A start took 26 s, so the outages overlapped and few calls were forwarded to a site that had just come back.
 The old build had no late answer. The new one had 116, in one stall of `iad` at the load's end, 3 s before any node's return.
+
+## With both changes
+
+These ran once each at `32f4f9c1`, on the recovery study's six cores, beside a build's tests that kept those cores busy too. Neither had a wrong answer, and neither has an outage.
+
+| | Target | Result |
+|---|--:|--:|
+| `replay rolling`: late calls of about 2 million | 0 | **914** |
+| `replay cut-stop`: until balances are complete, s | 10 | 6.3 |
+
+`faults.json` and `churn.json` were not run again. Without the 1,275, the run above would have had 3 late answers in a million under load (computed).

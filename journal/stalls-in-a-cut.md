@@ -35,6 +35,7 @@ So in this run the heal did the harm, and the patch would not have helped. The e
 | **The same, and the ledger has not answered it yet** | Both pass, and so does a new test in which a leader stalls for 170 ms |
 
 The last rule helps only where clients call the leader, which is in sites of under eight nodes. A front would need prompt word of which calls are parked. A stall of over 200 ms makes answers late under any rule.
+At `b1a99179` a simulated call to the stalled leader itself got its yes without the patch, and one to a follower did not. `BusyMachinesTest` shows the latter, and is expected to fail.
 
 ## The false alarm about long datagrams
 
