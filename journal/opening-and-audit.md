@@ -61,6 +61,8 @@ A fifth of the small site's loop applies copies of sales, and about as much agai
 | Its first 40 s, with about 1,100 refusals | 2,690; 5,146 |
 | `faults.json` at a tenth, in which every site has restarted nodes | 16,025 |
 
+The first row is no cure: on another machine, whole runs of `32f4f9c1` still had late answers in their audits. Those were not profiled, so that they have the same cause is inferred.
+
 We profiled seven nodes through the last of these audits, which lasted about 2.5 s. These are processor seconds.
 
 | | The compilers | The loop |
