@@ -40,7 +40,7 @@ In run 706, all 247 retries that followed a credit got a yes, and 171 of them ha
 So a load balancer would drop three more nodes just when ten were gone. The check sees only what lasts beyond 5 s after a leader's failure.
 `67c7fa73` keeps such a node ready, and the same seed then had no `not_ready`.
 
-**A false alarm names dismissed stand-ins as retired.** In run 702 three stand-ins were down when their team had returned. For about 4 s the primary said that "this site's retired nodes [6, 14, 16] are down", though none was retired. That is not mended.
+**A false alarm names dismissed stand-ins as retired.** In run 702 three stand-ins were down when their team had returned. For about 4 s the primary said that "this site's retired nodes [6, 14, 16] are down", though none was retired. The alarm now names only nodes that are to leave the site.
 
 ## What else was reported as wrong
 

@@ -1,6 +1,6 @@
 # Parts on one-core machines
 
-Status: current.
+Status: stands. [Later runs](a-late-relay-in-a-flood.md) have newer figures.
 
 **Result. Parts miss every target that was measured.** With teams, one beat and relays in two levels, a steward of 60 one-core machines serves its share of the peak, where an undivided one served 60% of it at best.
 But its primaries have no slack, so one of them fills up on a slow machine, and 2 to 3.5% of all answers are late. No run that reached its audit had a wrong answer.

@@ -73,6 +73,7 @@ A backup used to speak for a part without a primary. A lost team has none, and a
 | What | How | Packets when nobody calls |
 |---|---|---|
 | Calls | A `Passer` for each part, to one of its fronts | None. Hailing seven deputies every 50 ms would have been 560 a second on each node (computed) |
+| Versions | Every node names its newest in its reports, and the sequencer tells each primary the least | None |
 | Stamps | The fold counts each part's records, and the bulletin has its primary's clock | None |
 | Orders, feeds and listings | `PassedOrders`, as errands | None |
 | Status | Each absent part's `PartNews`, fetched every second | About 28 a second |
@@ -114,11 +115,11 @@ They found two faults.
 
 ## What is left
 
-- `Staffing` counts a node that is heard as up, even if it cannot work yet. In seed 4 a destroyed team returned with empty disks just after a blackout, and its nodes took about 4 s to begin copying the site's log. No stand-in was named meanwhile, and over 500 answers were late. We first blamed the order in which copies are asked for, and mending that changed nothing.
+- A node that has yet to catch up with the site's log no longer counts towards a team's three, so such a team gets stand-ins after ten seconds. With one second, a site that had lost its power rebuilt its parts on stand-ins while their own emptied teams were about to, and `VaultTest` failed. A team that has the log, but whose part cannot work, still gets none.
+  In seed 4 a destroyed team returned with empty disks just after a blackout, and took about 4 s to begin copying the log. Over 500 answers were late. We first blamed the order in which copies are asked for, and mending that changed nothing.
 - Seed 2 has 29 late answers with no fault near. It retires and destroys a steward, and they have not been traced.
-- After a fence, the duplicate index waits for a slice's home nodes if two of its three are down. A lost team always is, so it then needs an operator to bring back or retire its nodes.
+- After a fence, the duplicate index waits for a slice's home nodes if two of its three are down. A lost team always is, so it then needs an operator to bring back or retire its nodes (`TeamStoriesTest.aStewardsStandInsRefuseAfterAFenceWithNoOperator`).
 - On full cores, most passed-on reads of 10,000 events got no reply within 3 s, against a third of local ones.
-- Only a part's team tells its primary which versions it knows. Before a divided cluster can be upgraded beyond 13, nodes that run no part must be asked too.
 - The Python and TypeScript libraries do not route by part, so most of their calls are passed on.
 
 ## What could not go
