@@ -431,6 +431,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [A second reading of the tests that changed with billing, the sliced index and instant failover](reading-the-tests-after-billing.md) | Stands |
 | [The independent check's results before release 1.0](check-of-billing.md) | A record |
 | [What the independent check found in release 1.0](checking-release-1.md) | Stands |
+| [The independent check's results for release 1.0](results-of-release-1.md) | A record |
 | [What the independent check found in parts, batches and the archive's files](checking-parts-and-batches.md) | Stands |
 | [What the independent check found in teams, the vault and repeated refusals](checking-teams-and-the-vault.md) | Stands |
 | [What the independent check found under floods, rot and upgrades](checking-floods-rot-and-upgrades.md) | Stands |

@@ -1,6 +1,6 @@
 # `cut_off` while a fence settles, though all members are connected
 
-**Who found it.** The black-box check of release 1.0, in [run 523](../testing/blackbox/RESULTS.md). Its fence took over 30 s on starved cores, and seven `cut_off` answers from that time were judged wrong. A repeat on more cores passed, and an audit of the tests objected to that as evidence.
+**Who found it.** The black-box check of release 1.0, in [run 523](results-of-release-1.md). Its fence took over 30 s on starved cores, and seven `cut_off` answers from that time were judged wrong. A repeat on more cores passed, and an audit of the tests objected to that as evidence.
 
 **How it showed.** A ledger test holds back one member's restatement. It showed more than the run had. With three sites connected and 3,000 units left, the heir refused a request for those 3,000.
 `FenceTest.noBalanceIsCalledInsufficientUntilEveryHolderIsCounted` had even required a `cut_off` for 50 units, and then checked that 50 were left.

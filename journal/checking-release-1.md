@@ -3,7 +3,7 @@
 Status: current.
 
 A tester who wrote none of the service judged every call of a heavy load, and tried to break the migration, cancels, moves, retirement, rolling upgrades and refunds through a fence on real processes.
-**It found a site that halted after a fence, a refusal of refunded units, two wrong feeds and a migration that could strand a site.** All five were cured within the hour. [The results](../testing/blackbox/RESULTS.md) have the last runs.
+**It found a site that halted after a fence, a refusal of refunded units, two wrong feeds and a migration that could strand a site.** All five were cured within the hour. [The results](results-of-release-1.md) have the last runs.
 
 ## Judging every call of a heavy load
 

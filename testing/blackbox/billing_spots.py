@@ -84,7 +84,7 @@ def billing_commands(c: Cluster) -> None:
 @spot()
 def export_and_import(c: Cluster) -> None:
     """The export goes back into the same cluster, so each balance doubles once."""
-    balances, path = {"acme": 7, "1e3": 2 ** 52 - 1, "o'neil+x": 900}, c.folder / "balances.jsonl"
+    balances, path = {"acme": 7, "1e3": 75 * 10 ** 12, "o'neil+x": 900}, c.folder / "balances.jsonl"
     for (account, units), site in zip(balances.items(), c.names):
         c.surely(c.buy, account, minted(site), units, site)
     c.surely(c.hold, "acme", "running", 5)

@@ -68,7 +68,7 @@ for (let first = 0; first < {JOBS}; first += 1000) {{
 REFUNDS = dict(Python="""
 import sys, escrow_client
 escrow = escrow_client.Client(dict(iad=sys.argv[2:]), token=sys.argv[1])
-calls = [dict(op="refund", account="Python", id=f"job-{n % 2000}", units=1) for n in range(4000)]
+calls = [dict(op="refund", account="Python", id=f"job-{n % 2000}", total_units=1) for n in range(4000)]
 print(sum(map(bool, escrow.batch(calls))), *{view.remaining for view in escrow.batch([dict(op="balance", account="Python")] * 50)})
 """, TypeScript="""
 const escrow = new Client({ sites: { iad: args.slice(1) }, token: args[0] });

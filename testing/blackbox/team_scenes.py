@@ -176,10 +176,16 @@ class TeamScenes(Ordeals):
             rotten = self.rot(site, nodes)
             while left := [path for path in rotten if is_left(path)]:
                 if now() > start + WHOLE_LIMIT_S:
-                    return self.write(do="stuck", site=site, node="all", why=f"{len(left)} damaged files stay, such as {left[0]}", start=now())
+                    self.write(do="stuck", site=site, node="all", why=f"{len(left)} damaged files stay, such as {left[0]}", start=now())
+                    return self.rebuild_one_by_one(site, nodes)
                 time.sleep(0.2)
         self.note(f"they were gone after {now() - start:.1f} s, and the nodes had found {self.total(site, metric) - before:.0f} of them damaged")
         self.outlive(site, self.doomed(site, part), "destroy_team_after_rot")
+
+    def rebuild_one_by_one(self, site: str, nodes: list[int]) -> None:
+        """Rot that stayed would add to the next scene's losses, and together they would be over half of the site."""
+        for node in nodes:
+            self.replace(self.destroy(site, [node], "a rotten disk is replaced"))
 
     def destroy_team_amid_rot(self, site: str) -> None:
         """The team and the nodes whose fragments have just rotted make half of the site. It needs 22 nodes or more."""

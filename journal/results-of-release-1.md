@@ -1,12 +1,14 @@
-# Results of the independent check
+# The independent check's results for release 1.0
 
-This is the latest full check against [PROMISES.md](PROMISES.md), by a tester who wrote none of the service. It ran on release 1.0.0, as of **`0fe2a8cb`**.
-A later, lighter check of divided clusters, batches and the archive's files [has its own record](../../journal/checking-parts-and-batches.md).
-So has [that of teams, the vault and repeated refusals](../../journal/checking-teams-and-the-vault.md).
+Status: a record. [The latest results](../testing/blackbox/RESULTS.md) have replaced these.
+
+This was a full check against [PROMISES.md](../testing/blackbox/PROMISES.md), by a tester who wrote none of the service. It ran on release 1.0.0, as of **`0fe2a8cb`**.
+A later, lighter check of divided clusters, batches and the archive's files [has its own record](checking-parts-and-batches.md).
+So has [that of teams, the vault and repeated refusals](checking-teams-and-the-vault.md).
 
 **The heavy run recorded and judged 8.6 million calls, at 22,800 a second, and none was answered wrongly. But about 800,000 were late.**
 Its steward was a site of 20, in which all of a slice's owners were killed, paused, emptied and rolled back.
-Earlier runs [found five faults, which were cured](../../journal/checking-release-1.md) before these.
+Earlier runs [found five faults, which were cured](checking-release-1.md) before these.
 
 ## The promises
 
@@ -24,7 +26,7 @@ Earlier runs [found five faults, which were cured](../../journal/checking-releas
 | The migration (P164) | Held | Run 522 |
 | Billing through a fence, cancels, moves and a rolling upgrade give right answers (P144 to P150, P152 to P156, P167, P168, P170) | Held | The repeat of run 523 |
 | Refunds, freezes and cancels are prompt (P151, P169) | **Broken** | That repeat had 64 late refunds or freezes, and some late cancels |
-| All others | Not checked at this commit | The [known issues](../../docs/known-issues.md) list the breaches that are known |
+| All others | Not checked at this commit | The [known issues](../docs/known-issues.md) list the breaches that are known |
 
 ## The runs
 
@@ -41,7 +43,7 @@ Every node was its own process on one 32-core machine, with a heap of 512 MB and
 Set `LAB_JAVA_OPTS='-Xmx512m -Xms128m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1'` and run `./escrow train` to repeat them. Run 521 takes six minutes with its verdict.
 
 **In run 521 the large site fell behind.** The median wait for its local redemptions was about 10 ms at first, also during the first faults, and rose to over 600 ms. It dropped whenever that site was cut off.
-The likely cause is that the machine lacked processor time for 20 replicas, but [that is not proven](../../journal/checking-release-1.md#the-large-site-that-fell-behind). So this run does not show that the time limits hold under heavy load.
+The likely cause is that the machine lacked processor time for 20 replicas, but [that is not proven](checking-release-1.md#the-large-site-that-fell-behind). So this run does not show that the time limits hold under heavy load.
 
 **Run 523 was starved.** Restarts took over 30 s, so a fence was not settled within the 30 s that the check allows. Seven `cut_off` answers from before it had settled then counted as wrong, and the audit ran out of time for seven lookups. No balance was wrong.
 Its repeat, on the same build with more processor time, had none of those findings.
@@ -61,7 +63,7 @@ In a clean clone at `9b3efa51`, `./escrow demo` built and started, and the examp
 ## A later check, with a rolling upgrade
 
 Another tester's recorder judged 95 of 198 promises on `fb6697bd`, some only in part. It used plain HTTP at sites of one or three nodes, and lateness failed no run. **It has not been repeated since the fixes that followed that commit.**
-The run `fence` found [a bug that is now fixed](../../journal/bug-grant-spent-in-an-heirs-cut.md). The tester put the other four failures down to the harness, and ran those scenes again after changing it. One change loosened a rule on retention.
+The run `fence` found [a bug that is now fixed](bug-grant-spent-in-an-heirs-cut.md). The tester put the other four failures down to the harness, and ran those scenes again after changing it. One change loosened a rule on retention.
 
 | Run | Calls | Faults | Late | Result | Rules broken |
 |---|--:|--:|--:|---|---|
