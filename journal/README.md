@@ -436,6 +436,7 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [What the independent check found in teams, the vault and repeated refusals](checking-teams-and-the-vault.md) | Stands |
 | [What the independent check found under floods, rot and upgrades](checking-floods-rot-and-upgrades.md) | Stands |
 | [Fresh seeds and planted bugs for release 1.0](seeds-and-planted-bugs-of-release-1.md) | Stands |
+| [Fresh seeds and planted bugs, with parts and teams](seeds-and-planted-bugs-with-teams.md) | A record |
 | [What reviews found that the seeds did not](what-reviews-found.md) | A record |
 | Bug: [The simulator took a held grant for lost rights](bug-held-grants-taken-for-lost.md) | Fixed |
 | Bug: [Some right answers are late near faults](bug-late-near-faults.md) | Fixed in part |
