@@ -330,6 +330,8 @@ Give each new entry a row here, and change the row of any entry that it supersed
 | [The last late answers of `faults` and `churn`](late-on-one-machine.md) | A record |
 | [The peak on the new ledger](peak-on-the-new-ledger.md) | A record |
 | [Past benchmarks](past-benchmarks.md) | A record |
+| [The benchmarks before release 1.1](benchmarks-before-1-1.md) | A record |
+| [The open bugs, and the entries that trace them](open-bugs-and-their-entries.md) | A record |
 | Bug: [A fresh call was taken for a retry, and waited behind the backlog](bug-fresh-call-taken-for-a-retry.md) | Fixed |
 | Bug: [A fresh call was late while a slow leader drained its backlog](bug-late-behind-a-backlog.md) | Fixed |
 | Bug: [`peak` was late after the fixes, and once did not finish](bug-peak-after-the-fixes.md) | Open |

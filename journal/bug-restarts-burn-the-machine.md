@@ -36,7 +36,7 @@ The cores were full throughout all three runs, and the faults hit different node
 
 ## The whole workload
 
-`churn.json --nodes 3 --scale 0.1` later ran three times at `fb6697bd`, in turn with release 1.0, on 32 cores. [The benchmarks](../BENCHMARKS.md#a-cut-and-other-faults-at-12-sites) have each run.
+`churn.json --nodes 3 --scale 0.1` later ran three times at `fb6697bd`, in turn with release 1.0, on 32 cores. [The benchmarks](benchmarks-before-1-1.md#a-cut-and-other-faults-at-12-sites) have each run.
 Release 1.0 collapsed every time. The later build always caught up, and left nothing unsettled. At worst it had 20,508 late answers and a failover of 39 s. Many other changes lie between the two builds, so the gain may not all be this fix's.
 
 These are processor seconds in the first of those runs, over 194 s of load and audit. The other two differ by under 6%.

@@ -6,7 +6,7 @@ The known issues had a bullet for each of these runs. They share one symptom and
 - On a machine whose cores are full, a node that has not finished [its warm-up](warming-up.md) can give late answers in the first seconds of a heavy load, while it compiles code. Wait for `Warmed up for every role` in the logs of new nodes, or raise their load gradually.
 - While that warm-up runs, it [may lengthen a loaded site's tail](warming-up.md#what-it-costs): p99.9 was 72 to 83 ms in one run, against the previous release's 12 to 16. The cause is inferred.
 - When a cut heals at the peak on one crowded machine, [calls are late or `overloaded` for about 4 s](stalls-in-a-cut.md#the-kinds-of-violation). The cause is not traced. Retry, and leave spare processor time.
-- Draining 10,000 accounts within a second, as the closing audit of [the peak](../BENCHMARKS.md#the-peak) does, [makes some of those calls late](opening-and-audit.md#the-audit) on full or small machines. Drain fewer at a time, or allow a second.
+- Draining 10,000 accounts within a second, as the closing audit of [the peak](benchmarks-before-1-1.md#the-peak) does, [makes some of those calls late](opening-and-audit.md#the-audit) on full or small machines. Drain fewer at a time, or allow a second.
 - On real processes whose cores are full, [a flooded empty account's refusals can stop for seconds](ending-an-overload.md#what-remains), with or without a pause of its steward. `testing/tools/overload pause` has passed one run of three. Shed load if it happens.
 - [A rolling restart on full cores](unnoticed-failures.md#what-is-left) makes some answers late: 79 to 956 of 1.1 million, with nine nodes on eight cores and no pause between restarts. The cause is not traced. Leave half a minute between restarts.
 - At the peak, a steward's leader has little slack on two cores. After a site's outage or a cut, calls can be late or `overloaded` for a minute, and `faults.json` [had 97,000 late answers per million](whole-customer.md#faults-at-the-full-rate). No test reproduces that. Retry with a budget, as the library does, and give stewards larger machines.

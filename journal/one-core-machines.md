@@ -1,6 +1,6 @@
 # One site on real one-core machines
 
-Status: a record. [The whole customer](whole-customer.md) has since run, and answers question 7. [BENCHMARKS.md](../BENCHMARKS.md#one-site-of-one-core-machines) has later figures.
+Status: a record. [The whole customer](whole-customer.md) has since run, and answers question 7. [BENCHMARKS.md](benchmarks-before-1-1.md#one-site-of-one-core-machines) has later figures.
 
 **Result.** A site of real one-core machines does not carry the busiest site's 107,000 calls a second with slack, and 60 nodes carry no more than 3. So the whole customer was not run.
 The leader of a large site is filled by packets, and cold code can sink a site when its load rises. No check found a wrong answer.

@@ -27,7 +27,7 @@ The leader's move gains nothing by itself, since a front fills first. It matters
 
 **Sparing the index's nodes.** In `peak`, a replica of the duplicate index takes 35 to 85% of its core. On the plain network, roles by place left such work on all five stewards' leaders, and ord's relay was 100% busy. With roles by speed and those nodes spared, no leader, relay or front was over 39% busy, and the local p99.9 fell from 59 ms to 26. These two changes were measured only together.
 
-**With the lookups really sliced,** roles by place carried 165,000 at 20 nodes and 197,000 at 60. Roles by speed carry 220,000 and 245,000, [with every call simulated](../BENCHMARKS.md#small-machines-simulated). Sixty nodes are then limited by their slowest follower, which spends about 90% of its core on applying entries and writing IDs. No choice of roles helps that: only nodes that do not run the ledger would.
+**With the lookups really sliced,** roles by place carried 165,000 at 20 nodes and 197,000 at 60. Roles by speed carry 220,000 and 245,000, [with every call simulated](benchmarks-before-1-1.md#small-machines-simulated). Sixty nodes are then limited by their slowest follower, which spends about 90% of its core on applying entries and writing IDs. No choice of roles helps that: only nodes that do not run the ledger would.
 
 ## On real processes
 

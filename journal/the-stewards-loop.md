@@ -3,7 +3,7 @@
 Status: current.
 
 **Decision.** The duplicate index stays on the loop, but costs less for each record. A store's recent runs share one Bloom filter. The ledger overlaps more of its cache misses.
-**That relieves the busiest loops by about a tenth, and the targets are still missed by far.** [The published peak](../BENCHMARKS.md#the-peak) has the result, together with other changes.
+**That relieves the busiest loops by about a tenth, and the targets are still missed by far.** [The published peak](benchmarks-before-1-1.md#the-peak) has the result, together with other changes.
 
 ## The problem
 
@@ -75,7 +75,7 @@ Each was switched on in turns within a run of twelve sites. The runs of the firs
 
 ## What the whole peak then showed
 
-These short runs missed two things that [the published runs](../BENCHMARKS.md#the-peak) met. Neither is traced.
+These short runs missed two things that [the published runs](benchmarks-before-1-1.md#the-peak) met. Neither is traced.
 
 - **One run slowed down from 105 s on,** with local waits of up to 725 ms. The previous release's two worse runs did so too. Merges, and the first reviews of placement at 120 s, fall in that time.
 - **One run collapsed on a busy host.** In its last seconds, 150 s after the load, 10.7 million calls were still open and none was being answered. We do not know whether the driver had given those up or the nodes had stalled.

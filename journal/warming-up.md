@@ -52,7 +52,7 @@ What remains is mostly Netty, gRPC, TLS and files, which a cluster in memory doe
 
 The thread takes about 6 CPU seconds, and the compiling that it brings forward about 7 more. It holds up to 65 MB of heap for a small site and 130 MB for a large one, until it ends. A machine that is never 30% idle never finishes, and keeps that memory.
 
-**It may lengthen the tail while it runs.** In [one run of `one-site`](../BENCHMARKS.md#one-site-beside-its-peers), a light load followed floods that had begun as the nodes started. For those 16 s the three nodes took about 40 CPU seconds more than the previous release's, and p99.9 was 72 to 83 ms against 12 to 16.
+**It may lengthen the tail while it runs.** In [one run of `one-site`](benchmarks-before-1-1.md#one-site-beside-its-peers), a light load followed floods that had begun as the nodes started. For those 16 s the three nodes took about 40 CPU seconds more than the previous release's, and p99.9 was 72 to 83 ms against 12 to 16.
 Three warm-ups cost about that much, so we infer that they ran then. Repeat that run once the nodes have logged the warm-up's end. If the warm-up is the cause, look first at the collector's pauses.
 
 ## Not chosen

@@ -4,7 +4,7 @@ Status: current.
 
 **Result.** The customer's 436 machines carry the whole peak if three at each site have two cores. With one core each they carry 200,000 redemptions a second, and not 240,000.
 Both shapes miss the targets for p99.9 and for late answers. `faults.json` at the full rate has four times as many late answers as the earlier ledger had. No check found a wrong answer.
-[BENCHMARKS.md](../BENCHMARKS.md#the-whole-customer-on-separate-machines) has the figures.
+[BENCHMARKS.md](benchmarks-before-1-1.md#the-whole-customer-on-separate-machines) has the figures.
 
 ## The questions
 
