@@ -107,3 +107,14 @@ Our first guess, that starved sites had said `cut_off`, found no support. But th
 - **The load's start is a regression.** All of the new build's late answers under load were counted in its first 10 s, and the examples were sent in the first 1.7 s. `40da86b5` had at most 3 there. The cause is not traced. Try the training and warm-up first (`0176448e`), then the gap on cold nodes (`6c360547`), the stewards (`f9c3fb93`) and the credits (`76955b59`).
 - **The shorter gap did not give its 2 ms,** and the saving of CPU that `40da86b5` showed is gone. The p99 and the local p99.9 are higher in all three pairs. Time that change by itself on a quiet machine, and take it back unless it gains.
 - The audit has about a quarter of its late answers, as the fifth steward was meant to achieve.
+
+The late start and the lost saving both came from [the training](training-one-kind.md), and not from the gap.
+
+## The sixth: the release against its baseline
+
+[BENCHMARKS.md](../BENCHMARKS.md#the-peak) has the table for `32f4f9c1` and `3280105b`. The p99.9 fell from over 3,300 ms to between 157 and 281, and the late answers a hundredfold.
+
+- **The baseline did badly here.** It stumbled for seconds in all three runs, where other comparisons gave it 301 to 12,288. So the gain is mostly that the stumbles are gone. The median fell by a third, and the cost by under a tenth.
+- **The tail is no better than that of `b8699f99`,** whose nine runs had 64 to 382. In the second and third runs, every late answer under load but 15 was counted in one spell of 10 s, after 110 and 130 s, which is when the disk stalls.
+- **The start is still a race.** The first run had 1,945 late answers there, while the host took a little time. The warm-up gets only the seven seconds between the opening and the load, and ended on none of the 36 nodes in a run whose logs we read.
+- Writing the spools' tails once took the bytes for each call from about 870 to about 815. That did not stop the stalls.
