@@ -117,6 +117,6 @@ So the site serves its share, but does not pass. The 436 machines were not run, 
 
 ## What is left
 
-- Trace the backlog that leaves at 5,000 a second. It makes the longest waits of both kinds of run.
+- Trace the backlog that leaves at 5,000 a second. It makes the longest waits of both kinds of run. Look first at `Window.steerOverdue`: by its formula, a node that says its fresh calls wait 33 ms holds the retries' window at 192 calls, which is near the 220 that were open. We did not read what the nodes said.
 - A primary among twelve sites still has no slack on one core, for [the same reasons](parts-on-one-core-machines.md#what-stands-in-the-way).
 - Make the keys from the packed label, and time that again on both kinds of machine.
