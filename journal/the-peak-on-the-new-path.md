@@ -118,3 +118,10 @@ The late start and the lost saving both came from [the training](training-one-ki
 - **The tail is no better than that of `b8699f99`,** whose nine runs had 64 to 382. In the second and third runs, every late answer under load but 15 was counted in one spell of 10 s, after 110 and 130 s, which is when the disk stalls.
 - **The start is still a race.** The first run had 1,945 late answers there, while the host took a little time. The warm-up gets only the seven seconds between the opening and the load, and ended on none of the 36 nodes in a run whose logs we read.
 - Writing the spools' tails once took the bytes for each call from about 870 to about 815. That did not stop the stalls.
+
+### Under faults
+
+Each of these is one run of `32f4f9c1` on the same kind of machine, whose host took at most 0.1%. Neither had a wrong answer.
+
+- **`peak-cut.json` does not settle in time.** It served 400,000 a second through the whole cut, with 473 late answers by second 341. The rest of its 34,068 came at the heal and in the audit, which left 2,668 requests unsettled. The audit's request for all of the busiest account was `unavailable` at second 384, where the load had ended at 360. Comparing IDs during the cut was never built, and remains the cure.
+- **`churn.json` at a tenth is no better than at `ac67605f`.** It had 11,745 late answers under load and 7,013 after it, and a longest failover of 34 s, against up to 20,508 in all and 39 s. [An earlier run of version 13](bug-restarts-burn-the-machine.md#the-long-failovers-traced), on the Xeon, had 969 under load. We do not know whether the machine or the build makes that difference.
