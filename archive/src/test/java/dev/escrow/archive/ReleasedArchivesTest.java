@@ -16,27 +16,42 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the folder that a release's archiver left when it was killed, and expects the answers that
  * it had given. Its three sites had made every kind of event, and one of them had been lost.
  */
+@ParameterizedClass
+@CsvSource({
+  "protocol-12, archive",
+  "protocol-13, archive",
+  "protocol-13, backup",
+  "protocol-13-divided, archive",
+  "protocol-13-divided, backup"
+})
 class ReleasedArchivesTest {
-  private static final Path FIXTURE =
-      Path.of("src/test/resources/released-archives/protocol-12.zip");
+  private static final Path FIXTURES = Path.of("src/test/resources/released-archives");
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  private final String release;
   private final Path dir;
+  private final Path folder;
 
-  ReleasedArchivesTest(@TempDir Path dir) throws IOException {
+  ReleasedArchivesTest(String release, String folder, @TempDir Path dir) throws IOException {
+    this.release = release;
     this.dir = dir;
-    try (var zip = new ZipInputStream(Files.newInputStream(FIXTURE))) {
+    this.folder = dir.resolve(folder);
+    try (var zip = new ZipInputStream(Files.newInputStream(FIXTURES.resolve(release + ".zip")))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         Path file = dir.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(zip, file);
+        if (!entry.isDirectory()) {
+          Files.createDirectories(file.getParent());
+          Files.copy(zip, file);
+        }
       }
     }
   }
@@ -59,18 +74,20 @@ class ReleasedArchivesTest {
   void soIsTheExportThoughNoNewArchiverHasRun() throws IOException {
     List<Balances.Line> lines = new ArrayList<>();
 
-    Balances.export(dir.resolve("archive"), lines::add);
+    Balances.export(folder, lines::add);
 
     List<Balances.Line> given =
         new ArrayList<>(
             Files.readAllLines(dir.resolve("export")).stream()
                 .map(ReleasedArchivesTest::lineOf)
                 .toList());
-    // The release wrongly gave as lasting the 141 expiring units that were written off and
-    // credited.
-    assertThat(given.set(0, new Balances.Line("acme", 1_150 - 141, null)))
-        .isEqualTo(new Balances.Line("acme", 1_150, null));
-    given.add(1, new Balances.Line("acme", 141, Instant.parse("2100-01-01T00:00:00Z")));
+    if (release.equals("protocol-12")) {
+      // The release wrongly gave as lasting the 141 expiring units that were written off and
+      // credited.
+      assertThat(given.set(0, new Balances.Line("acme", 1_150 - 141, null)))
+          .isEqualTo(new Balances.Line("acme", 1_150, null));
+      given.add(1, new Balances.Line("acme", 141, Instant.parse("2100-01-01T00:00:00Z")));
+    }
     assertThat(lines).containsExactlyElementsOf(given);
   }
 
@@ -84,7 +101,7 @@ class ReleasedArchivesTest {
   }
 
   private JsonNode get(String uri) throws IOException {
-    try (var archive = new Archive(dir.resolve("archive"))) {
+    try (var archive = new Archive(folder)) {
       var metrics = new ArchiveMetrics(() -> true, Map.of(), false);
       var routes = new ArchiveRoutes(archive, (_, _, _) -> null, metrics);
       return parse(routes.answer("GET", uri, null).content().toString(UTF_8));

@@ -112,6 +112,21 @@ class EncodingsTest {
     "12, node.dedup.IndexMessage, node.dedup.IndexMessage, decode, 8442da6b",
     "12, node.wire.Parcel, node.wire.Parcel, decode, baacab9f",
     "12, node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, 657bd0ab",
+    "13, ledger.context.Entry, ledger.context.Entry, decode, fc288b91",
+    "13, ledger.model.Request, ledger.model.Request, decode, 75a1afb3",
+    "13, ledger.model.Answer, ledger.model.Answer, decode, d84d6da8",
+    "13, ledger.model.Message, ledger.channel.MessageCodec, skim, 6fe332ef",
+    "13, store.ids.Findings, store.ids.Findings, decode, c9289ad5",
+    "13, raft.wire.Message, raft.wire.Wire, decode, ca328d2f",
+    "13, raft.model.Content, raft.model.Content, read, 2c4737f8",
+    "13, node.wire.Packet, node.wire.Packet, decode, 228f7fe9",
+    "13, node.wire.Packet$Envelope, node.wire.Packet$Envelope, decode, 85e9913f",
+    "13, node.wire.Beacon, node.wire.Beacon, decode, a91df40e",
+    "13, node.request.Forwarded, node.request.Forwarded, decode, 27a525fa",
+    "13, node.request.Forwarded$News, node.request.Forwarded$News, decode, 3c2c2054",
+    "13, node.dedup.IndexMessage, node.dedup.IndexMessage, decode, 82845512",
+    "13, node.wire.Parcel, node.wire.Parcel, decode, baacab9f",
+    "13, node.leader.ReplicaSummary, node.leader.ReplicaSummary, decode, 657bd0ab",
   })
   @Tag("long")
   void anEncodingChangesOnlyWithItsVersion(

@@ -28,7 +28,6 @@ import dev.escrow.store.Store;
 import dev.escrow.world.Machine;
 import dev.escrow.world.World;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,9 +39,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +99,10 @@ class ReleasedFilesTest {
       for (String ending : List.of(AT_REST, IN_A_CUT, MIGRATED)) {
         var cluster = new ReleasedFilesTest();
         cluster.playAHistory(ending);
-        cluster.saveDisks(FIXTURES.resolve("protocol-" + ProtocolVersion.NEWEST + ending));
+        SavedDisks.save(
+            FIXTURES.resolve("protocol-" + ProtocolVersion.NEWEST + ending),
+            cluster.machines,
+            machine -> SITES.get(machine.id().site()));
       }
     }
   }
@@ -265,36 +264,7 @@ class ReleasedFilesTest {
     return answers.getFirst();
   }
 
-  private void saveDisks(Path fixture) throws IOException {
-    Files.createDirectories(FIXTURES);
-    try (var zip = new ZipOutputStream(Files.newOutputStream(fixture))) {
-      for (Machine machine : machines) {
-        for (String path : machine.disk().list("")) {
-          if (path.startsWith("store/")) {
-            continue; // A start makes these again from the checkpoint.
-          }
-          var entry = new ZipEntry(SITES.get(machine.id().site()) + "/" + path);
-          entry.setTime(0);
-          zip.putNextEntry(entry);
-          try (Disk.File file = machine.disk().open(path)) {
-            var bytes = ByteBuffer.allocate((int) file.size());
-            file.read(0, bytes);
-            zip.write(bytes.array());
-          }
-        }
-      }
-    }
-  }
-
   static void loadDisks(Path fixture, IntFunction<Disk> diskOfSite) throws IOException {
-    try (var zip = new ZipInputStream(Files.newInputStream(fixture))) {
-      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
-        String[] siteAndPath = entry.getName().split("/", 2);
-        Disk disk = diskOfSite.apply(SITES.indexOf(siteAndPath[0]));
-        try (Disk.File file = disk.open(siteAndPath[1])) {
-          file.write(0, ByteBuffer.wrap(zip.readAllBytes()));
-        }
-      }
-    }
+    SavedDisks.load(fixture, site -> diskOfSite.apply(SITES.indexOf(site)));
   }
 }

@@ -26,7 +26,7 @@ class ProtocolVersionTest {
   private final CRC32C checksum = new CRC32C();
 
   @ParameterizedTest
-  @CsvSource({"11, rules 11: 28038430", "12, rules 12: 4742f75"})
+  @CsvSource({"11, rules 11: 28038430", "12, rules 12: 4742f75", "13, rules 13: 258253b9"})
   void whatTheLedgerDecidesChangesOnlyWithTheVersionOfItsRules(int version, String pinned) {
     for (int seed = 0; seed < HISTORIES; seed++) {
       play(version, new SplittableRandom(seed));
@@ -38,7 +38,7 @@ class ProtocolVersionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"11, rules 11: 30a1fe74", "12, rules 12: 9664a1ff"})
+  @CsvSource({"11, rules 11: 30a1fe74", "12, rules 12: 9664a1ff", "13, rules 13: cef31efc"})
   void soDoRefundsHoldsWithdrawalsCancelsFreezesAndMoves(int version, String pinned) {
     for (int seed = 0; seed < HISTORIES; seed++) {
       playWithBilling(version, new SplittableRandom(seed));
