@@ -84,7 +84,7 @@ class FormatsTest {
             "version %d: %x, log %d"
                 .formatted(ProtocolVersion.NEWEST, Formats.FINGERPRINT, Seal.VERSION))
         .as("See docs/releasing.md before you pin the new value")
-        .isEqualTo("version 13: 36a8f4de, log 5");
+        .isEqualTo("version 14: 3c5bbc2f, log 5");
   }
 
   @Test

@@ -14,14 +14,17 @@ public final class ProtocolVersion {
   /** The version after that of release 1.0, which CHANGELOG.md describes. */
   public static final int SECOND = 12;
 
-  /** The version after that, which no release has yet. */
+  /** The version of release 1.1. */
   public static final int THIRD = 13;
+
+  /** The version after that, which no release has yet. */
+  public static final int FOURTH = 14;
 
   /** The oldest version that this release can run. */
   public static final int OLDEST = 11;
 
   /** Raise it with the first change since the last release to what nodes decide, send or save. */
-  public static final int NEWEST = 13;
+  public static final int NEWEST = 14;
 
   private ProtocolVersion() {}
 
