@@ -33,11 +33,11 @@ import org.sqlite.SQLiteOpenMode;
 final class Database implements AutoCloseable {
   static final String FILE = "archive.db";
 
-  /** The {@code user_version} of an archive whose events are in Parquet files. */
-  private static final int VERSION = 5;
+  /** An archive's format, which is its {@code user_version}. See {@link Migration}. */
+  private static final int FORMAT = 6;
 
-  /** That of the releases that kept them in a table. */
-  private static final int OLD_VERSION = 4;
+  /** That of the releases that kept the events in a table. */
+  private static final int FIRST_FORMAT = 4;
 
   private static final int WRITER_CACHE_KIB = 128 << 10;
   private static final int ROWS_PER_STATEMENT = 64;
@@ -100,11 +100,15 @@ final class Database implements AutoCloseable {
   }
 
   boolean isOld() {
-    return number("PRAGMA user_version") == OLD_VERSION;
+    return number("PRAGMA user_version") < FORMAT;
+  }
+
+  boolean keepsEventsInATable() {
+    return number("PRAGMA user_version") == FIRST_FORMAT;
   }
 
   void markAsCurrent() {
-    run("PRAGMA user_version = " + VERSION);
+    run("PRAGMA user_version = " + FORMAT);
   }
 
   /** A new file is its owner's alone, and an old one keeps its group. SQLite's others follow it. */
@@ -199,7 +203,8 @@ final class Database implements AutoCloseable {
   }
 
   private Database ofAKnownRelease() {
-    if (number("PRAGMA user_version") != VERSION && !isOld()) {
+    long format = number("PRAGMA user_version");
+    if (format < FIRST_FORMAT || format > FORMAT) {
       close();
       throw new IllegalArgumentException(file + " is no archive of this release");
     }

@@ -8,9 +8,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the events of an archive that an earlier release made from its table into files. Each batch
- * is committed with its run, so an interrupted migration goes on where it was. Until its last
- * commit it only adds to the archive, and that release can still use it.
+ * Brings the archive of an earlier release to today's format. Until its last commit it only adds to
+ * the archive, and that release can still use it.
+ *
+ * <p>Format 4 kept its events in a table. Each batch of them is committed with its run, so an
+ * interrupted migration goes on where it was. The step from format 5 changes only the SQLite file,
+ * in one transaction.
  */
 final class Migration {
   private static final int EVENTS_PER_BATCH = 200_000;
@@ -24,7 +27,9 @@ final class Migration {
   Migration(Tables tables) {
     this.tables = tables;
     database = tables.database();
-    database.runScript("migration-begin.sql");
+    if (database.keepsEventsInATable()) {
+      database.runScript("migration-begin.sql");
+    }
   }
 
   /** For a copy of an archive's SQLite file alone, whose migration may have been interrupted. */
@@ -38,6 +43,17 @@ final class Migration {
   }
 
   void run() {
+    if (database.keepsEventsInATable()) {
+      moveEventsIntoFiles();
+    }
+    database.runScript("format-6-begin.sql");
+    database.runScript("schema.sql");
+    database.runScript("format-6-end.sql");
+    database.markAsCurrent();
+    database.commit();
+  }
+
+  private void moveEventsIntoFiles() {
     long events = database.number("SELECT max(position) FROM events");
     LOG.info(
         "Moving the archive's {} events into Parquet files. This is safe to interrupt", events);
@@ -51,8 +67,6 @@ final class Migration {
     database.runScript("migration-end.sql");
     database.runScript("schema.sql");
     tables.rewound().listEarlierLosses();
-    database.markAsCurrent();
-    database.commit();
   }
 
   /** Returns false if no event was left. */

@@ -58,21 +58,39 @@ final class Tables implements AutoCloseable {
     if (!database.isOld()) {
       return new Tables(database, new Folder(folder));
     }
-    database.close();
     try {
       var copy = new Folder(Files.createTempDirectory("escrow-archive"));
       try {
         Database.copy(folder, copy.root().resolve(Database.FILE));
-        Migration.forgetFiles(copy.root());
-        Tables tables = forWriting(copy);
-        tables.closing = tables.closing.andThen(_ -> copy.deleteAll());
+        Tables tables =
+            database.keepsEventsInATable() ? withOwnFiles(copy) : withFilesOf(folder, copy);
+        // While the original is open, its archiver deletes no file that the copy lists.
+        tables.closing =
+            tables.closing.andThen(_ -> copy.deleteAll()).andThen(_ -> database.close());
         return tables;
       } catch (IOException | RuntimeException e) {
         copy.deleteAll();
+        database.close();
         throw e;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Tables withOwnFiles(Folder copy) throws IOException {
+    Migration.forgetFiles(copy.root());
+    return forWriting(copy);
+  }
+
+  private static Tables withFilesOf(Path folder, Folder copy) throws IOException {
+    var tables = new Tables(Database.forWriting(copy.root()), new Folder(folder));
+    try {
+      new Migration(tables).run();
+      return tables;
+    } catch (RuntimeException e) {
+      tables.close();
+      throw e;
     }
   }
 
