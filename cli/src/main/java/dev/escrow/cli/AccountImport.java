@@ -45,8 +45,18 @@ record AccountImport(
    *
    * @param owed units that the account could not pay, for which it is frozen
    * @param problem why the other lines have not counted
+   * @param isLeftUnfrozen whether a rerun has found it unfrozen, though the file has it frozen
    */
-  record Outcome(int counted, int replayed, long owed, Reply.@Nullable Problem problem) {
+  record Outcome(
+      int counted,
+      int replayed,
+      long owed,
+      Reply.@Nullable Problem problem,
+      boolean isLeftUnfrozen) {
+    Outcome(int counted, int replayed, long owed, Reply.@Nullable Problem problem) {
+      this(counted, replayed, owed, problem, false);
+    }
+
     static Outcome failed(Reply.Problem problem) {
       return new Outcome(0, 0, 0, problem);
     }
@@ -73,19 +83,6 @@ record AccountImport(
         archived);
   }
 
-  /** A frozen account is frozen before it gets its units. */
-  Outcome run() {
-    if (!isFrozen) {
-      return importUnits();
-    }
-    Reply.Problem problem = order(Call.freeze(account));
-    if (problem != null) {
-      return Outcome.failed(problem);
-    }
-    Outcome units = lines.isEmpty() ? new Outcome(0, 0, 0, null) : importUnits();
-    return new Outcome(units.counted + 1, units.replayed, units.owed, units.problem);
-  }
-
   private Reply.@Nullable Problem order(Call freezeOrItsEnd) {
     Reply reply = cluster.apply(freezeOrItsEnd);
     return reply instanceof Reply.Freeze freeze && freeze.complete()
@@ -93,7 +90,7 @@ record AccountImport(
         : problemOf(reply, "a site is out of reach");
   }
 
-  private Outcome importUnits() {
+  Outcome run() {
     Map<Integer, Long> bought = new TreeMap<>();
     int last = lines.size() - 1;
     for (int number = 1; number <= last + FREE_NUMBERS_AT_THE_END; number++) {
@@ -105,6 +102,42 @@ record AccountImport(
         return Outcome.failed(problem);
       }
     }
+    return isFrozen ? importFrozen(bought) : importUnits(bought);
+  }
+
+  /**
+   * It is frozen before it gets its units. So once it has any, an unfreeze is later than this
+   * batch's freeze, and must stand.
+   */
+  private Outcome importFrozen(Map<Integer, Long> bought) {
+    boolean isRerun = !bought.isEmpty() || hasPaidItsDebt();
+    Reply.Problem problem = isRerun ? null : order(Call.freeze(account));
+    if (problem != null) {
+      return Outcome.failed(problem);
+    }
+    Outcome units = lines.isEmpty() ? new Outcome(0, 0, 0, null) : importUnits(bought);
+    boolean isLeftUnfrozen =
+        isRerun
+            && cluster.apply(Call.localBalance(account)) instanceof Reply.LocalBalance local
+            && !local.frozen();
+    return new Outcome(
+        units.counted + (isRerun ? 0 : 1),
+        units.replayed + (isRerun ? 1 : 0),
+        units.owed,
+        units.problem,
+        isLeftUnfrozen);
+  }
+
+  private boolean hasPaidItsDebt() {
+    return lines.stream().anyMatch(line -> line.units() < 0)
+        && cluster.apply(Call.lookupWithdrawal(account, debtId())) instanceof Reply.Yes;
+  }
+
+  private String debtId() {
+    return idPrefix(batch) + "debt";
+  }
+
+  private Outcome importUnits(Map<Integer, Long> bought) {
     List<Line> left = new ArrayList<>(lines);
     left.removeIf(line -> line.units() == 0);
     for (var purchase : bought.entrySet()) {
@@ -169,7 +202,7 @@ record AccountImport(
    * until then, or the purchase that the archive lacked could be spent a second time.
    */
   private Outcome collect(long debt) {
-    String id = idPrefix(batch) + "debt";
+    String id = debtId();
     Reply earlier = cluster.apply(Call.lookupWithdrawal(account(), id));
     if (earlier instanceof Reply.Yes yes && yes.units() != debt) {
       return refusal(

@@ -210,6 +210,10 @@ final class ImportCommand implements Callable<Integer> {
       } else if (outcome.owed() > 0) {
         owed++;
         System.err.printf("%s owes %d units, and is frozen%n", each.getKey(), outcome.owed());
+      } else if (outcome.isLeftUnfrozen()) {
+        System.err.println(
+            each.getKey()
+                + " is frozen in the file, but is left unfrozen, since this batch had imported it already");
       }
     }
     int failed = lines - bought - replayed - owed;

@@ -7,6 +7,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.Reply;
 import dev.escrow.archive.Balances.Line;
+import dev.escrow.bugs.KnownBug;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports that follow each other under one batch. {@code ImportIT} has debts, on real nodes. */
 class AccountImportTest {
@@ -24,6 +26,7 @@ class AccountImportTest {
   private static final Line TOP_UP = new Line("acme", 50, null);
 
   private final Map<String, Line> bought = new HashMap<>();
+  private boolean isFrozen;
   private int purchasesUntilAFailure = Integer.MAX_VALUE;
 
   private AccountImport.Outcome importing(Line... lines) {
@@ -33,6 +36,13 @@ class AccountImportTest {
   }
 
   private Reply answer(Call call) {
+    if (call.equals(Call.freeze("acme"))) {
+      isFrozen = true;
+      return new Reply.Freeze(List.of("iad"), true);
+    }
+    if (call.kind() == Call.Kind.LOCAL_BALANCE) {
+      return new Reply.LocalBalance("iad", 0, 0, isFrozen);
+    }
     Line earlier = bought.get(call.id());
     if (call.kind() == Call.Kind.LOOKUP_PURCHASE) {
       return earlier == null
@@ -103,6 +113,33 @@ class AccountImportTest {
 
     assertThat(rerunningADebt(frozen).problem()).extracting("code").isEqualTo(Code.FROZEN);
     assertThat(frozen).hasSize(2);
+  }
+
+  @Test
+  void aRerunLeavesAnAccountThatHasBeenUnfrozenSinceAndSaysSo() {
+    purchasesUntilAFailure = 0;
+    importing(LASTING, Line.freezing("acme"));
+    assertThat(isFrozen).isTrue();
+    assertThat(importing(LASTING, Line.freezing("acme")))
+        .isEqualTo(new AccountImport.Outcome(2, 0, 0, null));
+    isFrozen = false;
+
+    assertThat(importing(LASTING, Line.freezing("acme")))
+        .isEqualTo(new AccountImport.Outcome(0, 2, 0, null, true));
+    assertThat(isFrozen).isFalse();
+  }
+
+  /** See journal/bug-import-froze-again.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void soDoesItIfTheAccountHadNoUnits() {
+    importing(Line.freezing("acme"));
+    isFrozen = false;
+
+    importing(Line.freezing("acme"));
+
+    KnownBug.showsIf(isFrozen, "it is frozen again");
+    assertThat(isFrozen).isFalse();
   }
 
   @Test
