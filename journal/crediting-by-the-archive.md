@@ -19,6 +19,8 @@ After a fence, `Reconciler` compares each account with the cluster. The archive'
 
 ## Lots
 
+This design [has been replaced](write-offs-as-holds.md).
+
 **The problem.** `LotReplay` took a write-off from the lots and gave nothing back, so after a full credit 297 of 900 expiring units lasted for good.
 
 **The decision.** Each lot keeps what write-offs took. A credit or a fall of the write-off moves those units back, and so does an adjustment as far as it stands for unheard spending, which the lot had paid for twice.

@@ -11,71 +11,52 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The answers for a customer's page: a summary, the usage by day, and accounts by balance. */
-record AccountPages(Tables tables) {
-  /** An idle site's feed is read every second. */
-  private static final long BEHIND_MILLIS = 5_000;
-
+/**
+ * The answers for a customer's page: a summary, the usage by day, and accounts by balance.
+ *
+ * @param currentFeeds see {@link Readings#currentAt}
+ */
+record AccountPages(Tables tables, Set<String> currentFeeds) {
   private static final int USUAL_DAYS = 31;
   private static final int MOST_DAYS = 366;
   private static final int ACCOUNTS_PER_PAGE = 1_000;
   private static final int SEARCHED_PER_PAGE = 50_000;
 
-  /** How far one part's feeds have been read. */
-  private record Reach(SortedMap<String, Long> throughBySite) {}
-
-  FullHttpResponse summary(String account, String query, long nowMillis)
-      throws InvalidRequestException {
+  FullHttpResponse summary(String account, String query) throws InvalidRequestException {
     var _ = new Parameters(query);
     long remaining = tables.totals().of(account).remaining();
     List<Lot> lots =
         tables.lots().leftAt(List.of(account), Long.MAX_VALUE).getOrDefault(account, List.of());
     int part = tables.identity().partOf(account);
-    Reach reach =
-        tables.database().remembering("reach of part " + part, Reach.class, () -> reachOf(part));
-    Map<String, Long> throughBySite = new TreeMap<>(reach.throughBySite);
-    long asOfMillis = throughBySite.values().stream().mapToLong(Long::longValue).min().orElse(0);
-    throughBySite.values().removeIf(millis -> millis >= nowMillis - BEHIND_MILLIS);
-    boolean isComplete = throughBySite.isEmpty() && tables.coverage().isReconciled(account);
+    Coverage.Reach reach = tables.coverage().reachOf(feed -> feed.part() == part, currentFeeds);
+    boolean isComplete = reach.behind().isEmpty() && tables.coverage().isReconciled(account);
     long threshold = tables.alerts().thresholdOf(account);
     return Responses.json(
         out -> {
           out.writeNumberField("remaining", remaining);
-          writeTime("as_of", asOfMillis, out);
-          out.writeBooleanField("complete", isComplete);
-          out.writeObjectFieldStart("behind");
-          for (var site : throughBySite.entrySet()) {
-            writeTime(site.getKey(), site.getValue(), out);
-          }
-          out.writeEndObject();
+          writeReach(reach, isComplete, out);
           out.writeNumberField("threshold", threshold);
           writePurchases(lots, out);
         });
   }
 
-  private Reach reachOf(int part) {
-    SortedMap<String, Long> throughBySite = new TreeMap<>();
-    tables
-        .coverage()
-        .cursors()
-        .forEach(
-            (name, cursor) -> {
-              var feed = FeedName.parse(name);
-              if (feed.part() == part && !cursor.isFenced()) {
-                throughBySite.put(feed.site(), cursor.throughMillis());
-              }
-            });
-    return new Reach(throughBySite);
+  private static void writeReach(Coverage.Reach reach, boolean isComplete, JsonGenerator out)
+      throws IOException {
+    writeTime("as_of", reach.asOfMillis(), out);
+    out.writeBooleanField("complete", isComplete);
+    out.writeObjectFieldStart("behind");
+    for (var site : reach.behind().entrySet()) {
+      writeTime(site.getKey(), site.getValue(), out);
+    }
+    out.writeEndObject();
   }
 
   private static void writePurchases(List<Lot> lots, JsonGenerator out) throws IOException {
     out.writeArrayFieldStart("purchases");
-    for (Lot lot : lots.stream().filter(each -> each.units() > 0).toList()) {
+    for (Lot lot : lots) {
       out.writeStartObject();
       out.writeStringField("ref", lot.ref());
       out.writeNumberField("left", lot.units());
@@ -173,7 +154,8 @@ record AccountPages(Tables tables) {
             .toList();
     String last =
         found.size() == ACCOUNTS_PER_PAGE ? found.getLast().getKey() : searched.lastAccount();
-    long asOfMillis = tables.coverage().throughMillis();
+    Coverage.Reach reach = tables.coverage().reachOf(_ -> true, currentFeeds);
+    boolean isComplete = reach.behind().isEmpty() && tables.coverage().addsUp();
     return Responses.json(
         out -> {
           out.writeArrayFieldStart("accounts");
@@ -184,7 +166,7 @@ record AccountPages(Tables tables) {
             out.writeEndObject();
           }
           out.writeEndArray();
-          writeTime("as_of", asOfMillis, out);
+          writeReach(reach, isComplete, out);
           if (!last.equals(Catalogue.LAST_ACCOUNT)) {
             out.writeStringField("next", last);
           }

@@ -6,14 +6,62 @@ import static java.util.stream.Collectors.toMap;
 import dev.escrow.api.Event;
 import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * An archive's thresholds, the balances of the accounts that have one, and their {@link Alert}s.
  */
 final class Alerts {
+  /**
+   * An account that has gained units since its alert, from one time up to another.
+   *
+   * @param excess by how much it now exceeds its threshold
+   * @param toldMillis the alert has told of no later event
+   * @param toldPosition and of all up to this position
+   */
+  private record Risen(
+      String account,
+      long excess,
+      long firstMillis,
+      long lastMillis,
+      long toldMillis,
+      long toldPosition) {
+    boolean hasRecovered(History history) {
+      var changes = new LongSummaryStatistics();
+      var rises = new LongSummaryStatistics();
+      rises.accept(0);
+      forEachUntold(
+          history,
+          event -> {
+            changes.accept(event.change());
+            if (event.time().toEpochMilli() <= lastMillis) {
+              rises.accept(changes.getSum());
+            }
+          });
+      return excess - changes.getSum() + rises.getMax() >= 0;
+    }
+
+    /** Only the files have positions, and they are slower to read than recent events. */
+    private void forEachUntold(History history, Consumer<Event> action) {
+      if (firstMillis > toldMillis) {
+        history.forEach(firstMillis, Long.MAX_VALUE, action);
+      } else {
+        history.forEachEntry(
+            firstMillis,
+            Long.MAX_VALUE,
+            entry -> {
+              if (entry.position() > toldPosition) {
+                action.accept(entry.event());
+              }
+            });
+      }
+    }
+  }
+
   private final Tables tables;
   private final Database database;
 
@@ -34,9 +82,8 @@ final class Alerts {
             .toList());
     database.updateAll(
         """
-        INSERT INTO rises SELECT column1, account, max(column3, coalesce(as_of_ms + 1, 0))
-        FROM (VALUES %s) CROSS JOIN thresholds ON account = column2 LEFT JOIN lows USING (account)
-        WHERE alerted
+        INSERT INTO rises SELECT column1, account, column3
+        FROM (VALUES %s) CROSS JOIN thresholds ON account = column2 WHERE alerted
         """,
         batch.notables().stream()
             .filter(each -> each.event().change() > 0)
@@ -70,17 +117,25 @@ final class Alerts {
 
   /**
    * Finds the accounts that have recovered by the events up to that position, however briefly. It
-   * goes by the events' times, so the other sites' earlier events should have been archived.
+   * goes by the events' times, so the other sites' earlier events should have been archived. Those
+   * that an alert has told of come first, however they are dated.
    */
   void judgeRises(long position) {
-    record Risen(String account, long excess, long firstMillis, long lastMillis) {}
     List<Risen> accounts =
         database.list(
             """
-            SELECT account, remaining - threshold, min(time_ms), max(time_ms)
-            FROM rises CROSS JOIN thresholds USING (account) WHERE position <= ? AND alerted GROUP BY account
+            SELECT account, remaining - threshold, min(time_ms), max(time_ms), as_of_ms, lows.position
+            FROM rises CROSS JOIN thresholds USING (account) LEFT JOIN lows USING (account)
+            WHERE rises.position <= ? AND alerted GROUP BY account
             """,
-            row -> new Risen(row.getString(1), row.getLong(2), row.getLong(3), row.getLong(4)),
+            row ->
+                new Risen(
+                    row.getString(1),
+                    row.getLong(2),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getLong(5),
+                    row.getLong(6)),
             position);
     Map<String, Risen> byAccount = accounts.stream().collect(toMap(Risen::account, each -> each));
     Histories.forEach(
@@ -88,8 +143,7 @@ final class Alerts {
         accounts.stream().collect(toMap(Risen::account, Risen::firstMillis)),
         history -> {
           Risen risen = requireNonNull(byAccount.get(history.account()));
-          long excessBefore = risen.excess - history.changeSince(risen.firstMillis);
-          if (excessBefore + history.greatestRise(risen.firstMillis, risen.lastMillis + 1) >= 0) {
+          if (risen.hasRecovered(history)) {
             database.update("UPDATE thresholds SET alerted = 0 WHERE account = ?", risen.account);
           }
         });
@@ -122,10 +176,10 @@ final class Alerts {
         remaining.isPresent(),
         remaining.orElse(0));
     database.update(
-        "REPLACE INTO lows SELECT account, min(?2, (SELECT coalesce(max(seq_time_ms), 0) FROM sites)) FROM thresholds"
+        "REPLACE INTO lows SELECT account, (SELECT coalesce(max(max(through_ms, coalesce(seq_time_ms, 0))), 0) FROM sites), ?2 FROM thresholds"
             + stillLow,
         account,
-        nowMillis);
+        tables.events().lastPosition());
     database.update(
         "DELETE FROM rises WHERE account IN (SELECT account FROM thresholds" + stillLow + ")",
         account);

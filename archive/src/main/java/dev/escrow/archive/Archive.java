@@ -21,6 +21,7 @@ final class Archive implements AutoCloseable {
   static final String LOCK = "lock";
 
   private final Folder folder;
+  private final Readings readings = new Readings();
   private final FileChannel lock;
   private final Tables tables;
   private final RecentEvents recent;
@@ -91,6 +92,10 @@ final class Archive implements AutoCloseable {
               action.accept(open);
               return true;
             });
+  }
+
+  Readings readings() {
+    return readings;
   }
 
   void commit() {

@@ -70,11 +70,7 @@ record ArchiveMetrics(
 
   private GaugeSnapshot nextExpiry(Tables tables) {
     var gauge = gauge("next_expiry_timestamp_seconds", "When the next purchase is to expire.");
-    long millis =
-        tables
-            .database()
-            .number(
-                "SELECT min(max(expires_ms, coalesce(until_ms, 0))) FROM lots LEFT JOIN postponements USING (account)");
+    long millis = tables.lots().nextDueMillis();
     return (expires && millis > 0 ? gauge.dataPoint(point(Labels.EMPTY, millis / 1e3)) : gauge)
         .build();
   }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What each request to the archiver means. docs/billing.md says the same for callers. */
@@ -46,14 +47,15 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
     if (objection != null) {
       return Problems.of(objection);
     }
+    Set<String> current = archive.readings().currentAt(System.nanoTime());
     try (Tables tables = archive.snapshot()) {
-      var pages = new AccountPages(tables);
+      var pages = new AccountPages(tables, current);
       String query = target.parameters();
       if (account == null) {
         return page.equals("/v1/alerts") ? alerts(tables, query) : pages.list(query);
       }
       return switch (page) {
-        case "summary" -> pages.summary(account, query, System.currentTimeMillis());
+        case "summary" -> pages.summary(account, query);
         case "usage" -> pages.usage(account, query, System.currentTimeMillis());
         default -> statement(tables, account, query);
       };

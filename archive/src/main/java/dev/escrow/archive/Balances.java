@@ -136,12 +136,8 @@ public final class Balances {
     if (lasting > 0) {
       out.accept(new Line(whole.account, lasting, null));
     }
-    lots.stream()
-        .filter(lot -> lot.units() > 0)
-        .forEach(
-            lot ->
-                out.accept(
-                    new Line(
-                        whole.account, lot.units(), Instant.ofEpochMilli(lot.expiresMillis()))));
+    for (Lot lot : lots) {
+      out.accept(new Line(whole.account, lot.units(), Instant.ofEpochMilli(lot.expiresMillis())));
+    }
   }
 }

@@ -1,14 +1,18 @@
 package dev.escrow.archive;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -32,6 +36,16 @@ record Coverage(Database database) {
       return event.seq() == seq && event.time().toEpochMilli() == seqMillis;
     }
   }
+
+  /**
+   * How far some feeds have been read.
+   *
+   * @param asOfMillis the archive has all their events from before this time
+   * @param behind that time for each site that has not been read lately
+   */
+  record Reach(long asOfMillis, Map<String, Long> behind) {}
+
+  private record Members(Map<FeedName, Long> throughByFeed) {}
 
   /** Names the sites that this archiver copies. A site that is fenced stays so. */
   void copyOnly(Set<String> sites) {
@@ -105,8 +119,13 @@ record Coverage(Database database) {
     noteSite(FeedName.parse(site).site());
     if (!cursorOf(site).isFenced) {
       noteLoss(site, nowMillis);
-      database.update("UPDATE sites SET state = 'fenced' WHERE site = ?", site);
+      noteGone(site);
     }
+  }
+
+  private void noteGone(String site) {
+    new Freezes(database).beforeASiteGoes();
+    database.update("UPDATE sites SET state = 'fenced' WHERE site = ?", site);
   }
 
   /** The events that the site has lost stay in the archive, since their callers were told yes. */
@@ -149,8 +168,11 @@ record Coverage(Database database) {
 
   /** A retired site leaves no gap if its feed has been copied up to that number. */
   void noteRetired(String site, long finalSeq) {
-    database.update(
-        "UPDATE sites SET state = 'fenced' WHERE site = ? AND seq >= ?", site, finalSeq);
+    if (database.number(
+            "SELECT state != 'fenced' AND seq >= ? FROM sites WHERE site = ?", finalSeq, site)
+        != 0) {
+      noteGone(site);
+    }
   }
 
   /** The site's events between its cursor and that time are lost. */
@@ -193,6 +215,32 @@ record Coverage(Database database) {
   /** The time up to which every site that is being copied has been read. */
   long throughMillis() {
     return database.number("SELECT min(through_ms) FROM sites WHERE state = 'copied'");
+  }
+
+  /** It counts every such feed that is not fenced, whether or not this archiver copies it. */
+  Reach reachOf(Predicate<FeedName> counts, Set<String> currentFeeds) {
+    var times = new LongSummaryStatistics();
+    Map<String, Long> behind = new TreeMap<>();
+    for (var member :
+        database.remembering("members", Members.class, this::members).throughByFeed.entrySet()) {
+      FeedName feed = member.getKey();
+      if (counts.test(feed)) {
+        times.accept(member.getValue());
+        if (!currentFeeds.contains(feed.text())) {
+          behind.merge(feed.site(), member.getValue(), Math::min);
+        }
+      }
+    }
+    return new Reach(times.getCount() == 0 ? 0 : times.getMin(), behind);
+  }
+
+  private Members members() {
+    return new Members(
+        cursors().entrySet().stream()
+            .filter(feed -> !feed.getValue().isFenced)
+            .collect(
+                toMap(
+                    feed -> FeedName.parse(feed.getKey()), feed -> feed.getValue().throughMillis)));
   }
 
   /** Whether the archive has every site's events from the first time until before the second. */

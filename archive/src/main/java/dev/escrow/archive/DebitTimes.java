@@ -60,15 +60,18 @@ record DebitTimes(Map<String, Long> stamps, List<Skew> skews) {
             .toList());
   }
 
+  /** Whether its site had left protocol version 11 behind. */
+  boolean isStamped(Event event) {
+    return event.time().toEpochMilli() > stamps.getOrDefault(event.site(), Long.MAX_VALUE);
+  }
+
   /**
    * By its own site's clock. For a capture it is the time of its hold, or 0 if that is not known.
    * Under protocol version 11, any redemption may be such a capture.
    */
   long datedMillis(Event debit) {
     long millis = debit.time().toEpochMilli();
-    boolean mayBeCapture =
-        debit.type() == Event.Type.REDEMPTION
-            && millis <= stamps.getOrDefault(debit.site(), Long.MAX_VALUE);
+    boolean mayBeCapture = debit.type() == Event.Type.REDEMPTION && !isStamped(debit);
     return debit.isCapture() || mayBeCapture
         ? requireNonNullElse(debit.heldAt(), Instant.EPOCH).toEpochMilli()
         : millis;

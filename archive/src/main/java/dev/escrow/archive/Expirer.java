@@ -40,6 +40,10 @@ final class Expirer implements Task {
   private String lastAccount = "";
   private int accountsPerStep = LEAST_ACCOUNTS_PER_STEP;
   private int turn;
+
+  /** Whether a call of the last step has. The sites then take turns, however far they are. */
+  private volatile boolean hasFailed;
+
   private final Set<Code> logged = ConcurrentHashMap.newKeySet();
 
   Expirer(Sources sources, Archive archive) {
@@ -64,7 +68,10 @@ final class Expirer implements Task {
             || sources.catchUp(Sources.PATIENCE))) {
       return PAUSE;
     }
-    EscrowClient site = sites.get(turn++ % sites.size());
+    turn++;
+    EscrowClient site =
+        hasFailed ? sites.get(turn % sites.size()) : nearestOf(sites, accounts.getFirst());
+    hasFailed = false;
     long begunNanos = System.nanoTime();
     List<Expiry> expiries = hold(call -> ask(site, call), archive, accounts);
     boolean isQuick = System.nanoTime() - begunNanos < QUICK.toNanos();
@@ -78,9 +85,22 @@ final class Expirer implements Task {
     return isFull && isKnown ? Duration.ZERO : PAUSE;
   }
 
+  /** Every call goes to one site and back, so it takes the first that answers. */
+  private static EscrowClient nearestOf(List<EscrowClient> sites, String anyAccount) {
+    var nearest = new CompletableFuture<EscrowClient>();
+    Call call = Call.localBalance(anyAccount);
+    for (EscrowClient site : sites) {
+      var _ = site.callAsync(call).whenComplete((_, _) -> nearest.complete(site));
+    }
+    return nearest.join();
+  }
+
   /** A token that lacks the role is no reason to stop the copying. */
   private Reply ask(EscrowClient site, Call call) {
     Reply reply = site.call(call);
+    if (reply instanceof Reply.Problem problem && problem.code() != Code.INSUFFICIENT) {
+      hasFailed = true;
+    }
     if (reply instanceof Reply.Problem problem && logged.add(problem.code())) {
       switch (problem.code()) {
         case FORBIDDEN -> LOG.error("Nothing expires until the token also has the role withdraw");
@@ -158,11 +178,11 @@ final class Expirer implements Task {
   private static Map<String, List<Lot>> settle(Archive archive, List<String> accounts) {
     long throughMillis;
     long gaps;
-    Map<String, List<Lot>> left;
+    Map<String, LotReplay.Standing> left;
     try (Tables snapshot = snapshotOf(archive)) {
       throughMillis = snapshot.coverage().throughMillis();
       gaps = snapshot.coverage().gaps();
-      left = snapshot.lots().leftAt(reconciled(snapshot, accounts), throughMillis);
+      left = snapshot.lots().standingsAt(reconciled(snapshot, accounts), throughMillis);
     }
     return archive.call(
         tables -> {
@@ -170,7 +190,7 @@ final class Expirer implements Task {
             return Map.of(); // The lots may have been adjusted since the snapshot.
           }
           tables.lots().store(left, throughMillis);
-          return tables.lots().dueBy(left.keySet(), throughMillis);
+          return tables.lots().siftDueBy(left.keySet(), throughMillis);
         });
   }
 

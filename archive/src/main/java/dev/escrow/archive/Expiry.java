@@ -1,15 +1,12 @@
 package dev.escrow.archive;
 
 import dev.escrow.api.Call;
-import dev.escrow.api.Code;
 import dev.escrow.api.HoldState;
 import dev.escrow.api.Reply;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at withdrawing an account's due lots.
@@ -19,28 +16,21 @@ import java.util.function.Function;
  * event from before that, a replay tells how many of them have expired, and {@link #finish} takes
  * those. Later debits cannot have used them.
  *
- * <p>Others' holds are taken to be of the first lots' units, which wait until those close. The
- * balance is read again after the holds are made, so of two archivers at least one sees the
- * other's.
+ * <p>One hold serves all the account's lots, and only the {@link LotReplay} says which of them pay
+ * for it. As many units as others hold wait until those holds close. The balance is read again
+ * after the hold is made, so of two archivers at least one sees the other's.
  */
 final class Expiry {
   /** If the archiver dies, its holds end after this time. */
   private static final long HOLD_SECONDS = 90;
 
-  /**
-   * What can be withdrawn of a lot.
-   *
-   * @param isAll false if more of it is in others' holds
-   */
-  private record Share(long units, boolean isAll) {
-    static final Share NONE = new Share(0, true);
-  }
-
-  private record Held(Lot lot, String id, Reply.Hold hold) {}
-
   private final Function<Call, Reply> cluster;
   private final String account;
-  private final List<Held> holds = new ArrayList<>();
+  private String id = "";
+  private Reply.@Nullable Hold held;
+
+  /** The balance has not shown the holds on any lot that expires after this time. */
+  private long dueMillis;
 
   /** By the last balance, or 0 if that was incomplete. */
   private long remaining;
@@ -67,77 +57,50 @@ final class Expiry {
     return wasEmpty;
   }
 
-  /** Reserves what seems to be due. */
+  /** Reserves what seems to be due of those lots, of which the soonest comes first. */
   void hold(List<Lot> lots) {
     if (lots.isEmpty()) {
       return;
     }
+    dueMillis = lots.getLast().expiresMillis();
     readBalance();
-    Map<String, Share> shares = sharesOf(lots);
-    lots.forEach(lot -> hold(lot, shares.getOrDefault(lot.ref(), Share.NONE)));
-    if (!holds.isEmpty()) {
+    long units = withdrawableOf(lots);
+    // Each try has a new ID, since the cluster would return the units of one that it has had.
+    id = lots.getFirst().expiryId() + ":" + UUID.randomUUID();
+    if (units > 0
+        && cluster.apply(Call.holdForWithdrawal(account, id, units, HOLD_SECONDS))
+            instanceof Reply.Hold hold
+        && hold.state() == HoldState.OPEN) {
+      held = hold;
       readBalance();
     }
-  }
-
-  /** An ID makes only one hold, so a lot's own may have been used up by an earlier try. */
-  private void hold(Lot lot, Share share) {
-    if (share.units > 0 && !(share.isAll && holdUnder(lot.expiryId(), lot, share.units))) {
-      var _ = holdUnder(lot.expiryId() + ":" + UUID.randomUUID(), lot, share.units);
-    }
-  }
-
-  /** Returns false if the ID is used up. */
-  private boolean holdUnder(String id, Lot lot, long units) {
-    Reply reply = cluster.apply(Call.holdForWithdrawal(account, id, units, HOLD_SECONDS));
-    if (reply instanceof Reply.Hold hold && hold.state() == HoldState.OPEN) {
-      holds.add(new Held(lot, id, hold));
-      return true;
-    }
-    return reply instanceof Reply.Problem problem && problem.code() != Code.ID_REUSED;
   }
 
   private void readBalance() {
     remaining = 0;
     if (cluster.apply(Call.balance(account)) instanceof Reply.Balance balance) {
-      long own = holds.stream().mapToLong(held -> held.hold.units()).sum();
       remaining = balance.remaining();
       wasEmpty |= remaining == 0;
-      reservedByOthers = Math.max(reservedByOthers, balance.reserved() - own);
+      reservedByOthers =
+          Math.max(reservedByOthers, balance.reserved() - (held == null ? 0 : held.units()));
     }
   }
 
-  /** By each lot's reference. */
-  private Map<String, Share> sharesOf(List<Lot> lots) {
-    Map<String, Share> shares = new HashMap<>();
-    long reserved = reservedByOthers;
-    long available = Math.max(0, remaining - reserved);
-    for (Lot lot : lots) {
-      long spared = Math.min(reserved, lot.units());
-      long units = Math.min(available, lot.units() - spared);
-      shares.put(lot.ref(), new Share(units, spared == 0));
-      reserved -= spared;
-      available -= units;
-    }
-    return shares;
+  private long withdrawableOf(List<Lot> lots) {
+    long due =
+        lots.stream().filter(lot -> lot.expiresMillis() <= dueMillis).mapToLong(Lot::units).sum();
+    return Math.max(0, Math.min(due, remaining) - reservedByOthers);
   }
 
   /**
-   * Closes the holds. A lot ends by its events, so one whose withdrawal fails is due again.
+   * Closes the hold. A lot ends by its events, so one whose withdrawal fails is due again.
    *
    * @param lots what is due, by an archive that has caught up since {@link #hold}
    */
   void finish(List<Lot> lots) {
-    Map<String, Share> shares = sharesOf(lots);
-    for (Held held : holds) {
-      Share share = shares.getOrDefault(held.lot.ref(), Share.NONE);
-      long units = Math.min(share.units, held.hold.units());
-      boolean leavesSome = !share.isAll || units < share.units;
-      boolean endsLot = held.id.equals(held.lot.expiryId());
-      var _ =
-          cluster.apply(
-              Call.withdrawHeld(
-                  account, held.hold.site(), held.id, leavesSome && endsLot ? 0 : units));
+    if (held != null) {
+      long units = Math.min(withdrawableOf(lots), held.units());
+      var _ = cluster.apply(Call.withdrawHeld(account, held.site(), id, units));
     }
   }
 }

@@ -116,6 +116,7 @@ final class FeedCopier implements Task {
               unstoredPages.decrementAndGet();
               if (!hasMore) {
                 caughtUpNanos = begunNanos;
+                archive.readings().note(site, begunNanos);
               }
             });
     if (!page.events().isEmpty()) {

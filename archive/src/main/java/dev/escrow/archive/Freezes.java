@@ -19,6 +19,15 @@ record Freezes(Database database) {
         isFrozen ? 1L : 0L);
   }
 
+  /** A member's word replaces that of a former site, and must still do so once it has left too. */
+  void beforeASiteGoes() {
+    database.update(
+        """
+        DELETE FROM freezes AS former WHERE site IN (SELECT site FROM sites WHERE state = 'fenced')
+        AND EXISTS (SELECT * FROM freezes CROSS JOIN sites USING (site) WHERE account = former.account AND state != 'fenced')
+        """);
+  }
+
   /** Those that any site has frozen. A fenced site's word counts only if there is no other. */
   List<String> accounts() {
     return database.list(

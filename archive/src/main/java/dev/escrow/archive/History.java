@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -137,20 +136,6 @@ final class History {
             reader);
   }
 
-  /** The most by which the balance exceeded that at the first time, until before the second. */
-  long greatestRise(long sinceMillis, long untilMillis) {
-    var changes = new LongSummaryStatistics();
-    var rises = new LongSummaryStatistics();
-    forEach(
-        sinceMillis,
-        untilMillis,
-        event -> {
-          changes.accept(event.change());
-          rises.accept(changes.getSum());
-        });
-    return Math.max(0, rises.getMax());
-  }
-
   /** Hands over the {@link BareEvents} from the first time until before the second. */
   void forEach(long sinceMillis, long untilMillis, Consumer<Event> action) {
     if (fetched != null && sinceMillis >= fetched.sinceMillis) {
@@ -187,9 +172,14 @@ final class History {
           "this needs events of %s from before %s, which --keep-events has deleted"
               .formatted(account, Instant.ofEpochMilli(keptSinceMillis())));
     }
+    forEachEntry(sinceMillis, untilMillis, entry -> action.accept(entry.event()));
+  }
+
+  /** The same with their positions, for as many as are kept. */
+  void forEachEntry(long sinceMillis, long untilMillis, Consumer<Entry> action) {
     for (Place after = Place.before(sinceMillis); ; ) {
       List<Entry> batch = entries(after, untilMillis, EVENTS_PER_PAGE);
-      batch.forEach(entry -> action.accept(entry.event()));
+      batch.forEach(action);
       if (batch.size() < EVENTS_PER_PAGE) {
         return;
       }

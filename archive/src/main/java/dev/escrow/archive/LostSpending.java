@@ -1,5 +1,6 @@
 package dev.escrow.archive;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import dev.escrow.api.Event;
@@ -7,13 +8,17 @@ import dev.escrow.api.MintedId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells how much of a write-off the lost sites had spent. The survivors count only the spending
@@ -23,49 +28,39 @@ import java.util.function.BinaryOperator;
 public final class LostSpending implements AutoCloseable {
   private static final Duration FIRST_WINDOW = Duration.ofMinutes(10);
 
-  /** What the fenced sites and the others have charged under one ID, less their duplicates. */
+  /** The charges under one ID. */
   private static final class Job {
     long millis;
-    long atFenced;
-    long atSurvivors;
+    long inTails;
+    long largest;
+
+    /** At all sites, less their duplicates. */
+    long net;
   }
 
-  /** The fenced sites' spending on an account from some time on. */
-  private final class Tail {
-    final Map<String, Job> ownIds = new HashMap<>();
+  /** One fenced site's last spending on an account. */
+  private static final class Tail {
+    final Map<String, Event> ownIds = new HashMap<>();
+    final String site;
+    final long sinceMillis;
+    final long endMillis;
     long units;
     long ownUnits;
 
-    void addCharge(Event event) {
-      if (isCharge(event) && fenced.contains(event.site())) {
+    Tail(String site, long sinceMillis, long endMillis) {
+      this.site = site;
+      this.sinceMillis = sinceMillis;
+      this.endMillis = endMillis;
+    }
+
+    void add(Event event) {
+      if (isCharge(event) && event.site().equals(site)) {
         units += event.units();
         if (MintedId.parse(event.id()) == null) {
           ownUnits += event.units();
-          Job job = ownIds.computeIfAbsent(event.ref(), _ -> new Job());
-          job.millis = event.time().toEpochMilli();
-          job.atFenced = event.units();
+          ownIds.put(event.ref(), event);
         }
       }
-    }
-
-    /** Beyond the retention period, the same ID is another job. */
-    void addOther(Event event) {
-      Job job = ownIds.get(event.ref());
-      if (job == null || Math.abs(event.time().toEpochMilli() - job.millis) > retentionMillis) {
-        return;
-      }
-      boolean isDuplicate = event.type() == Event.Type.DUPLICATE;
-      if (fenced.contains(event.site())) {
-        job.atFenced -= isDuplicate ? event.units() : 0;
-      } else if (isDuplicate || isCharge(event)) {
-        job.atSurvivors += isDuplicate ? -event.units() : event.units();
-      }
-    }
-
-    long chargedAgain() {
-      return ownIds.values().stream()
-          .mapToLong(job -> Math.max(0, Math.min(job.atFenced, job.atSurvivors)))
-          .sum();
     }
   }
 
@@ -134,43 +129,98 @@ public final class LostSpending implements AutoCloseable {
 
   /**
    * The part of the account's write-off that was spent on jobs for which it has not paid elsewhere.
-   * The archive's own write-offs less their unheard spending come to the same whether a write-off's
-   * event is missing or repeated, since an adjustment makes up for that.
    */
   public long spentOf(String account, long writtenOff) {
-    long unspent = tables.writeOffs().writtenOff(account) - tables.writeOffs().unheard(account);
-    long spent = writtenOff - unspent;
+    WriteOffs writeOffs = tables.writeOffs();
+    long spent = writeOffs.unheardOf(account).spentOf(writtenOff, writeOffs.writtenOff(account));
     return spent <= 0 ? 0 : Math.clamp(unpaidOf(account, spent), 0, writtenOff);
   }
 
   /**
-   * Unheard spending is the last that a site did, under each kind of ID. So the search goes back
-   * until own IDs could explain all of it, or until all IDs could and a retention period is
-   * covered.
+   * Unheard spending is the last that a site did, under each kind of ID. Nothing tells which site's
+   * it is, so each is searched for a retention period, and further only if that finds too little.
+   * Where the events of an earlier fence are deleted, none of its jobs counts as charged again.
    */
   private long unpaidOf(String account, long spent) {
     History history = tables.historyOf(account);
-    long endMillis =
-        cursors.values().stream()
-            .filter(Coverage.Cursor::isFenced)
-            .mapToLong(Coverage.Cursor::throughMillis)
-            .max()
-            .orElse(0);
-    for (long window = FIRST_WINDOW.toMillis(); ; window *= 4) {
-      long sinceMillis = Math.max(0, endMillis - window);
-      var tail = new Tail();
-      history.forEachWhole(sinceMillis, endMillis + retentionMillis, tail::addCharge);
-      if (sinceMillis == 0
-          || tail.ownUnits >= spent
-          || (tail.units >= spent && window >= retentionMillis)) {
-        if (!tail.ownIds.isEmpty()) {
-          history.forEachWhole(
-              Math.max(0, sinceMillis - retentionMillis),
-              endMillis + retentionMillis,
-              tail::addOther);
+    Map<String, Long> ends = new TreeMap<>();
+    int part = tables.identity().partOf(account);
+    for (String site : fenced) {
+      ends.put(site, requireNonNull(cursors.get(new FeedName(site, part).text())).throughMillis());
+    }
+    long lastMillis = ends.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    long keptMillis = history.keptSinceMillis();
+    boolean lacksSome =
+        keptMillis > 0
+            && ends.values()
+                .removeIf(end -> end < lastMillis && end - 2 * retentionMillis < keptMillis);
+    List<Tail> tails = tailsOf(history, ends, spent, _ -> true);
+    if (!lacksSome && unitsOf(tails) < spent) {
+      tails = tailsOf(history, ends, spent, tail -> tail.units >= spent);
+    }
+    return (lacksSome ? spent : Math.min(spent, unitsOf(tails))) - chargedAgain(history, tails);
+  }
+
+  private static long unitsOf(List<Tail> tails) {
+    return tails.stream().mapToLong(tail -> tail.units).sum();
+  }
+
+  /** Each goes back until own IDs could explain it all, or it has a retention period and enough. */
+  private List<Tail> tailsOf(
+      History history, Map<String, Long> ends, long spent, Predicate<Tail> hasEnough) {
+    List<Tail> tails = new ArrayList<>();
+    for (var site : ends.entrySet()) {
+      for (long window = FIRST_WINDOW.toMillis(); ; ) {
+        var tail = new Tail(site.getKey(), Math.max(0, site.getValue() - window), site.getValue());
+        history.forEachWhole(tail.sinceMillis, tail.endMillis + retentionMillis, tail::add);
+        if (tail.sinceMillis == 0
+            || tail.ownUnits >= spent
+            || (window >= retentionMillis && hasEnough.test(tail))) {
+          tails.add(tail);
+          break;
         }
-        return Math.min(spent, tail.units) - tail.chargedAgain();
+        window = window < retentionMillis ? Math.min(4 * window, retentionMillis) : 4 * window;
       }
+    }
+    tails.sort(Comparator.comparingLong(tail -> tail.sinceMillis));
+    return tails;
+  }
+
+  /** A job costs its largest charge. Beyond the retention period, the same ID is another job. */
+  private long chargedAgain(History history, List<Tail> tails) {
+    Map<String, Job> jobs = new HashMap<>();
+    for (Tail tail : tails) {
+      for (Event charge : tail.ownIds.values()) {
+        Job job = jobs.computeIfAbsent(charge.ref(), _ -> new Job());
+        job.millis = charge.time().toEpochMilli();
+        job.inTails += charge.units();
+      }
+    }
+    long readMillis = 0;
+    for (Tail tail : tails) {
+      long untilMillis = tail.endMillis + retentionMillis;
+      if (!tail.ownIds.isEmpty() && untilMillis > readMillis) {
+        history.forEachWhole(
+            Math.max(readMillis, tail.sinceMillis - retentionMillis),
+            untilMillis,
+            event -> count(event, jobs.get(event.ref())));
+        readMillis = untilMillis;
+      }
+    }
+    return jobs.values().stream()
+        .mapToLong(job -> Math.clamp(job.net - job.largest, 0, job.inTails))
+        .sum();
+  }
+
+  private void count(Event event, @Nullable Job job) {
+    if (job == null || Math.abs(event.time().toEpochMilli() - job.millis) > retentionMillis) {
+      return;
+    }
+    if (isCharge(event)) {
+      job.net += event.units();
+      job.largest = Math.max(job.largest, event.units());
+    } else if (event.type() == Event.Type.DUPLICATE) {
+      job.net -= event.units();
     }
   }
 

@@ -1,11 +1,16 @@
 package dev.escrow.archive;
 
+import dev.escrow.api.Event;
+import java.time.Duration;
+
 /**
  * A purchase that expires.
  *
  * @param units what is left of it
- * @param writtenOff what write-offs have taken of it, and a credit would give back
+ * @param purchaseMillis the time of its event
  * @param asOfMillis the account's debits from before this time have been taken off
+ * @param boughtMillis debits from this time on use it up. It is the time of its event, unless the
+ *     sites' clocks differed then
  * @param usableMillis debits before this time use it up. It is the expiry, unless the sites' clocks
  *     differed then
  */
@@ -13,27 +18,38 @@ record Lot(
     String ref,
     long expiresMillis,
     long units,
-    long writtenOff,
+    long purchaseMillis,
     long asOfMillis,
     long boughtMillis,
     long usableMillis) {
   static final String EXPIRY_PREFIX = "expiry:";
 
-  /** The ID of a withdrawal that ends it. One that takes a part has a colon and more after this. */
+  /**
+   * Events with one reference are about one purchase if they are closer than this. The cluster
+   * keeps a purchase's ID for 30 days, and a restored purchase has another time than its original.
+   */
+  static final long SAME_PURCHASE_MILLIS = Duration.ofDays(29).toMillis();
+
+  /** A reference is not enough, since a forgotten ID can buy again. */
+  String name() {
+    return ref + "@" + purchaseMillis;
+  }
+
+  static String nameOf(Event purchase) {
+    return purchase.ref() + "@" + purchase.time().toEpochMilli();
+  }
+
+  /** How the ID of its withdrawal begins. Earlier releases used just this for one that ends it. */
   String expiryId() {
     return EXPIRY_PREFIX + ref;
   }
 
   Lot less(long used) {
-    return with(Math.max(0, units - used), writtenOff);
+    return with(Math.max(0, units - used));
   }
 
-  /** Moves so many units into its write-off, or out of that if they are negative. */
-  Lot writeOff(long moved) {
-    return with(units - moved, writtenOff + moved);
-  }
-
-  Lot with(long left, long lost) {
-    return new Lot(ref, expiresMillis, left, lost, asOfMillis, boughtMillis, usableMillis);
+  Lot with(long left) {
+    return new Lot(
+        ref, expiresMillis, left, purchaseMillis, asOfMillis, boughtMillis, usableMillis);
   }
 }

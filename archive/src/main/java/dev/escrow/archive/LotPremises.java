@@ -10,10 +10,17 @@ import java.util.UUID;
  * All that a {@link LotReplay} of one account follows from, other than its events.
  *
  * @param lots at least one, in the order of their {@link Lot#asOfMillis}
- * @param unheard see {@link WriteOffs#unheard}
+ * @param losses by the events before their own time
+ * @param unheard how much of the account's adjustments stands for spending that was written off too
  * @param hasGaps whether adjustments may stand for lost debits
  */
-record LotPremises(List<Lot> lots, long unheard, boolean hasGaps, DebitTimes times) {
+record LotPremises(
+    List<Lot> lots,
+    LotLosses losses,
+    long lossesAsOfMillis,
+    long unheard,
+    boolean hasGaps,
+    DebitTimes times) {
   long sinceMillis() {
     return lots.getFirst().asOfMillis();
   }
@@ -32,12 +39,19 @@ record LotPremises(List<Lot> lots, long unheard, boolean hasGaps, DebitTimes tim
   long digest(long untilMillis, Set<String> opened, List<String> sites, long lastDatedMillis) {
     List<String> met =
         lots.stream()
-            .filter(lot -> lot.boughtMillis() < untilMillis || opened.contains(lot.ref()))
+            .filter(lot -> lot.boughtMillis() < untilMillis || opened.contains(lot.name()))
             .map(Lot::toString)
             .sorted()
             .toList();
     Object all =
-        List.of(sinceMillis(), unheard, hasGaps, met, times.asSeenBy(sites, lastDatedMillis));
+        List.of(
+            sinceMillis(),
+            losses,
+            lossesAsOfMillis,
+            unheard,
+            hasGaps,
+            met,
+            times.asSeenBy(sites, lastDatedMillis));
     UUID digest = UUID.nameUUIDFromBytes(all.toString().getBytes(UTF_8));
     return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
   }

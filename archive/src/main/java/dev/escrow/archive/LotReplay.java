@@ -1,9 +1,10 @@
 package dev.escrow.archive;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.escrow.api.Event;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Works out what is left of an account's lots, from its events in order of time.
@@ -23,24 +23,30 @@ import java.util.stream.Stream;
  * that were spent after they expired are not taken again from a later purchase, nor are those that
  * a slow clock shows as spent before they were bought.
  *
- * <p>A write-off comes out of the lots, since the lost site may have spent those units. What comes
- * back of it returns to the same lots, and so expires when they do.
+ * <p>A write-off takes nothing from the lots. It is counted in their {@link LotLosses}.
  */
 final class LotReplay {
   private static final Pattern EXPIRY_ID =
       Pattern.compile(Lot.EXPIRY_PREFIX + "[0-9a-f]{24}(:.+)?");
 
   private static final Comparator<Lot> BY_EXPIRY =
-      Comparator.comparingLong(Lot::expiresMillis).thenComparing(Lot::ref);
+      Comparator.comparingLong(Lot::expiresMillis).thenComparing(Lot::name);
+
+  /** The lots that have units, with the soonest to expire first, and their losses. */
+  record Standing(List<Lot> lots, LotLosses losses) {
+    static final Standing EMPTY = new Standing(List.of(), LotLosses.NONE);
+
+    List<Lot> spendable() {
+      return losses.takeOff(lots);
+    }
+
+    List<Lot> dueBy(long millis) {
+      return spendable().stream().filter(lot -> lot.expiresMillis() <= millis).toList();
+    }
+  }
 
   private final Map<String, Lot> unbought = new HashMap<>();
   private final TreeSet<Lot> open = new TreeSet<>(BY_EXPIRY);
-
-  /** The lots that have no units left, but some that are written off. */
-  private final TreeSet<Lot> emptied = new TreeSet<>(BY_EXPIRY);
-
-  /** These stay listed, so that what is stored of their write-offs is replaced. */
-  private final Set<String> hadWriteOffs = new HashSet<>();
 
   private final PriorityQueue<Lot> byPurchase =
       new PriorityQueue<>(Comparator.comparingLong(Lot::boughtMillis));
@@ -62,16 +68,14 @@ final class LotReplay {
   private long neededSinceMillis;
   private long openUnits;
   private long balance;
-
-  /** The most that adjustments may give back. Any more of them stands for lost purchases. */
-  private long unheard;
+  private LotLosses losses;
 
   /**
    * Starts at the premises' time, at which the account had that balance less all later {@link
    * #lostBy}. It is to {@link #observe} the events from the given time until then.
    */
   LotReplay(LotPremises premises, long observedMillis, long balance) {
-    this(premises, observedMillis, balance, Math.max(0, premises.unheard()));
+    this(premises, observedMillis, balance, premises.losses());
     for (Lot lot : premises.lots()) {
       if (lot.boughtMillis() < premises.sinceMillis()) {
         keep(lot);
@@ -83,13 +87,13 @@ final class LotReplay {
 
   /** Goes on from a checkpoint with which the premises agree. */
   LotReplay(LotPremises premises, ReplayCheckpoint from) {
-    this(premises, from.observedMillis(), from.balance(), from.unheard());
+    this(premises, from.observedMillis(), from.balance(), from.losses());
     for (Lot lot : premises.lots()) {
-      ReplayCheckpoint.Share share = from.lots().get(lot.ref());
-      if (share == null) {
+      Long units = from.lots().get(lot.name());
+      if (units == null) {
         await(lot);
       } else {
-        keep(lot.with(share.units(), share.writtenOff()));
+        keep(lot.with(units));
       }
     }
     backdated.putAll(from.backdated());
@@ -98,40 +102,34 @@ final class LotReplay {
     lastDatedMillis = from.lastDatedMillis();
   }
 
-  private LotReplay(LotPremises premises, long observedMillis, long balance, long unheard) {
+  private LotReplay(LotPremises premises, long observedMillis, long balance, LotLosses losses) {
     this.premises = premises;
     times = premises.times();
     this.observedMillis = observedMillis;
     neededSinceMillis = observedMillis;
     this.balance = balance;
-    this.unheard = unheard;
-    premises.lots().stream()
-        .filter(lot -> lot.writtenOff() > 0)
-        .forEach(lot -> hadWriteOffs.add(lot.ref()));
+    this.losses = losses;
   }
 
   private void await(Lot lot) {
-    unbought.put(lot.ref(), lot);
+    unbought.put(lot.name(), lot);
     byPurchase.add(lot);
   }
 
   /** Its state, once it has had every event before that time. */
   ReplayCheckpoint checkpointAt(long untilMillis) {
-    Map<String, ReplayCheckpoint.Share> shares = new TreeMap<>();
+    Map<String, Long> shares = new TreeMap<>();
     premises.lots().stream()
-        .filter(lot -> !unbought.containsKey(lot.ref()))
-        .forEach(lot -> shares.put(lot.ref(), new ReplayCheckpoint.Share(0, 0)));
-    all()
-        .forEach(
-            lot ->
-                shares.put(lot.ref(), new ReplayCheckpoint.Share(lot.units(), lot.writtenOff())));
+        .filter(lot -> !unbought.containsKey(lot.name()))
+        .forEach(lot -> shares.put(lot.name(), 0L));
+    open.forEach(lot -> shares.put(lot.name(), lot.units()));
     List<String> seen = List.copyOf(sites);
     return new ReplayCheckpoint(
         observedMillis,
         untilMillis,
         premises.digest(untilMillis, shares.keySet(), seen, lastDatedMillis),
         balance,
-        unheard,
+        losses,
         shares,
         backdated,
         inflows.unitsByMillis(),
@@ -142,15 +140,6 @@ final class LotReplay {
   /** The lost debits that the event stands for. */
   static long lostBy(Event event) {
     return event.type() == Event.Type.ADJUSTMENT ? Math.max(0, -event.units()) : 0;
-  }
-
-  /** Whether the event can give written-off units back. */
-  static boolean mayRestore(Event event) {
-    return event.change() > 0
-        && switch (event.type()) {
-          case CREDIT, WRITE_OFF, ADJUSTMENT -> true;
-          default -> false;
-        };
   }
 
   /** The replay is right only if it has had the events from this time on. */
@@ -186,56 +175,32 @@ final class LotReplay {
   }
 
   void apply(Event event) {
+    if (event.change() == 0) {
+      return;
+    }
+    long millis = event.time().toEpochMilli();
     observe(event);
-    openBackdatedBefore(event.time().toEpochMilli());
-    balance += backdated.remove(event.ref()) != null ? 0 : event.change() + lostBy(event);
-    Lot bought = event.type() == Event.Type.PURCHASE ? unbought.remove(event.ref()) : null;
-    if (bought != null) {
-      keep(bought);
+    openBackdatedBefore(millis);
+    balance += event.change() + lostBy(event);
+    if (event.type() == Event.Type.PURCHASE) {
+      buy(Lot.nameOf(event));
     } else if (isExpiry(event)) {
       expire(event);
-    } else if (mayRestore(event)) {
-      restore(event);
-    } else if (event.type() == Event.Type.WRITE_OFF) {
-      writeOff(event.units());
     } else if (isSpending(event)) {
       spend(event);
+    } else if (millis >= premises.lossesAsOfMillis()) {
+      losses = losses.after(event, premises.unheard());
     }
-    use(openUnits - balance, _ -> true);
+    use(openUnits - losses.inLots() - Math.max(0, balance), _ -> true);
+    losses = losses.within(openUnits);
   }
 
-  private void writeOff(long units) {
-    for (long wanted = units; wanted > 0 && !open.isEmpty(); ) {
-      Lot lot = open.first();
-      long taken = Math.min(wanted, lot.units());
-      replace(lot, lot.writeOff(taken));
-      wanted -= taken;
+  private void buy(String name) {
+    balance -= requireNonNullElse(backdated.remove(name), 0L);
+    Lot lot = unbought.remove(name);
+    if (lot != null) {
+      keep(lot);
     }
-  }
-
-  /** The last lot comes first, since the lost site will have spent those that expire soonest. */
-  private void restore(Event event) {
-    long wanted = event.change();
-    if (event.type() == Event.Type.ADJUSTMENT) {
-      wanted = Math.min(wanted, unheard);
-      unheard -= wanted;
-    }
-    for (Lot lot : all().reversed()) {
-      long back = Math.min(wanted, lot.writtenOff());
-      replace(lot, lot.writeOff(-back));
-      wanted -= back;
-    }
-  }
-
-  private void replace(Lot old, Lot changed) {
-    open.remove(old);
-    emptied.remove(old);
-    openUnits -= old.units();
-    keep(changed);
-  }
-
-  private List<Lot> all() {
-    return Stream.concat(open.stream(), emptied.stream()).sorted(BY_EXPIRY).toList();
   }
 
   private static boolean isExpiry(Event event) {
@@ -272,34 +237,42 @@ final class LotReplay {
   private long unitsFromBefore(long millis) {
     neededSinceMillis = Math.min(neededSinceMillis, millis);
     long ahead = backdated.values().stream().mapToLong(Long::longValue).sum();
-    return balance - ahead - inflows.leftSince(millis);
+    return balance + losses.inLots() - ahead - inflows.leftSince(millis);
   }
 
   /**
-   * An expiry can exceed its lot. Two archivers may take the units that are due in the name of one
-   * lot, and a capture may have been booked on units that the expiry was already holding.
+   * An expiry takes the soonest lots, whichever it is named after. It can exceed those that are
+   * due, since a capture may have been booked on units that it was already holding.
+   *
+   * <p>Earlier releases ended a lot by a withdrawal under its plain ID. Release 1.0, whose feeds
+   * have no stamp, forgot the lot before it had archived that, so no other lot pays for it.
    */
   private void expire(Event withdrawal) {
     long rest = openUnits - withdrawal.units();
-    use(withdrawal.units(), lot -> withdrawal.id().startsWith(lot.expiryId()));
-    use(openUnits - rest, _ -> true);
-    use(openUnits, lot -> lot.expiryId().equals(withdrawal.id()));
+    boolean isPlain = withdrawal.id().lastIndexOf(':') < Lot.EXPIRY_PREFIX.length();
+    if (isPlain) {
+      sites.add(withdrawal.site());
+      losses.takeOff(open).stream()
+          .filter(lot -> lot.expiryId().equals(withdrawal.id()))
+          .findFirst()
+          .ifPresent(ended -> use(ended.units(), lot -> lot.name().equals(ended.name())));
+    }
+    if (!isPlain || times.isStamped(withdrawal)) {
+      use(openUnits - rest, _ -> true);
+    }
   }
 
-  /**
-   * The lots that have units left or written off at that time, with the soonest to expire first.
-   */
-  List<Lot> leftAt(long millis) {
+  Standing standingAt(long millis) {
     openBackdatedBefore(millis);
-    return all();
+    return new Standing(List.copyOf(open), losses.within(openUnits));
   }
 
   /** See {@link Lots#allowFor}. Any other lot has been opened by its own event. */
   private void openBackdatedBefore(long millis) {
     while (!byPurchase.isEmpty() && byPurchase.element().boughtMillis() < millis) {
-      Lot lot = unbought.remove(byPurchase.remove().ref());
+      Lot lot = unbought.remove(byPurchase.remove().name());
       if (lot != null) {
-        backdated.put(lot.ref(), lot.units());
+        backdated.put(lot.name(), lot.units());
         balance += lot.units();
         keep(lot);
       }
@@ -323,8 +296,6 @@ final class LotReplay {
     if (lot.units() > 0) {
       open.add(lot);
       openUnits += lot.units();
-    } else if (lot.writtenOff() > 0 || hadWriteOffs.contains(lot.ref())) {
-      emptied.add(lot);
     }
   }
 }

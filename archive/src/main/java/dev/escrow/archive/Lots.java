@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.escrow.api.ClockError;
 import dev.escrow.api.Event;
 import dev.escrow.api.Parts;
+import dev.escrow.archive.LotReplay.Standing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
  * account's {@linkplain LotCheckpoints checkpoint}. The table changes only when a lot is due.
  */
 final class Lots {
+  private static final long AFTER_A_CREDIT = Long.MAX_VALUE;
+
   private final Tables tables;
   private final Database database;
 
@@ -36,21 +39,22 @@ final class Lots {
   void add(Event purchase) {
     long boughtMillis = purchase.time().toEpochMilli();
     database.update(
-        "INSERT OR IGNORE INTO lots VALUES (?, ?, ?, ?, NULL, ?)",
+        """
+        INSERT INTO lots SELECT ?1, ?2, ?3, ?4, NULL, ?5, ?3 WHERE NOT EXISTS
+          (SELECT * FROM lots WHERE account = ?1 AND ref = ?2 AND abs(bought_ms - ?5) < ?6)
+        """,
         purchase.account(),
         purchase.ref(),
         Math.max(boughtMillis + 1, requireNonNull(purchase.expiresAt()).toEpochMilli()),
         purchase.units(),
-        boughtMillis);
+        boughtMillis,
+        Lot.SAME_PURCHASE_MILLIS);
   }
 
   /** In order, so many of the accounts after that one which have a lot that is due by that time. */
   List<String> accountsDue(long millis, String after, int most) {
     return database.list(
-        """
-        SELECT DISTINCT account FROM lots INDEXED BY lots_by_expiry LEFT JOIN postponements USING (account)
-        WHERE expires_ms <= ?1 AND coalesce(until_ms, 0) <= ?1 AND account > ?2 ORDER BY account LIMIT ?3
-        """,
+        "SELECT DISTINCT account FROM lots INDEXED BY lots_by_expiry WHERE due_ms <= ? AND account > ? ORDER BY account LIMIT ?",
         row -> row.getString(1),
         millis,
         after,
@@ -60,18 +64,21 @@ final class Lots {
   /** So many of the accounts whose whole replay would start before that time. */
   List<String> accountsReplayedFromBefore(long millis, int most) {
     return database.list(
-        """
-        SELECT account FROM lot_lives WHERE coalesce(as_of_ms, first_ms) < ?1
-        UNION SELECT account FROM written_off_lots WHERE as_of_ms < ?1 LIMIT ?2
-        """,
+        "SELECT DISTINCT account FROM lot_lives WHERE coalesce(as_of_ms, first_ms) < ? LIMIT ?",
         row -> row.getString(1),
         millis,
         most);
   }
 
-  /** The account is not due before that time. */
+  /** When the next account is due, or 0 if none will be. */
+  long nextDueMillis() {
+    return database.number("SELECT min(due_ms) FROM lots WHERE due_ms < ?", AFTER_A_CREDIT);
+  }
+
+  /** The account's lots are due as they expire, but not before that time. */
   void postpone(String account, long untilMillis) {
-    database.update("REPLACE INTO postponements VALUES (?, ?)", account, untilMillis);
+    database.update(
+        "UPDATE lots SET due_ms = max(expires_ms, ?) WHERE account = ?", untilMillis, account);
   }
 
   /**
@@ -79,23 +86,46 @@ final class Lots {
    * further may have a lot's withdrawal, or late spending of it.
    */
   Map<String, List<Lot>> dueBy(Collection<String> accounts, long millis) {
-    Map<String, List<Lot>> due = leftAt(accounts, Long.MAX_VALUE);
-    due.replaceAll(
-        (_, lots) ->
-            lots.stream().filter(lot -> lot.units() > 0 && lot.expiresMillis() <= millis).toList());
-    return due;
+    return mapped(standingsAt(accounts, Long.MAX_VALUE), standing -> standing.dueBy(millis));
   }
 
-  /**
-   * By account, what the events before that time leave of the lots that were bought before it. A
-   * lot with no units is listed if some are written off.
-   */
+  /** The same for the writer. Expired lots that are all written off are set aside for a credit. */
+  Map<String, List<Lot>> siftDueBy(Collection<String> accounts, long millis) {
+    Map<String, Standing> standings = standingsAt(accounts, Long.MAX_VALUE);
+    standings.forEach(
+        (account, standing) -> {
+          if (standing.losses().inLots() > 0 && standing.dueBy(millis).isEmpty()) {
+            database.update(
+                "UPDATE lots SET due_ms = ? WHERE account = ? AND expires_ms <= ?",
+                AFTER_A_CREDIT,
+                account,
+                millis);
+          }
+        });
+    return mapped(standings, standing -> standing.dueBy(millis));
+  }
+
+  /** By account, what the events before that time leave to be spent of the lots. */
   Map<String, List<Lot>> leftAt(Collection<String> accounts, long untilMillis) {
-    Map<String, List<Lot>> left = new HashMap<>();
-    accounts.forEach(account -> left.put(account, List.of()));
+    return mapped(standingsAt(accounts, untilMillis), Standing::spendable);
+  }
+
+  private static Map<String, List<Lot>> mapped(
+      Map<String, Standing> standings, Function<Standing, List<Lot>> lotsOf) {
+    Map<String, List<Lot>> lots = new HashMap<>();
+    standings.forEach((account, standing) -> lots.put(account, lotsOf.apply(standing)));
+    return lots;
+  }
+
+  /** By account, what the events before that time make of the lots that were bought before it. */
+  Map<String, Standing> standingsAt(Collection<String> accounts, long untilMillis) {
+    Map<String, Standing> standings = new HashMap<>();
+    accounts.forEach(account -> standings.put(account, Standing.EMPTY));
     replay(
-        accounts, untilMillis, (account, replay) -> left.put(account, replay.leftAt(untilMillis)));
-    return left;
+        accounts,
+        untilMillis,
+        (account, replay) -> standings.put(account, replay.standingAt(untilMillis)));
+    return standings;
   }
 
   /** In order, the accounts with lots that have had events since the last sweep. */
@@ -146,13 +176,8 @@ final class Lots {
         continue;
       }
       var premises =
-          new LotPremises(
-              lots,
-              tables.writeOffs().unheard(account),
-              hasGaps,
-              timesByPart
-                  .get(Parts.of(account, timesByPart.size()))
-                  .since(lots.stream().mapToLong(Lot::expiresMillis).min().orElseThrow()));
+          premisesOf(
+              account, lots, hasGaps, timesByPart.get(Parts.of(account, timesByPart.size())));
       ReplayCheckpoint from = checkpoints().of(account).checkpoint();
       if (from != null && from.untilMillis() <= untilMillis && premises.agreeWith(from)) {
         long nextMillis = Math.max(from.untilMillis(), sweptMillis);
@@ -171,14 +196,27 @@ final class Lots {
                 history.account(), requireNonNull(replays.get(history.account())).apply(history)));
   }
 
+  LotPremises premisesOf(String account, List<Lot> lots, boolean hasGaps, DebitTimes all) {
+    DebitTimes times = all.since(lots.stream().mapToLong(Lot::expiresMillis).min().orElseThrow());
+    return database
+        .list(
+            "SELECT uncredited, in_lots, heard, as_of_ms, unheard FROM lot_losses WHERE account = ?",
+            row -> {
+              var losses = new LotLosses(row.getLong(1), row.getLong(2), row.getLong(3));
+              return new LotPremises(lots, losses, row.getLong(4), row.getLong(5), hasGaps, times);
+            },
+            account)
+        .stream()
+        .findAny()
+        .orElseGet(() -> new LotPremises(lots, LotLosses.NONE, 0, 0, hasGaps, times));
+  }
+
   /** As they are in the table, with the earliest {@link Lot#asOfMillis} first. */
   List<Lot> storedOf(String account) {
     return database.list(
         """
-        SELECT ref, expires_ms, units,
-          (SELECT units FROM written_off_lots WHERE account = ?1 AND ref = lot_lives.ref),
-          coalesce(as_of_ms, first_ms) AS since, first_ms, last_ms
-        FROM lot_lives WHERE account = ?1 ORDER BY since
+        SELECT ref, expires_ms, units, bought_ms, coalesce(as_of_ms, first_ms) AS since, first_ms, last_ms
+        FROM lot_lives WHERE account = ? ORDER BY since
         """,
         row ->
             new Lot(
@@ -192,81 +230,71 @@ final class Lots {
         account);
   }
 
-  /** Makes a result of {@link #leftAt} final, so that no later news changes it. */
-  void store(Map<String, List<Lot>> left, long untilMillis) {
-    Map<String, Long> writtenOff = new HashMap<>();
-    left.forEach(
-        (account, lots) -> {
-          store(account, untilMillis, lots);
-          if (database.number("SELECT count(*) FROM written_off_lots WHERE account = ?", account)
-              > 0) {
-            writtenOff.put(account, untilMillis);
-          }
+  /** Makes a result of {@link #standingsAt} final, so that no later news changes it. */
+  void store(Map<String, Standing> standings, long untilMillis) {
+    standings.forEach(
+        (account, standing) -> {
+          checkpoints().drop(account);
+          storeLots(account, standing.lots(), untilMillis);
+          storeLosses(account, standing.losses(), untilMillis);
         });
-    Histories.forEach(
-        tables,
-        writtenOff,
-        history ->
-            history.forEach(
-                untilMillis,
-                Long.MAX_VALUE,
-                event -> {
-                  if (LotReplay.mayRestore(event)) {
-                    reopen(history.account());
-                  }
-                }));
   }
 
-  private void store(String account, long untilMillis, List<Lot> left) {
-    checkpoints().drop(account);
-    storeWriteOffs(account, untilMillis, left);
+  private void storeLots(String account, List<Lot> left, long untilMillis) {
     database.update(
         """
-        UPDATE lots SET units = 0, as_of_ms = max(coalesce(as_of_ms, 0), ?2)
-        WHERE account = ?1 AND ref IN (SELECT ref FROM lot_lives WHERE account = ?1 AND first_ms < ?2)
+        UPDATE lots SET units = 0, as_of_ms = max(coalesce(as_of_ms, 0), ?2) WHERE account = ?1
+        AND (ref, bought_ms) IN (SELECT ref, bought_ms FROM lot_lives WHERE account = ?1 AND first_ms < ?2)
         """,
         account,
         untilMillis);
     for (Lot lot : left) {
       database.update(
-          "UPDATE lots SET units = ? WHERE account = ? AND ref = ?",
+          "UPDATE lots SET units = ? WHERE account = ? AND ref = ? AND bought_ms = ?",
           lot.units(),
           account,
-          lot.ref());
+          lot.ref(),
+          lot.purchaseMillis());
     }
     database.update("DELETE FROM lots WHERE account = ? AND units = 0", account);
   }
 
-  /**
-   * A write-off may never be credited, so its empty lots are kept apart, where they are never due.
-   * One that {@link #reopen} has brought back since the replay is in no list, and stays as it is.
-   */
-  private void storeWriteOffs(String account, long untilMillis, List<Lot> left) {
-    for (Lot lot : left) {
+  private void storeLosses(String account, LotLosses losses, long untilMillis) {
+    if (!losses.equals(LotLosses.NONE) || hasLosses(account)) {
       database.update(
           """
-          REPLACE INTO written_off_lots
-          SELECT account, ref, expires_ms, ?3, 0, bought_ms FROM lots WHERE account = ?1 AND ref = ?2
+          INSERT INTO lot_losses VALUES (?1, ?2, ?3, ?4, ?5, 0) ON CONFLICT DO UPDATE
+          SET uncredited = ?2, in_lots = ?3, heard = ?4, as_of_ms = max(as_of_ms, ?5)
           """,
           account,
-          lot.ref(),
-          lot.writtenOff());
+          losses.uncredited(),
+          losses.inLots(),
+          losses.heard(),
+          untilMillis);
+      database.update(
+          """
+          DELETE FROM lot_losses WHERE account = ?1
+          AND (in_lots = 0 AND heard >= unheard OR NOT EXISTS (SELECT * FROM lots WHERE account = ?1))
+          """,
+          account);
     }
-    database.update("DELETE FROM written_off_lots WHERE account = ? AND units = 0", account);
-    database.update(
-        "UPDATE written_off_lots SET as_of_ms = max(as_of_ms, ?) WHERE account = ?",
-        untilMillis,
-        account);
   }
 
-  /** Has the next replay take in the lots that a write-off has emptied. */
-  void reopen(String account) {
+  private boolean hasLosses(String account) {
+    return database.number("SELECT count(*) FROM lot_losses WHERE account = ?", account) > 0;
+  }
+
+  /** So much of the adjustment at that time stands for spending that has been written off too. */
+  void allowForUnheard(String account, long units, long millis) {
     database.update(
         """
-        INSERT OR IGNORE INTO lots
-        SELECT account, ref, expires_ms, 0, as_of_ms, bought_ms FROM written_off_lots WHERE account = ?
+        INSERT INTO lot_losses SELECT ?1, 0, 0, 0, 0, ?2
+        WHERE ?2 > 0 AND EXISTS (SELECT * FROM lots WHERE account = ?1 AND bought_ms <= ?3)
+        ON CONFLICT DO UPDATE SET unheard = unheard + ?2
         """,
-        account);
+        account,
+        units,
+        millis);
   }
 
   /**
@@ -294,13 +322,15 @@ final class Lots {
     return database.number("SELECT units FROM undated WHERE account = ?", account);
   }
 
-  /** A lot with a part in a write-off is left for {@link #store}, which keeps that part. */
+  /** The lots of an account with losses are left to {@link #store}, since a credit may come. */
   void remove(String account, Lot lot) {
-    if (lot.writtenOff() == 0) {
+    if (!hasLosses(account)) {
       checkpoints().drop(account);
-      database.update("DELETE FROM lots WHERE account = ? AND ref = ?", account, lot.ref());
       database.update(
-          "DELETE FROM written_off_lots WHERE account = ? AND ref = ?", account, lot.ref());
+          "DELETE FROM lots WHERE account = ? AND ref = ? AND bought_ms = ?",
+          account,
+          lot.ref(),
+          lot.purchaseMillis());
     }
   }
 

@@ -61,7 +61,6 @@ final class Pruner implements Task {
     if (!cluster.isKnown(unsettled.getFirst())) {
       return PAUSE;
     }
-    archive.change(tables -> unsettled.forEach(tables.lots()::reopen));
     boolean hasSettled = !Expirer.dueLots(archive, unsettled).isEmpty();
     archive.commit();
     return hasSettled ? Duration.ZERO : PAUSE;

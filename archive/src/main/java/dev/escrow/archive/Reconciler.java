@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -194,8 +195,7 @@ final class Reconciler implements Task {
           (site, told) ->
               tables.freezes().mend(account, site, told.freezes.getOrDefault(account, false)));
       tables.restorePurchases(account, position, figures.sum.purchased());
-      correctLosses(tables, account, figures.steward, figures.sum);
-      long lostCredits = adjust(tables, account, figures.sum);
+      long lostCredits = adjust(tables, account, figures.sum, correctLosses(tables, figures));
       if (lostCredits > 0 && !bySite.values().stream().allMatch(Report::nothingExpires)) {
         tables.lots().noteUndated(account, lostCredits);
       }
@@ -236,38 +236,43 @@ final class Reconciler implements Task {
     return figures;
   }
 
-  private static void correctLosses(
-      Tables tables, String account, String steward, Totals.Sum balance) {
-    Instant time = Instant.ofEpochMilli(tables.coverage().throughMillis());
-    List<Event> corrections =
-        tables
-            .writeOffs()
-            .correctionsOf(
-                account,
-                steward,
-                balance.purchased() - tables.totals().of(account).purchased(),
-                time);
-    if (!corrections.isEmpty()) {
-      tables.append(corrections);
-    }
+  /** Returns what it has added to the write-off, if the steward has stated its totals. */
+  private static OptionalLong correctLosses(Tables tables, Figures figures) {
+    WriteOffs writeOffs = tables.writeOffs();
+    long before = writeOffs.writtenOff(figures.account);
+    Optional<List<Event>> corrections =
+        writeOffs.correctionsOf(
+            figures.account,
+            figures.steward,
+            figures.sum.purchased() - tables.totals().of(figures.account).purchased(),
+            Instant.ofEpochMilli(tables.coverage().throughMillis()));
+    corrections.filter(events -> !events.isEmpty()).ifPresent(tables::append);
+    return corrections.isPresent()
+        ? OptionalLong.of(writeOffs.writtenOff(figures.account) - before)
+        : OptionalLong.empty();
   }
 
   /**
    * An adjustment is dated at the archive's {@code through}, so it changes no complete statement.
    *
+   * @param correction see {@link Unheard.Comparison}
    * @return the units of the purchases and other credits whose events are lost
    */
-  static long adjust(Tables tables, String account, Totals.Sum balance) {
+  static long adjust(Tables tables, String account, Totals.Sum balance, OptionalLong correction) {
+    long millis = tables.coverage().throughMillis();
     long units = balance.remaining() - tables.totals().of(account).remaining();
     long morePurchased = tables.totals().notePurchased(account, balance.purchased());
     long lostCredits = Math.max(0, morePurchased);
-    tables.writeOffs().noteUnheard(account, units - morePurchased);
+    var comparison =
+        new Unheard.Comparison(units - morePurchased, Math.max(0, -morePurchased), correction);
+    long unheard = tables.writeOffs().noteComparison(account, comparison);
+    tables.lots().allowForUnheard(account, Math.min(unheard, units), millis);
     if (morePurchased > 0 && tables.openings().mayLackHistory(account)) {
       tables.writeOffs().forgetUnheard(account);
     }
     tables.lots().allowForLostDebits(account, lostCredits - units);
     if (units != 0) {
-      Instant time = Instant.ofEpochMilli(tables.coverage().throughMillis());
+      Instant time = Instant.ofEpochMilli(millis);
       tables.append(
           List.of(new Event("", 0, time, Event.Type.ADJUSTMENT, account, "", "", units, 0)));
     }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * The state of a {@link LotReplay} that has had the events from one time until before another.
  *
  * @param premises a digest of all else that this state follows from
- * @param lots by reference, each lot that the replay has opened
+ * @param lots by name, what is left of each lot that the replay has opened
  * @param sites those whose debits it has had
  * @param lastDatedMillis the latest of those debits' {@link DebitTimes#datedMillis}
  */
@@ -19,25 +19,18 @@ record ReplayCheckpoint(
     long untilMillis,
     long premises,
     long balance,
-    long unheard,
-    Map<String, Share> lots,
+    LotLosses losses,
+    Map<String, Long> lots,
     Map<String, Long> backdated,
     Map<Long, Long> inflows,
     List<String> sites,
     long lastDatedMillis) {
-  /** See {@link Lot}. */
-  record Share(long units, long writtenOff) {}
-
   byte[] encode() {
     var out = new Encoder();
     out.anySigned(observedMillis).anySigned(untilMillis).word(premises);
-    out.anySigned(balance).anySigned(unheard).anySigned(lastDatedMillis);
-    out.all(
-        lots.entrySet(),
-        lot ->
-            out.text(lot.getKey())
-                .anySigned(lot.getValue().units)
-                .anySigned(lot.getValue().writtenOff));
+    out.anySigned(balance).anySigned(lastDatedMillis);
+    out.anySigned(losses.uncredited()).anySigned(losses.inLots()).anySigned(losses.heard());
+    out.all(lots.entrySet(), lot -> out.text(lot.getKey()).anySigned(lot.getValue()));
     out.all(backdated.entrySet(), lot -> out.text(lot.getKey()).anySigned(lot.getValue()));
     out.all(inflows.entrySet(), gain -> out.anySigned(gain.getKey()).anySigned(gain.getValue()));
     return out.all(sites, out::text).take();
@@ -49,10 +42,10 @@ record ReplayCheckpoint(
     long untilMillis = in.anySigned();
     long premises = in.word();
     long balance = in.anySigned();
-    long unheard = in.anySigned();
     long lastDatedMillis = in.anySigned();
-    Map<String, Share> lots = new TreeMap<>();
-    in.repeat(() -> lots.put(in.text(), new Share(in.anySigned(), in.anySigned())));
+    var losses = new LotLosses(in.anySigned(), in.anySigned(), in.anySigned());
+    Map<String, Long> lots = new TreeMap<>();
+    in.repeat(() -> lots.put(in.text(), in.anySigned()));
     Map<String, Long> backdated = new TreeMap<>();
     in.repeat(() -> backdated.put(in.text(), in.anySigned()));
     Map<Long, Long> inflows = new TreeMap<>();
@@ -62,7 +55,7 @@ record ReplayCheckpoint(
         untilMillis,
         premises,
         balance,
-        unheard,
+        losses,
         lots,
         backdated,
         inflows,

@@ -120,8 +120,8 @@ final class Tables implements AutoCloseable {
         lots().add(event);
       }
     }
-    if (LotReplay.mayRestore(event)) {
-      lots().reopen(event.account());
+    if (LotLosses.mayFallBy(event)) {
+      lots().postpone(event.account(), 0);
     }
     if (event.type() == Event.Type.FREEZE) {
       freezes().note(event);

@@ -14,21 +14,28 @@ import java.util.List;
  * and forgotten, and a second lot would then expire at the cost of other units.
  */
 record WitnessedPurchases(Database database) {
-  /** Takes an event that has an expiry, and has just been appended. */
+  /**
+   * Takes an event that has an expiry, and has just been appended. A row is about the last purchase
+   * with its reference. A witness tells of a new one only if that also has another expiry, since it
+   * may repeat itself at any time.
+   */
   void note(Event event, long position) {
-    if (event.type() == Event.Type.WITNESSED) {
-      database.update(
-          "INSERT OR IGNORE INTO witnessed VALUES (?, ?, ?, ?, ?, ?)",
-          event.account(),
-          event.ref(),
-          event.id(),
-          event.units(),
-          requireNonNull(event.expiresAt()).toEpochMilli(),
-          position);
-    } else {
-      database.update(
-          "REPLACE INTO witnessed VALUES (?, ?, '', 0, 0, NULL)", event.account(), event.ref());
-    }
+    database.update(
+        """
+        INSERT INTO witnessed VALUES (?1, ?2, iif(?8, ?3, ''), ?4, ?5, iif(?8, ?6, NULL), ?7)
+        ON CONFLICT DO UPDATE
+        SET id = excluded.id, units = ?4, expires_ms = ?5, position = excluded.position, time_ms = ?7
+        WHERE iif(?8, ?7 - time_ms >= ?9 AND expires_ms != ?5, time_ms - ?7 < ?9)
+        """,
+        event.account(),
+        event.ref(),
+        event.id(),
+        event.units(),
+        requireNonNull(event.expiresAt()).toEpochMilli(),
+        position,
+        event.time().toEpochMilli(),
+        event.type() == Event.Type.WITNESSED,
+        Lot.SAME_PURCHASE_MILLIS);
   }
 
   /**

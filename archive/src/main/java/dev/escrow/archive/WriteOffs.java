@@ -3,6 +3,7 @@ package dev.escrow.archive;
 import dev.escrow.api.Event;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What an archive knows of each account's losses with fenced sites. */
@@ -39,13 +40,13 @@ record WriteOffs(Database database) {
 
   /**
    * The events that bring the account's write-offs, and its fenced sites' refunds, to the totals
-   * that its steward has stated since the last fence.
+   * that its steward has stated since the last fence, if it has stated any.
    *
    * @param lacking by how much the cluster's purchased units exceed the archive's. A refund that
    *     those include is not booked again, since an adjustment or a survivor's event of an earlier
    *     version stands for it
    */
-  List<Event> correctionsOf(String account, String steward, long lacking, Instant time) {
+  Optional<List<Event>> correctionsOf(String account, String steward, long lacking, Instant time) {
     List<String> fenced =
         new Coverage(database).fencedSites(new Identity(database).partOf(account));
     long refunded =
@@ -82,9 +83,8 @@ record WriteOffs(Database database) {
             refunded,
             fenced.size())
         .stream()
-        .flatMap(events -> events)
-        .filter(event -> event.units() != 0)
-        .toList();
+        .findAny()
+        .map(events -> events.filter(event -> event.units() != 0).toList());
   }
 
   long writtenOff(String account) {
@@ -92,17 +92,26 @@ record WriteOffs(Database database) {
   }
 
   /**
-   * Notes by how much the account's debits here have exceeded the cluster's. Before any fence that
-   * says nothing of a write-off.
+   * Notes a comparison with the cluster. Before any fence that says nothing of a write-off.
+   *
+   * @return by how much the unheard spending has risen
    */
-  void noteUnheard(String account, long units) {
+  long noteComparison(String account, Unheard.Comparison comparison) {
+    Unheard before = unheardOf(account);
+    Unheard after = before.after(comparison, writtenOff(account));
+    if (database.number("SELECT EXISTS (SELECT * FROM sites WHERE state = 'fenced')") == 0) {
+      return 0;
+    }
     database.update(
         """
-        INSERT INTO unheard SELECT ?1, ?2 WHERE EXISTS (SELECT 1 FROM sites WHERE state = 'fenced')
-        ON CONFLICT DO UPDATE SET units = units + ?2
+        INSERT INTO unheard VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE
+        SET units = iif(units IS NULL, NULL, ?2), missed = ?3, written_off = ?4
         """,
         account,
-        units);
+        after.units(),
+        after.missed(),
+        after.writtenOff());
+    return after.units() - before.units();
   }
 
   /** Leaves the account with no such figure for good, if it has one. */
@@ -115,8 +124,14 @@ record WriteOffs(Database database) {
     return database.number("SELECT count(units) FROM unheard WHERE account = ?", account) > 0;
   }
 
-  /** It is negative if the cluster knows of more spending than the archive. */
-  long unheard(String account) {
-    return database.number("SELECT units FROM unheard WHERE account = ?", account);
+  Unheard unheardOf(String account) {
+    return database
+        .list(
+            "SELECT units, missed, written_off FROM unheard WHERE account = ?",
+            row -> new Unheard(row.getLong(1), row.getLong(2), row.getLong(3)),
+            account)
+        .stream()
+        .findAny()
+        .orElse(new Unheard(0, 0, 0));
   }
 }

@@ -109,10 +109,11 @@ CREATE TABLE IF NOT EXISTS lots (
   units INTEGER NOT NULL, -- What was left of it at as_of_ms.
   as_of_ms INTEGER, -- NULL until debits have been taken off.
   bought_ms INTEGER NOT NULL,
-  PRIMARY KEY (account, ref)
+  due_ms INTEGER NOT NULL, -- Its expiry, or later if it waits for holds or for a credit.
+  PRIMARY KEY (account, ref, bought_ms)
 ) STRICT, WITHOUT ROWID;
 
-CREATE INDEX IF NOT EXISTS lots_by_expiry ON lots (expires_ms);
+CREATE INDEX IF NOT EXISTS lots_by_expiry ON lots (due_ms);
 
 CREATE TABLE IF NOT EXISTS clock_errors (
   since_ms INTEGER NOT NULL,
@@ -214,7 +215,9 @@ CREATE TABLE IF NOT EXISTS loss_totals (
 
 CREATE TABLE IF NOT EXISTS unheard (
   account TEXT PRIMARY KEY,
-  units INTEGER -- Since the first fence, its debits here less those that the cluster counts, if known.
+  units INTEGER, -- Lost sites' spending that only the archive has, if that is known.
+  missed INTEGER NOT NULL, -- Since the first fence, the debits that only the cluster has.
+  written_off INTEGER NOT NULL -- Its write-offs when it was last compared with the cluster.
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE IF NOT EXISTS openings (
@@ -225,14 +228,13 @@ CREATE TABLE IF NOT EXISTS openings_listed (
   one INTEGER PRIMARY KEY CHECK (one = 1) -- The row is written once every site's accounts have been.
 ) STRICT;
 
-CREATE TABLE IF NOT EXISTS written_off_lots (
-  account TEXT NOT NULL, -- The lot's row in `lots` may be gone, and is put back for a credit.
-  ref TEXT NOT NULL,
-  expires_ms INTEGER NOT NULL,
-  units INTEGER NOT NULL, -- What write-offs had taken of it at as_of_ms, and not given back.
-  as_of_ms INTEGER NOT NULL,
-  bought_ms INTEGER NOT NULL,
-  PRIMARY KEY (account, ref)
+CREATE TABLE IF NOT EXISTS lot_losses (
+  account TEXT PRIMARY KEY,
+  uncredited INTEGER NOT NULL, -- What has not come back of its write-offs.
+  in_lots INTEGER NOT NULL, -- So many of its lots' units are gone unless that is credited.
+  heard INTEGER NOT NULL, -- How much of unheard these two allow for.
+  as_of_ms INTEGER NOT NULL, -- Those three are by the events before this time.
+  unheard INTEGER NOT NULL -- So much of its adjustments stands for spending that was written off too.
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE IF NOT EXISTS witnessed (
@@ -242,23 +244,20 @@ CREATE TABLE IF NOT EXISTS witnessed (
   units INTEGER NOT NULL,
   expires_ms INTEGER NOT NULL,
   position INTEGER, -- The archive's last at that time. NULL once the purchase needs no restoring.
+  time_ms INTEGER NOT NULL, -- That of the event.
   PRIMARY KEY (account, ref)
-) STRICT, WITHOUT ROWID;
-
-CREATE TABLE IF NOT EXISTS postponements (
-  account TEXT PRIMARY KEY, -- Some of its expired units were in holds.
-  until_ms INTEGER NOT NULL -- It is looked at again at this time.
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE IF NOT EXISTS lows (
   account TEXT PRIMARY KEY,
-  as_of_ms INTEGER NOT NULL -- Its last alert told of the events up to this time.
+  as_of_ms INTEGER NOT NULL, -- Its last alert told of no event after this time,
+  position INTEGER NOT NULL -- and of all up to this position.
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE IF NOT EXISTS rises (
   position INTEGER PRIMARY KEY, -- An event by which an account may have recovered since its alert.
   account TEXT NOT NULL,
-  time_ms INTEGER NOT NULL -- The event's time, but always after the account's as_of_ms.
+  time_ms INTEGER NOT NULL
 ) STRICT;
 
 CREATE TABLE IF NOT EXISTS doubts (

@@ -11,8 +11,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.server.http.InvalidRequestException;
+import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +32,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AccountPagesTest {
   private static final long DAY = Catalogue.DAY_MILLIS;
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Set<String> BOTH = Set.of("east", "west");
+  private static final Page SUMMARY = pages -> pages.summary("acme", "");
+  private static final Page LIST = pages -> pages.list("");
+
+  private interface Page {
+    FullHttpResponse of(AccountPages pages) throws InvalidRequestException;
+  }
 
   @AutoClose private final Archive archive;
   private final FakeFeed east = new FakeFeed("east");
@@ -40,9 +50,24 @@ class AccountPagesTest {
     archive.change(tables -> tables.coverage().copyOnly(Set.of("east", "west")));
   }
 
-  private JsonNode get(String uri) throws IOException {
+  private void copy() {
     east.copyTo(archive);
     west.copyTo(archive);
+  }
+
+  /** As it is while just those feeds have been read lately. */
+  private JsonNode pageWith(Set<String> currentFeeds, Page page) throws IOException {
+    copy();
+    try (Tables tables = archive.snapshot()) {
+      return JSON.readTree(
+          page.of(new AccountPages(tables, currentFeeds)).content().toString(UTF_8));
+    } catch (InvalidRequestException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private JsonNode get(String uri) throws IOException {
+    copy();
     var routes =
         new ArchiveRoutes(archive, tokens, new ArchiveMetrics(() -> true, Map.of(), false));
     return JSON.readTree(routes.answer("GET", uri, null).content().toString(UTF_8));
@@ -59,7 +84,7 @@ class AccountPagesTest {
     east.add(9_000, REDEMPTION, "acme", "job", 7);
     east.throughMillis = System.currentTimeMillis() + DAY;
 
-    assertThat(get("/v1/accounts/acme/summary"))
+    assertThat(pageWith(Set.of("east"), SUMMARY))
         .isEqualTo(
             json(
                 """
@@ -69,10 +94,45 @@ class AccountPagesTest {
                 """
                     .formatted(FakeFeed.refOf("lot"))));
 
-    west.throughMillis = east.throughMillis;
-    assertThat(get("/v1/accounts/acme/summary").path("complete").asBoolean()).isTrue();
+    assertThat(pageWith(BOTH, SUMMARY).path("complete").asBoolean()).isTrue();
     archive.change(tables -> tables.coverage().noteGap("west", 5_000));
-    assertThat(get("/v1/accounts/acme/summary").path("complete").asBoolean()).isFalse();
+    assertThat(pageWith(BOTH, SUMMARY).path("complete").asBoolean()).isFalse();
+  }
+
+  /** See journal/bug-summary-trusted-a-sites-clock.md. */
+  @Test
+  void aSiteIsBehindFiveSecondsAfterItWasReadWhateverItsClockSays() throws IOException {
+    east.add(System.currentTimeMillis() + DAY, PURCHASE, "acme", "order", 100);
+    west.throughMillis = 1;
+    long beforeNanos = System.nanoTime();
+    copy();
+
+    for (Page page : List.of(SUMMARY, LIST)) {
+      JsonNode fresh = pageWith(archive.readings().currentAt(beforeNanos), page);
+      assertThat(fresh.path("complete").asBoolean()).isTrue();
+    }
+    long laterNanos = System.nanoTime() + Duration.ofMillis(5_001).toNanos();
+    assertThat(archive.readings().currentAt(laterNanos)).isEmpty();
+    for (Page page : List.of(SUMMARY, LIST)) {
+      JsonNode stale = pageWith(Set.of("west"), page);
+      assertThat(stale.path("complete").asBoolean()).isFalse();
+      assertThat(stale.path("behind").fieldNames()).toIterable().containsExactly("east");
+    }
+  }
+
+  @Test
+  void theListStaysAsOfTheJoinOfASiteThatIsNotCopied() throws IOException {
+    east.add(999, PURCHASE, "acme", "order", 100);
+    west.throughMillis = 1_000;
+    copy();
+    archive.change(tables -> tables.coverage().noteSite("north"));
+    east.throughMillis = 9_000;
+    west.throughMillis = 9_000;
+
+    JsonNode list = get("/v1/accounts");
+
+    assertThat(list.path("as_of").asText()).isEqualTo("1970-01-01T00:00:01.000Z");
+    assertThat(list.path("complete").asBoolean()).isFalse();
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -191,7 +192,8 @@ class ArchiveTest {
           tables.totals().checkpoint();
         });
     assertThat(statement("acme", 301, 1_000).cursor().complete()).isFalse();
-    archive.change(tables -> Reconciler.adjust(tables, "acme", new Totals.Sum(10, 8)));
+    archive.change(
+        tables -> Reconciler.adjust(tables, "acme", new Totals.Sum(10, 8), OptionalLong.empty()));
     for (FakeFeed feed : List.of(east, west)) {
       feed.throughMillis = 2_000;
       feed.copyTo(archive);

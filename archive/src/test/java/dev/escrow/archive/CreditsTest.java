@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -63,7 +64,9 @@ class CreditsTest {
     archive.change(
         tables -> {
           tables.totals().checkpoint();
-          var _ = Reconciler.adjust(tables, ACME, new Totals.Sum(purchased, remaining));
+          var _ =
+              Reconciler.adjust(
+                  tables, ACME, new Totals.Sum(purchased, remaining), OptionalLong.empty());
         });
     archive.commit();
   }
@@ -148,6 +151,41 @@ class CreditsTest {
     archive.commit();
 
     assertThat(spentOf(298)).isEqualTo(40);
+  }
+
+  /** See journal/bug-credit-paid-for-a-retry.md. */
+  @Test
+  void theTwoHalvesOfALargerRetryAreNoSecondCharge() {
+    east.add(1, PURCHASE, ACME, "order", 2_000);
+    west.add(2, REDEMPTION, ACME, "job", 300);
+    east.add(3, REDEMPTION, ACME, "job", 600);
+    east.add(4, DUPLICATE, ACME, "job", 300);
+    west.add(5, REDEMPTION, ACME, "unheard", 400);
+    fenceWestAt(10);
+    east.add(11, WRITE_OFF, ACME, "", 500);
+    reconcile(2_000, 900);
+
+    assertThat(spentOf(500)).isEqualTo(400);
+  }
+
+  /** See journal/bug-credit-after-an-older-gap.md. The gap may also have hidden a write-off. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 70})
+  void anOlderGapHidesNoSpending(long olderWriteOff) {
+    archive.change(tables -> tables.coverage().noteFence("north", 0));
+    east.add(1, PURCHASE, ACME, "order", 4_000);
+    reconcile(4_000, 3_500 - olderWriteOff);
+    west.add(5, REDEMPTION, ACME, "unheard", 400);
+    fenceWestAt(10);
+    archive.change(tables -> tables.coverage().noteListed(2));
+    writeOffAt(east, 11, 1_000, new Event.Totals(1_000 + olderWriteOff, 0, 2));
+    reconcileWithEast(4_000, 2_500 - olderWriteOff);
+    archive.commit();
+    assertThat(spentOf(1_000 + olderWriteOff)).isEqualTo(400);
+
+    reconcileWithEast(4_000, 2_000 - olderWriteOff);
+    archive.commit();
+    assertThat(spentOf(1_000 + olderWriteOff)).as("after a later gap").isEqualTo(400);
   }
 
   @Test
@@ -342,6 +380,26 @@ class CreditsTest {
     assertThat(dueAt(200)).containsExactly(900L);
   }
 
+  /** See journal/write-offs-as-holds.md. */
+  @Test
+  void aJobBetweenAWriteOffAndItsCreditIsPaidByTheLot() {
+    buyALotAndLose(900);
+    reconcile(1_900, 1_000);
+    east.add(20, REDEMPTION, ACME, "job", 300);
+    east.add(30, CREDIT, ACME, "", 900);
+
+    assertThat(dueAt(200)).containsExactly(600L);
+  }
+
+  @Test
+  void aPartialCreditOfMoreThanTheLotLeavesTheLotLost() {
+    buyALotAndLose(1_200);
+    reconcile(1_900, 700);
+    east.add(30, CREDIT, ACME, "", 400);
+
+    assertThat(dueAt(200)).containsExactly(100L);
+  }
+
   @Test
   void soDoThoseOfAWriteOffThatHasFallen() {
     buyALotAndLose(300);
@@ -388,7 +446,7 @@ class CreditsTest {
     reconcile(1_900, 1_000);
     east.add(30, CREDIT, ACME, "", 900);
     copyThrough(31);
-    archive.change(tables -> tables.lots().store(tables.lots().leftAt(List.of(ACME), 20), 20));
+    archive.change(tables -> tables.lots().store(tables.lots().standingsAt(List.of(ACME), 20), 20));
 
     assertThat(dueAt(200)).containsExactly(900L);
   }

@@ -122,6 +122,28 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(4_000_000)).containsExactly(10L);
   }
 
+  /** See journal/bug-a-lot-was-known-by-its-id.md. */
+  @Test
+  void aWitnessThatIsDatedBeforeItsPurchaseHidesNoLateSpending() {
+    west.add(4_500, WITNESSED, ACME, "lot", 300, Instant.ofEpochMilli(13_000));
+    buy(5_000, "lot", 300, 13_000);
+    west.add(14_000, REDEMPTION, ACME, "job", 150);
+    west.add(15_000, PURCHASE, ACME, "top-up", 1_000);
+    westIsSlow();
+
+    assertThat(dueAt(20_000)).containsExactly(150L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {28, 30})
+  void anIdBuysASecondLotOnlyOnceItCanHaveBeenForgotten(int days) {
+    long dayMillis = Catalogue.DAY_MILLIS;
+    buy(1, "renewal", 100, 50 * dayMillis);
+    buy(days * dayMillis, "renewal", 500, 40 * dayMillis);
+
+    assertThat(dueAt(60 * dayMillis)).isEqualTo(days < 29 ? List.of(100L) : List.of(500L, 100L));
+  }
+
   @Test
   void aLotThatAnotherArchiverHasExpiredInPartIsNotDueAgain() {
     buy(1, "lot", 50, 100);
@@ -143,7 +165,7 @@ class ExpiryAndAlertsTest {
     archive.change(
         tables -> {
           tables.coverage().noteListed(1);
-          Reconciler.adjust(tables, ACME, new Totals.Sum(80, 49));
+          Reconciler.adjust(tables, ACME, new Totals.Sum(80, 49), OptionalLong.empty());
         });
 
     assertThat(dueAt(200)).containsExactly(19L);
@@ -213,7 +235,7 @@ class ExpiryAndAlertsTest {
           assertThat(tables.coverage().unreconciledAfter("", 9)).containsExactly(ACME);
           tables.coverage().noteListed(1);
           tables.totals().checkpoint();
-          Reconciler.adjust(tables, ACME, new Totals.Sum(1_600, 501));
+          Reconciler.adjust(tables, ACME, new Totals.Sum(1_600, 501), OptionalLong.empty());
         });
 
     assertThat(dueAt(300)).containsExactly(1L);
@@ -330,6 +352,21 @@ class ExpiryAndAlertsTest {
     assertThat(frozenAccounts().contains(ACME)).isEqualTo(isFrozen);
   }
 
+  /** See journal/bug-export-believed-a-retired-site.md. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastSiteToLeaveSaysWhetherAnAccountIsFrozen(boolean isFrozen) {
+    west.add(900, FREEZE, ACME, "", isFrozen ? 0 : 1);
+    copyThrough(2);
+    archive.change(tables -> tables.coverage().noteRetired("west", 1));
+    east.add(3, FREEZE, ACME, "", isFrozen ? 1 : 0);
+    copyThrough(4);
+    archive.change(tables -> tables.coverage().noteSite("north"));
+    archive.change(tables -> tables.coverage().noteRetired("east", 1));
+
+    assertThat(frozenAccounts().contains(ACME)).isEqualTo(isFrozen);
+  }
+
   @Test
   void aFreezeThatFollowsTheSitesWordStands() {
     west.add(1, PURCHASE, ACME, "order", 100);
@@ -365,6 +402,27 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(200)).containsExactly(100L);
     assertThat(archive.<Long>call(tables -> tables.historyOf(ACME).balanceAt(300))).isEqualTo(100);
     assertThat(Balances.export(folder, _ -> {}).complete()).isTrue();
+  }
+
+  /** A witness may repeat itself at any time, but not with another expiry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneUnderAForgottenId(boolean isNew) {
+    long laterMillis = 40 * Catalogue.DAY_MILLIS;
+    west.add(1, PURCHASE, ACME, "lot", 100, Instant.ofEpochMilli(100));
+    west.add(2, REDEMPTION, ACME, "job", 100);
+    assertThat(dueAt(laterMillis)).isEmpty();
+    Instant expiry = Instant.ofEpochMilli(isNew ? laterMillis + 100 : 100);
+    west.add(
+        laterMillis + 1, PURCHASE, ACME, isNew ? "lot" : "lasting", 100, isNew ? expiry : null);
+    east.add(laterMillis + 2, WITNESSED, ACME, "lot", 100, expiry);
+    west.trimmed = 3;
+    copyThrough(0);
+    archive.change(tables -> tables.coverage().markUnreconciled(ACME, laterMillis));
+
+    loseWestAndAdjust(new FeedSums.Part(200, 100, true), false, false, () -> {});
+
+    assertThat(dueAt(laterMillis + 200)).isEqualTo(isNew ? List.of(100L) : List.of());
   }
 
   @Test
@@ -512,13 +570,30 @@ class ExpiryAndAlertsTest {
     assertThat(alertsAt(40)).containsExactly(50L);
   }
 
+  /** See journal/bug-alerts-repeated-after-a-fast-clock.md. */
+  @Test
+  void nothingThatAFastClockDatesAfterATopUpMakesItARecovery() {
+    east.add(1, PURCHASE, ACME, "order", 500);
+    east.add(2, THRESHOLD, ACME, "", 100);
+    west.add(60_000, REDEMPTION, ACME, "job", 450);
+    assertThat(alertsAt(30)).containsExactly(50L);
+    east.add(40, PURCHASE, ACME, "small", 1);
+    assertThat(alertsAt(50)).containsExactly(50L);
+
+    east.add(60, PURCHASE, ACME, "enough", 49);
+    east.add(70, REDEMPTION, ACME, "next job", 1);
+
+    assertThat(alertsAt(80)).containsExactly(50L, 99L);
+  }
+
   @Test
   void anAdjustmentCountsTowardsAnAlert() {
     east.add(1, PURCHASE, ACME, "order", 500);
     east.add(2, THRESHOLD, ACME, "", 100);
     assertThat(alertsAt(3)).isEmpty();
 
-    archive.change(tables -> Reconciler.adjust(tables, ACME, new Totals.Sum(500, 30)));
+    archive.change(
+        tables -> Reconciler.adjust(tables, ACME, new Totals.Sum(500, 30), OptionalLong.empty()));
 
     assertThat(alertsAt(4)).containsExactly(30L);
   }

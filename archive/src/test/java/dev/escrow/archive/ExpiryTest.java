@@ -11,6 +11,7 @@ import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,11 +101,50 @@ class ExpiryTest {
   }
 
   @Test
-  void anIdleAccountsLotIsWithdrawnUnderItsOwnId() {
+  void allOfAnIdleAccountsLotsTakeFourCallsAndAreNamedAfterTheSoonest() {
     acme.add(PURCHASE, "lasting", 900);
+    for (int i = 1; i <= 500; i++) {
+      acme.buyUntil(2_000, "lot-" + i, i);
+    }
+    var calls = new AtomicInteger();
 
+    finish(
+        hold(
+            call -> {
+              calls.incrementAndGet();
+              return acme.answer(call);
+            }));
+
+    assertThat(calls).hasValue(4);
+    assertThat(acme.remaining()).isEqualTo(900);
     assertThatItEndsWith(900);
-    assertThat(acme.feed.events.getLast().id()).isEqualTo("expiry:" + FakeFeed.refOf("lot"));
+    assertThat(acme.feed.events.getLast().id()).startsWith("expiry:" + FakeFeed.refOf("lot") + ":");
+  }
+
+  /** See journal/bug-expiry-spared-the-wrong-purchase.md. */
+  @Test
+  void aHoldFromBetweenTwoExpiriesIsPaidByTheLaterLot() {
+    acme.buyUntil(300, "later lot", 100);
+    acme.add(PURCHASE, "lasting", 1_000);
+    acme.reserved = 100;
+    expire();
+    acme.capture(100, Instant.ofEpochMilli(200));
+
+    assertThatItEndsWith(1_000);
+  }
+
+  @Test
+  void aLotThatExpiresDuringATryIsLeftToTheNext() {
+    acme.buyUntil(7_000, "later lot", 100);
+    acme.add(PURCHASE, "lasting", 1_000);
+    List<Expiry> held = hold(acme::answer);
+    acme.feed.addCapture(acme.feed.throughMillis, FakeAccount.NAME, "job", 100, BEFORE_EXPIRY);
+    Instant heldAt = acme.now();
+    acme.reserved = 100;
+    finish(held);
+    acme.capture(100, heldAt);
+
+    assertThatItEndsWith(1_000);
   }
 
   /** Once the lot is held, the debit is refused. */
@@ -233,17 +273,24 @@ class ExpiryTest {
     assertThatItEndsWith(0);
   }
 
+  /** Another site would accept the ID again, and the steward would return it as a duplicate. */
   @Test
-  void aLotWhoseIdHasHeldAnotherAmountIsWithdrawnUnderASecondId() {
-    Expirer.finish(archive, hold(acme::answer), Map.of());
+  void noTwoTriesHaveOneId() {
+    List<String> ids = new ArrayList<>();
+    Function<Call, Reply> cluster =
+        call -> {
+          if (call.kind() == Call.Kind.HOLD_FOR_WITHDRAWAL) {
+            ids.add(call.id());
+          }
+          return acme.answer(call);
+        };
+    Expirer.finish(archive, hold(cluster), Map.of());
     acme.add(REDEMPTION, "job", 10);
     acme.add(PURCHASE, "top-up", 100);
-    String id = "expiry:" + FakeFeed.refOf("lot");
-    assertThat(acme.answer(Call.holdForWithdrawal(FakeAccount.NAME, id, 90, 1)))
-        .isEqualTo(new Reply.Problem(Code.ID_REUSED, ""));
+    finish(hold(cluster));
 
+    assertThat(ids).hasSize(2).doesNotHaveDuplicates();
     assertThatItEndsWith(100);
-    assertThat(acme.feed.events.getLast().id()).startsWith(id + ":");
   }
 
   @ParameterizedTest

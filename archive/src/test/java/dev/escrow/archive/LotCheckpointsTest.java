@@ -236,9 +236,7 @@ class LotCheckpointsTest {
           }
           for (int i = 0; i < 5; i++) {
             tables.lots().allowForLostDebits(anyAccount(), random.nextInt(20));
-            tables
-                .database()
-                .update("REPLACE INTO unheard VALUES (?, ?)", anyAccount(), random.nextInt(40));
+            tables.lots().allowForUnheard(anyAccount(), random.nextInt(40), nowMillis);
           }
         });
     archive.commit();
@@ -254,7 +252,7 @@ class LotCheckpointsTest {
     archive.change(
         tables -> {
           Lots lots = tables.lots();
-          lots.store(lots.leftAt(some, throughMillis), throughMillis);
+          lots.store(lots.standingsAt(some, throughMillis), throughMillis);
           lots.storedOf(emptied).stream().limit(1).forEach(lot -> lots.remove(emptied, lot));
         });
   }
@@ -262,12 +260,12 @@ class LotCheckpointsTest {
   private void compare() {
     try (Tables tables = archive.snapshot()) {
       for (long untilMillis : List.of(throughMillis, Long.MAX_VALUE)) {
-        Map<String, List<Lot>> left = tables.lots().leftAt(ACCOUNTS, untilMillis);
+        var left = tables.lots().standingsAt(ACCOUNTS, untilMillis);
         for (String account : ACCOUNTS) {
           var whole = new WholeReplay(tables, account, arrivals.getOrDefault(account, List.of()));
           assertThat(left.get(account))
               .as("%s at %d", account, nowMillis)
-              .isEqualTo(whole.leftAt(untilMillis));
+              .isEqualTo(whole.standingAt(untilMillis));
         }
       }
       resumed += (int) tables.database().number("SELECT count(state) FROM lot_checkpoints");

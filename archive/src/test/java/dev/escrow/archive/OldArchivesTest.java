@@ -62,6 +62,18 @@ class OldArchivesTest {
     assertThat(exported()).containsExactly(7L, 30L);
   }
 
+  /** See journal/bug-upgrade-shrank-a-purchase.md. */
+  @Test
+  void anExpiryOfALotThatRelease1HasForgottenComesOffNoOther() throws Exception {
+    east.add(1, PURCHASE, ACME, "first", 500, Instant.ofEpochMilli(100));
+    east.add(2, PURCHASE, ACME, "second", 800, Instant.ofEpochMilli(9_000_000));
+    east.add(200, Event.Type.WITHDRAWAL, ACME, "expiry:" + FakeFeed.refOf("first"), 500);
+    archiveTheOldWay(
+        east.events, "DELETE FROM lots WHERE expires_ms = 100; UPDATE lots SET as_of_ms = 150");
+
+    assertThat(exported()).containsExactly(800L);
+  }
+
   @Test
   void aBalanceThatRelease1LetDriftIsMended() throws Exception {
     east.add(1, PURCHASE, ACME, "order", 50);

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.YearMonth;
@@ -69,7 +70,9 @@ class PrunerTest {
     return new Folder(folder).paths().stream().filter(path -> path.startsWith("events")).count();
   }
 
+  /** The site counts as just read, however long the test takes. */
   private JsonNode get(String page) throws IOException {
+    archive.readings().note("east", System.nanoTime() + Duration.ofHours(1).toNanos());
     var routes =
         new ArchiveRoutes(
             archive, (_, _, _) -> null, new ArchiveMetrics(() -> true, Map.of(), false));

@@ -12,26 +12,24 @@ import java.util.stream.Stream;
  * @param arrivals the account's events, in the order in which they were archived
  */
 record WholeReplay(Tables tables, String account, List<Event> arrivals) {
-  List<Lot> leftAt(long untilMillis) {
+  LotReplay.Standing standingAt(long untilMillis) {
     List<Lot> lots = tables.lots().storedOf(account);
     if (lots.isEmpty()) {
-      return lots;
+      return LotReplay.Standing.EMPTY;
     }
     long sinceMillis = lots.getFirst().asOfMillis();
     boolean hasGaps = tables.coverage().gaps() > 0;
     long lostUnits =
         hasGaps ? between(sinceMillis, Long.MAX_VALUE).mapToLong(LotReplay::lostBy).sum() : 0;
     long balance = between(Long.MIN_VALUE, sinceMillis).mapToLong(Event::change).sum() - lostUnits;
-    var times =
-        DebitTimes.of(tables.database(), 0)
-            .since(lots.stream().mapToLong(Lot::expiresMillis).min().orElseThrow());
-    var premises = new LotPremises(lots, tables.writeOffs().unheard(account), hasGaps, times);
+    var premises =
+        tables.lots().premisesOf(account, lots, hasGaps, DebitTimes.of(tables.database(), 0));
     for (long firstMillis = sinceMillis; ; ) {
       var replay = new LotReplay(premises, firstMillis, balance);
       between(firstMillis, sinceMillis).forEach(replay::observe);
       between(sinceMillis, untilMillis).forEach(replay::apply);
       if (replay.neededSinceMillis() >= firstMillis) {
-        return replay.leftAt(untilMillis);
+        return replay.standingAt(untilMillis);
       }
       firstMillis = replay.neededSinceMillis();
     }

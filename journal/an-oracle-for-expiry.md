@@ -1,0 +1,21 @@
+# An oracle for expiry and credits
+
+Status: current.
+
+**The problem.** Testers found nine wrong balances in expiry and credits, some with no fault, though a property test had played thousands of histories. That test compares `LotReplay` with `WholeReplay`, which calls `LotReplay`. So it proves only that checkpoints change nothing. It never ran the expirer, and its events had no witnesses and no reused IDs.
+
+**The decision.** `ExpiryOracle` is told of an account's calls by their true times, and sees no event. It gives the lasting units L that must be left once everything has expired. `MoneyStoriesTest` has real archives, the real expirer's steps, the reconciler's booking and `LostSpending` work on five fake sites. Its stories have witnesses, dated holds, retries with other units, IDs that are used again after 40 days, and a customer's call before any of the expirer's. A seed's bits add wrong clocks, gaps, a retirement with two fences, and a second archiver.
+
+- Under every fault, at least L remain.
+- With right clocks, and no duplicate, lost event or uncredited write-off, at most L remain, plus what was captured of holds that were open as units came or expired.
+- A credit leaves out exactly the lost sites' unpaid spending. Lost events excuse an account only if it had retries, or its write-off's own event was lost as well.
+
+**What it found.** On release 1.1.0, five of the six seeds that CI plays failed. Seed 0, which has no fault, had 1 short account and 13 with too much, of 100. Seed 4 had short, unexpired and miscredited ones.
+After the planned fixes it found two things that no tester had:
+
+- [A second fence hid the first one's retries.](bug-credit-paid-for-a-retry.md)
+- From a write-off until its adjustment, the archive has unheard spending twice, so its balance is too low. A purchase in that second or two is cut down to that balance, and so much of it lasts. It showed in 6 of 4,800 stories. Counting the adjustment early would cure it, but a lost site's fast clock could then hide late spending, and an expiry would take paid units. So the doubt goes to the customer, and the upper bound allows for that spending on accounts that were used in that time.
+
+**Wrong guesses.** Two failures were the test's own. Its steward stated no refunds of fenced sites, so the archive rightly took them back, and it returned duplicates 40 days late.
+
+**What it does not cover.** The fake cluster has one part, no rewinds, no deleted days, no voided charges and no holds at a lost site. `Reconciler.step` and `Expirer.step` themselves run only in the tests on real processes.
