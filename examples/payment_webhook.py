@@ -2,7 +2,7 @@
 
 A delivery is a POST of {"id": "pay_1", "account": "acme", "units": 100}. Its Signature header is the
 HMAC-SHA256 of the body under WEBHOOK_SECRET, in hex. The payment's ID is the purchase's ID, so this
-handler stores nothing, and it answers 503 to have an undecided payment delivered again.
+handler stores nothing, and it answers 503 to have a payment delivered again until it is credited.
 """
 
 import hmac
@@ -17,6 +17,8 @@ from escrow_client import Client, Problem
 
 
 class Webhook(ThreadingHTTPServer):
+    request_queue_size = 1024  # The default of 5 drops deliveries that come together.
+
     def __init__(self, port: int, escrow: Client, secret: bytes) -> None:
         super().__init__(("127.0.0.1", port), Delivery)
         self.escrow = escrow
@@ -53,8 +55,8 @@ class Delivery(BaseHTTPRequestHandler):
         if not isinstance(result, Problem):
             return HTTPStatus.NO_CONTENT
         self.log_error("payment %r: %s: %s", payment_id, result.code, result.detail)
-        # Only these are faults of the payment itself. Any other, such as a lapsed token, can be mended.
-        hopeless = result.code in ("invalid", "id_reused", "expired")
+        # The money is paid, so it must come again unless no repair could help. Even `invalid` may be a wrong URL's.
+        hopeless = result.code in ("id_reused", "expired")
         return HTTPStatus.UNPROCESSABLE_ENTITY if hopeless else HTTPStatus.SERVICE_UNAVAILABLE
 
 

@@ -95,15 +95,19 @@ class Examples(unittest.TestCase):
         assert webhook.stdout
         port = int(webhook.stdout.readline().split()[-1])
 
-        def deliver(units: int, secret: bytes = b"secret") -> int:
-            body = json.dumps({"id": "pay_1", "account": account, "units": units}).encode()
+        def deliver_once(payer: str, units: int, secret: bytes = b"secret") -> int:
+            body = json.dumps({"id": "pay_1", "account": payer, "units": units}).encode()
             with closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
                 connection.request("POST", "/", body, {"Signature": hmac.new(secret, body, "sha256").hexdigest()})
-                status = connection.getresponse().status
+                return connection.getresponse().status
+
+        def deliver(units: int, secret: bytes = b"secret") -> int:
+            status = deliver_once(account, units, secret)
             return deliver(units, secret) if status == 503 else status
 
         self.assertEqual(deliver(5000, b"guess"), 403)
         with ThreadPoolExecutor(4) as pool:
             self.assertEqual(list(pool.map(deliver, [100] * 4)), [204] * 4)
         self.assertEqual(deliver(200), 422)
+        self.assertEqual(deliver_once("no spaces", 100), 503)  # It is paid, so it must not be dropped.
         demo.wait_for_available(account, 101)

@@ -40,9 +40,9 @@ class Credit:
             self._credits -= 1
             return True
 
-    def note(self, request: Request, answer: Members | Problem | None, now: float) -> None:
+    def note(self, request: Request, answer: Members | Problem, now: float) -> None:
         call = request.in_batch
-        if call is None or answer is None or call["op"] in _SILENT_ON_RIGHTS:
+        if call is None or call["op"] in _SILENT_ON_RIGHTS:
             return
         account = call["account"]
         with self._lock:

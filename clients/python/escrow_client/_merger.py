@@ -3,7 +3,7 @@
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import Generic, TypeVar
 
@@ -26,9 +26,9 @@ class Merger(Generic[A, R]):
         self._pid = os.getpid()
         self._lock = threading.Lock()
         self._under_way = 0
-        self._gathering: dict[object, tuple[list[A], Future[list[R]]]] = {}
+        self._gathering: dict[object, tuple[list[A], Future[Sequence[R]]]] = {}
 
-    def send(self, kind: object, attempt: A, send_all: Callable[[list[A]], list[R]]) -> R:
+    def send(self, kind: object, attempt: A, send_all: Callable[[list[A]], Sequence[R]]) -> R:
         """The first thread of a group sends it, and the others wait for that. Only attempts of one kind are merged."""
         if self._pid != os.getpid():  # After a fork, the other threads are gone.
             self._start()
@@ -52,8 +52,8 @@ class Merger(Generic[A, R]):
                 self._under_way -= 1
 
     def _lead(
-        self, kind: object, attempts: list[A], outcome: Future[list[R]], send_all: Callable[[list[A]], list[R]],
-        gathers: bool,
+        self, kind: object, attempts: list[A], outcome: Future[Sequence[R]],
+        send_all: Callable[[list[A]], Sequence[R]], gathers: bool,
     ) -> None:
         try:
             try:

@@ -8,13 +8,14 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import fields
 from functools import cache
 from typing import Any, NamedTuple, TypeVar, cast
 from urllib.parse import urlsplit
 
+from . import _background
 from ._merger import Merger
 from .results import Problem
 
@@ -32,7 +33,16 @@ _UNMERGED_S = 60
 
 _AWAITING_OTHER_SITES = ("purchase", "refund", "balance")
 
+_BATCH_PATH = "/v1/batch"
+
+_REFUSALS_OF_A_BATCH = frozenset(range(400, 500)) - {401, 408, 429}
+"""These statuses, from a node or a proxy, say nothing of what a call would be told alone."""
+
 _Answer = Members | Problem | OSError
+
+
+class _BatchRefused(Exception):
+    """None of its calls has counted."""
 
 
 def build(result: type[T], members: Members) -> T:
@@ -75,7 +85,7 @@ class Request(NamedTuple):
     def peers(self) -> object:
         """A batch is answered when its slowest call is, so it has only calls for which this is the same."""
         op = self.in_batch and self.in_batch["op"]
-        return self.site, op if op in _AWAITING_OTHER_SITES else None
+        return self.site, op if op in _AWAITING_OTHER_SITES else op is None
 
     def retried(self) -> "Request":
         return self._replace(is_retry=self.method != "GET")
@@ -129,13 +139,20 @@ class Node:
         """The node at some of the addresses of this one's name. Its certificate must still have the name."""
         return Node(self._url, self._tls, addresses)
 
-    def send(self, request: Request, token: str, deadline: float) -> _Answer:
-        """Returns an error if the node gave no answer of its own. The attempt may then have counted."""
+    def send(self, requests: list[Request], token: str, deadline: float) -> list[_Answer]:
+        """Takes peers. An error means that the node gave no answer of its own, so the attempt may have counted."""
+        if len(requests) == 1:
+            return [self._send_beside_other_threads(requests[0], token, deadline)]
+        return self._send_batch(requests, token, deadline) or self._send_each(requests, token, deadline)
 
-        def send_group(group: list[tuple[Request, float]]) -> list[_Answer | None]:
+    def _send_beside_other_threads(self, request: Request, token: str, deadline: float) -> _Answer:
+        def send_group(group: list[tuple[Request, float]]) -> Sequence[_Answer | None]:
             if len(group) == 1:
                 return [self._send_alone(request, token, deadline)]
-            return self.send_all([each for each, _ in group], token, min(end for _, end in group))
+            answers = self._send_batch([each for each, _ in group], token, min(end for _, end in group))
+            if answers is None:
+                return [None] * len(group)
+            return answers
 
         now, kept = time.monotonic(), self._stamp  # A node that gives no stamps takes no batches either.
         answer = None
@@ -147,21 +164,34 @@ class Node:
                 answer = error
         return self._send_alone(request, token, deadline) if answer is None else answer
 
-    def send_all(self, requests: list[Request], token: str, deadline: float) -> list[_Answer | None]:
-        """Sends peers as one batch. The answers are None if the node takes no such batch, so that none has counted."""
-        if time.monotonic() < self._merges_from:
-            return [None] * len(requests)
+    def _send_batch(self, requests: list[Request], token: str, deadline: float) -> list[_Answer] | None:
+        """Returns None if they must go alone, and none has counted."""
+        if time.monotonic() < self._merges_from or not requests[0].in_batch:
+            return None
         calls = [(each.in_batch or {}) | {"retry": True} if each.is_retry else each.in_batch for each in requests]
-        batch = Request("POST", "/v1/batch", body={"calls": calls}, wait_s=requests[0].wait_s)
-        whole = self._send_alone(batch, token, deadline)
-        if isinstance(whole, Problem) and whole.code in ("no_such_path", "too_large"):
+        batch = Request("POST", _BATCH_PATH, body={"calls": calls}, wait_s=requests[0].wait_s)
+        try:
+            whole = self._send_alone(batch, token, deadline)
+        except _BatchRefused:
             self._merges_from = time.monotonic() + _UNMERGED_S
-            return [None] * len(requests)
+            return None
         if not isinstance(whole, dict):
             return [whole] * len(requests)
         if len(whole.get("results", ())) != len(requests):
             return [OSError(f"{self._url}: a batch's results, from something other than a node")] * len(requests)
         return [build(Problem, result) if "code" in result else result for result in whole["results"]]
+
+    def _send_each(self, requests: list[Request], token: str, deadline: float) -> list[_Answer]:
+        """Once the node has left one unanswered, the rest keep their time for another node."""
+        errors: list[OSError] = []
+
+        def send(request: Request) -> _Answer:
+            answer = errors[0] if errors else self._send_alone(request, token, deadline)
+            if isinstance(answer, OSError):
+                errors.append(answer)
+            return answer
+
+        return _background.map_at_once(send, requests)
 
     def _send_alone(self, request: Request, token: str, deadline: float) -> _Answer:
         headers = {"Prefer": f"wait={request.wait_s}", "Content-Type": "application/json", "Escrow-Stamp": "none"}
@@ -184,6 +214,9 @@ class Node:
                 headers["Escrow-Stamp"] = f"{stamp}; within={int(1000 * left_s)}"
             connection.request(request.method, request.path, body, headers)
             response, content = _receive(connection, timeout_s, deadline)
+            if request.path == _BATCH_PATH and response.status in _REFUSALS_OF_A_BATCH:
+                connection.close()
+                raise _BatchRefused
             answer = _parse(response.status, content)
             self._keep_stamp(response)
         except (OSError, http.client.HTTPException) as error:

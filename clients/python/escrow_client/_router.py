@@ -2,14 +2,13 @@
 
 import threading
 import time
-from collections import OrderedDict, defaultdict, deque
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from concurrent.futures import as_completed
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import cycle
-from typing import TypeVar
+from itertools import cycle, islice
 
 from . import _background
 from ._merger import MOST_CALLS
@@ -20,15 +19,10 @@ from .results import Problem
 _REFUSALS = ("insufficient", "cut_off", "frozen")
 """Each rules out only the attempts at its own site."""
 
-_FINAL_IN_A_BATCH = (*_REFUSALS, "id_reused", "invalid")
-"""No other site and no other token can change these, for a job that has not moved."""
-
-_SILENT_ON_EARLIER_ATTEMPTS = ("overloaded", "unauthenticated", "forbidden")
-_MOST_THREADS = 64
 _MOST_OPEN_BATCHES = 4
 """A node lets about 4,000 of one account's calls wait for a decision."""
 
-T = TypeVar("T")
+_Room = AbstractContextManager[object]
 
 
 class MovedJobs:
@@ -62,99 +56,101 @@ class Router:
     _moved: MovedJobs = field(default_factory=MovedJobs)
 
     def call(self, request: Request) -> Members | Problem:
-        return self._call(request, time.monotonic() + self.timeout_s)
+        start = time.monotonic()
+        if request.is_cancel and request.site is None and len(self.sites) > 1:
+            return self._cancel_everywhere(request, start + self.timeout_s)[0]
+        return self._call_peers([request], start, nullcontext())[0]
 
     def call_all(self, requests: list[Request]) -> list[Members | Problem]:
-        """Makes the first attempts in batches. Each call that those leave open goes on by itself."""
-        deadline = time.monotonic() + self.timeout_s
-        firsts = self._attempt_all(requests, deadline)
-        answers = {
-            place: first for place, first in firsts.items()
-            if isinstance(first, dict) or (first is not None and first.code in _FINAL_IN_A_BATCH)
-        }
+        """All of them begin now, so each site's turn ends for all at once."""
+        start = time.monotonic()
+        by_peers: dict[object, list[int]] = defaultdict(list)
+        for place, request in enumerate(requests):
+            by_peers[request.peers].append(place)
+        batches: list[tuple[list[int], _Room]] = []
+        for places in by_peers.values():
+            room = threading.Semaphore(_MOST_OPEN_BATCHES)
+            batches += [(places[first:first + MOST_CALLS], room) for first in range(0, len(places), MOST_CALLS)]
+        answers: dict[int, Members | Problem] = {}
 
-        def go_on(place: int) -> None:
-            answers[place] = self._go_on(requests[place], firsts.get(place), deadline)
+        def call_batch(batch: tuple[list[int], _Room]) -> None:
+            places, room = batch
+            answers.update(zip(places, self._call_peers([requests[place] for place in places], start, room)))
 
-        _for_each([place for place in range(len(requests)) if place not in answers], go_on, _MOST_THREADS)
+        _background.map_at_once(call_batch, batches, most_threads=len(batches))
         return [answers[place] for place in range(len(requests))]
 
-    def _attempt_all(self, requests: list[Request], deadline: float) -> dict[int, Members | Problem | None]:
-        home = next(iter(self.sites.values()))
-        places: dict[tuple[Site, object], list[int]] = defaultdict(list)
-        for place, request in enumerate(requests):
-            if not self._has_moved(request.release.hold if request.release else request):
-                places[self.sites.get(request.site or "", home), request.peers].append(place)
-        firsts: dict[int, Members | Problem | None] = {}
-        stalled: set[object] = set()  # The rest of those need their time to try other sites.
-
-        def attempt(batch: tuple[tuple[Site, object], int]) -> None:
-            group, start = batch
-            if group not in stalled:
-                chunk = places[group][start:start + MOST_CALLS]
-                answers = group[0].attempt_all([requests[place] for place in chunk], deadline)
-                firsts.update(zip(chunk, answers))
-                if all(isinstance(answer, Problem) and answer.undecided for answer in answers):
-                    stalled.add(group)
-
-        # A site gets more than one batch only once it has shown that it decides such calls.
-        _for_each([(group, 0) for group in places], attempt, _MOST_OPEN_BATCHES)
-        rest = [(group, start) for group, some in places.items() for start in range(MOST_CALLS, len(some), MOST_CALLS)]
-        _for_each(rest, attempt, _MOST_OPEN_BATCHES)
-        return firsts
-
-    def _has_moved(self, job: Request) -> bool:
-        return len(self.sites) > 1 and any(self._moved.has(site, job) for site in self.sites.values())
-
-    def _go_on(self, request: Request, first: Members | Problem | None, deadline: float) -> Members | Problem:
-        is_retry = isinstance(first, Problem) and first.undecided
-        answer = self._call(request.retried() if is_retry else request, deadline)
-        may_have_counted = isinstance(first, Problem) and first.code == "unavailable"
-        if may_have_counted and isinstance(answer, Problem) and answer.code in _SILENT_ON_EARLIER_ATTEMPTS:
-            return Problem("unavailable", f"its first attempt was undecided, and its retry refused: {answer.detail}")
-        return answer
-
-    def _call(self, request: Request, deadline: float) -> Members | Problem:
+    def _call_peers(self, requests: list[Request], start: float, room: _Room) -> list[Members | Problem]:
         home, *others = self.sites.values()
-        if request.site is not None or not others:
-            answer = self.sites.get(request.site or "", home).call(request, deadline)
-            if request.release and others:
-                return self._release_elsewhere(answer, request.site, request.release, deadline)
-            return answer
-        if request.is_cancel:
-            return self._cancel_everywhere(request, deadline)[0]
-        turns = enumerate(cycle(self.sites.values()))
-        while True:
-            turn, site = next(turns)
-            answer = self._ask(site, request, deadline) if site is home else self._ask_away(site, request, deadline)
-            if not isinstance(answer, Problem):
-                return answer
-            if not answer.undecided or time.monotonic() >= deadline:
+        named, deadline = requests[0].site, start + self.timeout_s
+        may_move = named is None and bool(others)
+        turn_end = min(deadline, start + self.failover_after_s) if may_move else deadline
+        answers = self.sites.get(named or "", home).call_all(requests, turn_end, room)
+        if not others:
+            return answers
+
+        def move(places: list[int]) -> None:
+            for place, answer in zip(places, self._fail_over([requests[place] for place in places], deadline, room)):
+                answers[place] = answer
+
+        def confirm(place: int) -> None:
+            request, answer = requests[place], answers[place]
+            if request.release:
+                answers[place] = self._release_elsewhere(answer, named, request.release, deadline)
+            elif may_move and isinstance(answer, Problem):
+                answers[place] = self._confirm(answer, request, deadline)
+
+        has_next_turn = may_move and time.monotonic() < deadline
+        moving: list[int] = []
+        steps: list[Callable[[], None]] = []
+        for place, answer in enumerate(answers):
+            if has_next_turn and _is_undecided(answer):
+                moving.append(place)
+            elif isinstance(answer, Problem) or requests[place].release:
+                steps.append(partial(confirm, place))
+        if moving:
+            steps.insert(0, partial(move, moving))
+        _background.map_at_once(_take, steps)
+        return answers
+
+    def _fail_over(self, requests: list[Request], deadline: float, room: _Room) -> list[Members | Problem]:
+        """Gives each site its turn, from the second on."""
+        answers: dict[int, Members | Problem] = {}
+        left = list(range(len(requests)))
+        for site in islice(cycle(self.sites.values()), 1, None):
+            answers.update(zip(left, self._give_turn(site, [requests[place] for place in left], deadline, room)))
+            left = [place for place in left if _is_undecided(answers[place])]
+            if not left or time.monotonic() >= deadline:
                 break
-        if turn > 0 and request.method != "GET":
-            return _still_undecided(answer)
-        if answer.code == "cancelled" and request.cancel:
-            return self._confirm_cancel(answer, request, request.cancel(), deadline)
-        return self._confirm_refusal(answer, request, deadline) if answer.code in _REFUSALS else answer
+        return [
+            _still_undecided(answer) if isinstance(answer, Problem) and request.method != "GET" else answer
+            for request, answer in zip(requests, answers.values())
+        ]
 
-    def _ask(self, site: Site, request: Request, deadline: float) -> Members | Problem:
-        return site.call(request, min(deadline, time.monotonic() + self.failover_after_s))
-
-    def _ask_away(self, site: Site, request: Request, deadline: float) -> Members | Problem:
-        if request.method != "GET":
+    def _give_turn(self, site: Site, requests: list[Request], deadline: float, room: _Room) -> list[Members | Problem]:
+        is_away = site is not next(iter(self.sites.values()))
+        moves = requests if is_away and requests[0].method != "GET" else []
+        for request in moves:
             self._moved.add(site, request)
-        answer = self._ask(site, request, deadline)
-        if isinstance(answer, Problem) and answer.code in _REFUSALS:
-            self._moved.remove(site, request)
-        elif request.method != "GET":
-            self._moved.add(site, request)  # Another call of the job may have been refused meanwhile.
-        return answer
+        answers = site.call_all(requests, min(deadline, time.monotonic() + self.failover_after_s), room)
+        for request, answer in zip(moves, answers):
+            if isinstance(answer, Problem) and answer.code in _REFUSALS:
+                self._moved.remove(site, request)
+            else:
+                self._moved.add(site, request)  # Another call of the job may have been refused meanwhile.
+        return answers
+
+    def _confirm(self, refusal: Problem, request: Request, deadline: float) -> Members | Problem:
+        """Takes the home site's problem, which may not be the last word."""
+        if refusal.code == "cancelled" and request.cancel:
+            return self._confirm_cancel(refusal, request, request.cancel(), deadline)
+        return self._confirm_refusal(refusal, request, deadline) if refusal.code in _REFUSALS else refusal
 
     def _confirm_refusal(self, refusal: Problem, request: Request, deadline: float) -> Members | Problem:
         """The home site's refusal stands once every site that the job was moved to has refused it too."""
         for site in self.sites.values():
             if self._moved.has(site, request):
-                answer = self._ask_away(site, request, deadline)
+                answer = self._give_turn(site, [request], deadline, nullcontext())[0]
                 if not isinstance(answer, Problem) or answer.code == "id_reused":
                     return answer
                 if answer.code not in _REFUSALS:
@@ -186,16 +182,8 @@ class Router:
         return answer
 
 
-def _for_each(items: list[T], action: Callable[[T], None], most_threads: int) -> None:
-    left = deque(items)
-
-    def work() -> None:
-        with suppress(IndexError):
-            while True:
-                action(left.popleft())
-
-    for worker in [_background.start("escrow-batch", work) for _ in range(min(len(left), most_threads))]:
-        worker.result()
+def _take(step: Callable[[], None]) -> None:
+    step()
 
 
 def _ask_all(
@@ -218,6 +206,10 @@ def _ask_all(
             return answer, sites[call]
     last = list(sites)[-1]
     return last.result() if undecided is None else undecided, sites[last]
+
+
+def _is_undecided(answer: Members | Problem) -> bool:
+    return isinstance(answer, Problem) and answer.undecided
 
 
 def _is_cancelled(answer: Members | Problem) -> bool:

@@ -4,7 +4,8 @@ import random
 import threading
 import time
 from collections import Counter
-from itertools import compress
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
 
 from ._credit import Credit
 from ._node import Members, Node, Request
@@ -14,6 +15,8 @@ from ._tokens import Tokens
 from .results import Problem
 
 _TOKEN_REFUSALS = ("unauthenticated", "forbidden")
+_OBJECTIONS = (*_TOKEN_REFUSALS, "invalid", "too_large")
+"""These are said without a look at the ledger, so they rule out no earlier attempt."""
 _NO_CREDIT = Problem("overloaded", "the account's steward is busy, so this call was not sent", steward_busy=True)
 _FIRST_PAUSE_S = 0.02
 _LONGEST_PAUSE_S = 1.0
@@ -53,6 +56,46 @@ class RetryBudget:
             return True
 
 
+@dataclass
+class _Trial:
+    """What one call's attempts at a site have come to."""
+
+    request: Request
+    verdict: Members | Problem | None = None
+    last: Problem | None = None
+    """The latest undecided answer."""
+    in_doubt: Problem | None = None
+    """The answer to an attempt that may have counted."""
+    retries: int = 0
+    needs_credit: bool = False
+    has_second_opinion: bool = False
+
+    def note(self, answer: Members | Problem, nodes: int) -> float:
+        """Returns the least pause before its next attempt."""
+        if not isinstance(answer, Problem):
+            self.verdict = answer
+        elif answer.code == "unauthenticated" and not self.has_second_opinion and nodes > 1:
+            self.has_second_opinion = True  # That node's clock may be wrong, or its keys old.
+        elif answer.code in _OBJECTIONS and self.in_doubt is not None:
+            self.verdict = Problem("unavailable", f"{self.in_doubt.detail}; its retry was refused: {answer.detail}")
+        elif not answer.undecided:
+            self.verdict = answer
+        else:
+            self.last, self.request = answer, self.request.retried()
+            if answer.code == "overloaded":
+                return _LONGEST_PAUSE_S
+            if nodes:
+                self.in_doubt = answer
+            return _FIRST_PAUSE_S
+        return 0
+
+    def outcome(self) -> Members | Problem:
+        for answer in self.verdict, self.in_doubt, self.last:
+            if answer is not None:
+                return answer
+        return _NO_CREDIT if self.needs_credit else Problem("unavailable", "the call's time was up")
+
+
 class Site:
     def __init__(self, nodes: Nodes, tokens: Tokens) -> None:
         self._nodes = nodes
@@ -62,88 +105,74 @@ class Site:
         self._credit = Credit(time.monotonic())
 
     def call(self, request: Request, deadline: float) -> Members | Problem:
-        self._budget.note_call()
-        last: Problem | None = None
-        in_doubt: Problem | None = None  # The answer to an attempt that may have counted.
+        return self.call_all([request], deadline, nullcontext())[0]
+
+    def call_all(
+        self, requests: list[Request], deadline: float, room: AbstractContextManager[object]
+    ) -> list[Members | Problem]:
+        """Tries peers in rounds, each of which is one batch. It holds the room during each round."""
+        left = trials = [_Trial(request) for request in requests]
+        for _ in trials:
+            self._budget.note_call()
         tried: Counter[Node] = Counter()
-        may_seek_second_opinion = True
-        needs_credit = False
-        retries = 0
         pause_s = _FIRST_PAUSE_S
-        while (now := time.monotonic()) < deadline:
-            needs_credit = self._credit.is_needed(request, now)
-            if self._credit.take() if needs_credit else last is None or self._budget.take(now):
-                self._nodes.refresh(deadline, is_retry=last is not None)
-                if nodes := self._nodes.all():
-                    node = self._standings.pick(nodes, tried)
-                    tried[node] += 1
-                    answer = self._attempt(node, request, deadline)
-                else:
-                    answer = Problem("unavailable", self._nodes.why_none())
-                self._credit.note(request, answer, time.monotonic())
-                retries += last is not None
-                if not (isinstance(answer, Problem) and answer.undecided):
-                    self._budget.note_decided_after(retries)
-                if not isinstance(answer, Problem):
-                    return answer
-                if answer.code == "unauthenticated" and may_seek_second_opinion and len(nodes) > 1:
-                    may_seek_second_opinion = False  # That node's clock may be wrong, or its keys old.
-                    continue
-                if answer.code in _TOKEN_REFUSALS and in_doubt is not None:
-                    return Problem("unavailable", f"{in_doubt.detail}; its retry was refused: {answer.detail}")
-                if not answer.undecided:
-                    return answer
-                last = answer
-                request = request.retried()
-                if answer.code == "overloaded":
-                    pause_s = _LONGEST_PAUSE_S
-                elif nodes:
-                    in_doubt = answer
-            time.sleep(max(0, min(pause_s * random.uniform(1, 1.5), deadline - time.monotonic())))
-            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
-        if in_doubt is not None:
-            return in_doubt
-        if last is not None:
-            return last
-        return _NO_CREDIT if needs_credit else Problem("unavailable", "the call's time was up")
-
-    def attempt_all(self, requests: list[Request], deadline: float) -> list[Members | Problem | None]:
-        """Makes one attempt at each, in one batch. An answer is None if that attempt cannot have been made."""
-        now = time.monotonic()
-        admitted = [not self._credit.is_needed(request, now) or self._credit.take() for request in requests]
-        sent = list(compress(requests, admitted))
-        answers = self._send_all(sent, deadline) if sent else []
-        for request, answer in zip(sent, answers):
-            self._credit.note(request, answer, time.monotonic())
-        in_order = iter(answers)
-        return [next(in_order) if was_sent else None for was_sent in admitted]
-
-    def _send_all(self, requests: list[Request], deadline: float) -> list[Members | Problem | None]:
-        self._nodes.refresh(deadline, is_retry=False)
-        if not (nodes := self._nodes.all()) or time.monotonic() >= deadline:
-            return [None] * len(requests)
-        node = self._standings.pick(nodes, Counter())
-        answers = node.send_all(requests, self._tokens.current, deadline)
-        if answers[0] is not None:
-            self._standings.note(node, answers[0])
-        for other in set(nodes) - {node}:
-            other.forget_stamp()
-        return [Problem("unavailable", str(each)) if isinstance(each, OSError) else each for each in answers]
+        while left and time.monotonic() < deadline:
+            sent: list[_Trial] = []
+            withheld: list[_Trial] = []
+            with room:
+                if (now := time.monotonic()) >= deadline:
+                    break
+                for trial in left:
+                    (sent if self._admits(trial, now) else withheld).append(trial)
+                least_pause_s = self._try(sent, tried, deadline) if sent else _FIRST_PAUSE_S
+            before, left = left, withheld + [trial for trial in sent if trial.verdict is None]
+            has_earned_more = withheld and len(left) < len(before)  # Verdicts pay for the calls that had to wait.
+            if least_pause_s and not has_earned_more:
+                pause_s = max(pause_s, least_pause_s)
+                time.sleep(max(0, min(pause_s * random.uniform(1, 1.5), deadline - time.monotonic())))
+                pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+        return [trial.outcome() for trial in trials]
 
     def close(self) -> None:
         for node in self._nodes.all():
             node.close()
 
-    def _attempt(self, node: Node, request: Request, deadline: float, may_renew: bool = True) -> Members | Problem:
+    def _admits(self, trial: _Trial, now: float) -> bool:
+        trial.needs_credit = self._credit.is_needed(trial.request, now)
+        return self._credit.take() if trial.needs_credit else trial.last is None or self._budget.take(now)
+
+    def _try(self, trials: list[_Trial], tried: Counter[Node], deadline: float) -> float:
+        """Makes one attempt at each, and returns the least pause before the next."""
+        self._nodes.refresh(deadline, is_retry=any(trial.last is not None for trial in trials))
+        if nodes := self._nodes.all():
+            node = self._standings.pick(nodes, tried)
+            tried[node] += 1
+            answers = self._attempt(node, [trial.request for trial in trials], deadline)
+        else:
+            answers = [Problem("unavailable", self._nodes.why_none())] * len(trials)
+        now, pause_s = time.monotonic(), 0.0
+        for trial, answer in zip(trials, answers):
+            self._credit.note(trial.request, answer, now)
+            trial.retries += trial.last is not None
+            if trial.retries and not (isinstance(answer, Problem) and answer.undecided):
+                self._budget.note_decided_after(trial.retries)
+            pause_s = max(pause_s, trial.note(answer, len(nodes)))
+        return pause_s
+
+    def _attempt(
+        self, node: Node, requests: list[Request], deadline: float, may_renew: bool = True
+    ) -> list[Members | Problem]:
         token = self._tokens.current
-        answer = node.send(request, token, deadline)
-        self._standings.note(node, answer)
-        if isinstance(answer, OSError):
-            answer = Problem("unavailable", str(answer))
-        if isinstance(answer, Problem) or request.method in ("PUT", "DELETE"):
+        sent = node.send(requests, token, deadline)
+        self._standings.note(node, sent[-1])
+        answers = [Problem("unavailable", str(each)) if isinstance(each, OSError) else each for each in sent]
+        codes = {place: answer.code for place, answer in enumerate(answers) if isinstance(answer, Problem)}
+        if codes or requests[0].method in ("PUT", "DELETE"):
             for other in set(self._nodes.all()) - {node}:
                 other.forget_stamp()  # By it, the next call would seem to have been overtaken by this one.
-        is_refused = isinstance(answer, Problem) and answer.code in _TOKEN_REFUSALS
-        if is_refused and may_renew and self._tokens.renew(token, deadline):
-            return self._attempt(node, request, deadline, may_renew=False)
-        return answer
+        refused = [place for place, code in codes.items() if code in _TOKEN_REFUSALS]
+        if refused and may_renew and self._tokens.renew(token, deadline):
+            again = self._attempt(node, [requests[place] for place in refused], deadline, may_renew=False)
+            for place, answer in zip(refused, again):
+                answers[place] = answer
+        return answers

@@ -122,7 +122,7 @@ class ArchiveClient:
         has_renewed = False
         while True:
             token = self._tokens.current
-            answer = self._archiver.send(request, token, deadline)
+            [answer] = self._archiver.send([request], token, deadline)
             if isinstance(answer, OSError):
                 if time.monotonic() + _PAUSE_S >= deadline:
                     return Problem("unavailable", str(answer))

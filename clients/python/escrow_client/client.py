@@ -1,9 +1,10 @@
 """The calls."""
 
+import json
 import os
 import re
 import ssl
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import compress
 from typing import Any
@@ -33,6 +34,7 @@ from .results import (
 
 _VALID_ID = re.compile("[!-~]{1,255}")
 _NEEDS_NO_QUOTING = re.compile("[A-Za-z0-9_.~-]*")
+_MOST_EXACT = 2**53
 _INVALID_ID = Problem("invalid", "a request ID is 1 to 255 visible ASCII characters")
 
 
@@ -86,7 +88,7 @@ class Client:
         return self._call(Yes, _redeem(account, id, units))
 
     def batch(
-        self, calls: Sequence[Mapping[str, Any]]
+        self, calls: Iterable[Mapping[str, Any]]
     ) -> list[Yes | Hold | Refund | Balance | PartialBalance | Problem]:
         """Makes many calls in few requests, and in no particular order. Each is decided and retried by itself.
 
@@ -94,6 +96,7 @@ class Client:
         `withdraw`, `purchase`, `hold`, `capture`, `extend`, `release`, `refund` or `balance`, and the rest are that
         method's arguments. The results are in the calls' order, and the timeout applies to all of them together.
         """
+        calls = list(calls)
         if unknown := {call["op"] for call in calls} - _OPS.keys():
             raise ValueError(f"a batch takes no op {unknown.pop()!r}")
         ops = [_OPS[call["op"]] for call in calls]
@@ -185,7 +188,8 @@ class Client:
         return self._events_of_parts(site, after, query)
 
     def _events_of_parts(self, site: str, after: int | str | None, query: Members) -> EventPage | Problem:
-        seqs: list[int | str | None] = [*str(after).split(".")] if after else [after] * self._parts
+        is_one_number = after in (None, 0, "0")
+        seqs: list[int | str | None] = [after] * self._parts if is_one_number else [*str(after).split(".")]
         if len(seqs) != self._parts:
             return Problem("invalid", "after must be 0, or the next of an earlier page")
         pages: list[Members] = []
@@ -271,12 +275,12 @@ def _release(account: str, site: str, id: str) -> Request:
 
 def _refund(account: str, id: str, total_units: int) -> Request:
     path, body = _path(account, "redemptions", id, "refund"), {"units": total_units}
-    in_batch = {"op": "refund", "account": account, "id": id} | body
+    in_batch = _if_plain({"op": "refund", "account": account, "id": id} | body)
     return Request("PUT", path, id, body, _ids.site_of(id), wait_s=2, in_batch=in_batch)
 
 
 def _balance(account: str) -> Request:
-    return Request("GET", _path(account), wait_s=2, in_batch={"op": "balance", "account": account})
+    return Request("GET", _path(account), wait_s=2, in_batch=_if_plain({"op": "balance", "account": account}))
 
 
 def _read_balance(answer: Members) -> Balance | PartialBalance:
@@ -303,13 +307,26 @@ def _keyed(method: str, path: str, id: str, body: Members | None = None) -> Requ
 def _write(
     op: str, account: str, kind: str, id: str, body: Members, cancel: Callable[[], Request] | None = None
 ) -> Request:
-    in_batch = {"op": op, "account": account, "id": id} | body
+    in_batch = _if_plain({"op": op, "account": account, "id": id} | body)
     return Request("POST", _path(account, kind), id, body, _ids.site_of(id), cancel=cancel, in_batch=in_batch)
 
 
 def _change_hold(account: str, site: str, id: str, op: str, body: Members | None) -> Request:
-    in_batch = {"op": op, "account": account, "site": site, "id": id} | (body or {})
+    in_batch = _if_plain({"op": op, "account": account, "site": site, "id": id} | (body or {}))
     return Request("POST", _path(account, "holds", site, id, op), body=body, site=site, in_batch=in_batch)
+
+
+def _if_plain(call: Members) -> Members | None:
+    """Any other call goes alone, since it could spoil a batch. One that JSON cannot hold raises before any is sent."""
+    for value in call.values():
+        if isinstance(value, str):
+            is_plain = len(value) <= 255 and value.isascii()
+        else:
+            is_plain = value is None or (isinstance(value, (int, float)) and abs(value) <= _MOST_EXACT)
+        if not is_plain:
+            json.dumps(call)
+            return None
+    return call
 
 
 def _cancel(account: str, id: str) -> Request:

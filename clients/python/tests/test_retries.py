@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 from unittest import mock
 
 from escrow_client import Cancellation, Client, Problem, _credit
@@ -285,3 +285,16 @@ class Retries(unittest.TestCase):
             budget.note_call()
             retries += budget.take(now=0)
         self.assertAlmostEqual(retries, 1_100, delta=2)
+
+    def test_a_divided_feed_starts_at_0_as_a_number_or_a_text(self) -> None:
+        def read_at(_site: str, path: str, query: dict[str, object], wait_s: int = 1) -> object:
+            if path == "/v1/status":
+                return {"parts": 2}
+            page = {"events": [], "next": query.get("after"), "more": False, "through": ""}
+            return page if "part" in query else Problem("invalid", "name a part")
+
+        escrow = Client({"iad": ["http://127.0.0.1:1"]})
+        with mock.patch.object(escrow, "_read_at", read_at):
+            for after in 0, "0":
+                with self.subTest(after=after):
+                    self.assertEqual(getattr(escrow.events("iad", cast(Any, after)), "next", None), "0.0")

@@ -36,6 +36,9 @@ type CallWithId = { account: string; id: string } & (
 /** What a batch's call of that op resolves to, unless it meets a problem. */
 type AnswerTo<Op> = Op extends "balance" ? Balance | PartialBalance : Op extends "refund" ? Refund : Yes | Hold;
 
+/** A path has these as text, whatever their type. */
+const IN_PATHS = ["account", "site", "id"];
+
 interface EventQuery {
   after?: number | string;
   account?: string;
@@ -94,7 +97,7 @@ export class Client {
   }
 
   #make(call: Call): Promise<Result<AnswerTo<Call["op"]>>> {
-    if (typeof call.account !== "string") return Promise.resolve(problem("invalid", "the account is missing"));
+    if ((call.account as unknown) == null) return Promise.resolve(problem("invalid", "the account is missing"));
     if (call.op === "balance") return this.balance(call.account);
     const { account, id } = call;
     switch (call.op) {
@@ -184,7 +187,7 @@ export class Client {
 
   /** Asks every site, so it is far slower than a redemption. */
   balance(account: string): Promise<Result<Balance | PartialBalance>> {
-    return this.#call({ method: "GET", path: path(account), waitS: 2, inBatch: { op: "balance", account } });
+    return this.#call({ method: "GET", path: path(account), waitS: 2, inBatch: ifPlain({ op: "balance", account }) });
   }
 
   /** The home site's share of the account. */
@@ -210,7 +213,8 @@ export class Client {
   }
 
   async #eventsOfParts(site: string, query: EventQuery): Promise<Result<EventPage>> {
-    const seqs = query.after ? String(query.after).split(".") : Array.from({ length: this.#parts }, () => query.after);
+    const isOneNumber = String(query.after ?? 0) === "0";
+    const seqs = isOneNumber ? Array.from({ length: this.#parts }, () => query.after) : String(query.after).split(".");
     if (seqs.length !== this.#parts) return problem("invalid", "after must be 0, or the next of an earlier page");
     const pages: EventPage[] = [];
     for (const [part, after] of seqs.entries()) {
@@ -272,12 +276,19 @@ function cancellable(account: string, kind: string, id: string, body: object): R
 }
 
 function changeOf(account: string, site: string, id: string, action: string, body?: object): Request {
-  const inBatch = { op: action, account, site, id, ...body };
+  const inBatch = ifPlain({ op: action, account, site, id, ...body });
   return { method: "POST", path: path(account, "holds", site, id, action), body, site, lane: "local", inBatch };
 }
 
 function mergeable(op: string, account: string, id: string, request: Request): Request {
-  return { ...request, inBatch: { op, account, id, ...request.body } };
+  return { ...request, inBatch: ifPlain({ op, account, id, ...request.body }) };
+}
+
+/** Any other call goes alone, since it could spoil a batch, or be read otherwise there than in a path. */
+function ifPlain<T extends object>(call: T): T | undefined {
+  const isPlain = ([name, value]: [string, unknown]) =>
+    typeof value === "string" ? /^[!-~]{1,255}$/.test(value) : !IN_PATHS.includes(name) && (value == null || typeof value === "number" || value instanceof Date);
+  return Object.entries(call).every(isPlain) ? call : undefined;
 }
 
 function cancelOf(account: string, id: string): Request {

@@ -115,12 +115,13 @@ export class Node {
     return this.#merger.send(kind, isRetry ? { ...inBatch, retry: true } : inBatch, deadline, async (calls, soonest) => {
       await this.#freshenStamp(soonest); // Reads have not asked for one.
       const { status, body } = await this.#exchange({ method: "POST", path: "/v1/batch", body: { calls }, isRetry, lane, site, waitS }, token, soonest);
+      if (refusesBatch(status)) {
+        this.#mergesFrom = performance.now() + UNMERGED_MS;
+        return undefined;
+      }
       const whole = parse(status, body) as Result<{ results: Problem[] }>;
       if (whole.ok && whole.results.length !== calls.length) throw new Error("a batch's results, from something other than a node");
-      if (whole.ok) return whole.results.map((members) => resultOf(members, "code" in members));
-      if (status !== 404 && status !== 413) return calls.map(() => whole);
-      this.#mergesFrom = performance.now() + UNMERGED_MS;
-      return undefined;
+      return whole.ok ? whole.results.map((members) => resultOf(members, "code" in members)) : calls.map(() => whole);
     });
   }
 
@@ -193,6 +194,11 @@ export class Node {
   close(): void {
     this.#agent.destroy();
   }
+}
+
+/** Such a status, from a node or a proxy, says nothing of what a call would be told alone. */
+function refusesBatch(status: number): boolean {
+  return status >= 400 && status < 500 && ![401, 408, 429].includes(status);
 }
 
 function attemptMs({ waitS = 1, slackMs = 500 }: Request): number {

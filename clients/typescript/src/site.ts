@@ -49,6 +49,11 @@ function refusesToken({ code }: Problem): boolean {
   return code === "unauthenticated" || code === "forbidden";
 }
 
+/** These are said without a look at the ledger, so they rule out no earlier attempt. */
+function isObjection(answer: Problem): boolean {
+  return refusesToken(answer) || answer.code === "invalid" || answer.code === "too_large";
+}
+
 export class Site {
   readonly #standings = new Standings();
   readonly #budget = new RetryBudget();
@@ -79,7 +84,7 @@ export class Site {
           maySeekSecondOpinion = false; // That node's clock may be wrong, or its keys old.
           continue;
         }
-        if (inDoubt && refusesToken(answer)) {
+        if (inDoubt && isObjection(answer)) {
           return problem("unavailable", `${inDoubt.detail}; its retry was refused: ${answer.detail}`);
         }
         if (!answer.undecided) return answer;

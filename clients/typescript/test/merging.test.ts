@@ -33,7 +33,7 @@ async function redeemAt(takesBatches: boolean, jobs: number, op: "redeem" | "ref
       const sent = JSON.parse(body) as Sent & { calls: Sent[] };
       requests.push(isBatch ? `batch of ${sent.calls.length}` : request.headers["escrow-retry"] ? "retry" : "single");
       if (!isBatch) return response.end(body);
-      if (!takesBatches) return response.writeHead(404).end(JSON.stringify(refusal("no_such_path")));
+      if (!takesBatches) return response.writeHead(404).end(JSON.stringify({ ...refusal("invalid"), type: "urn:escrow:problem:no_such_path" }));
       mostOpen = Math.max(mostOpen, (open += sent.calls.length));
       await sleep(200);
       open -= sent.calls.length;

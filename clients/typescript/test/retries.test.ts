@@ -208,3 +208,19 @@ test("a value that JSON would turn into null is invalid, and a missing account t
   assert.throws(() => escrow.purchase(undefined as unknown as string, "order", 10), TypeError);
   assert.deepEqual(node.ids, []);
 });
+
+test("a divided feed starts at 0 as a number or a text", async () => {
+  const server = createServer((request, response) => {
+    const { pathname, searchParams } = new URL(String(request.url), "http://node");
+    if (pathname === "/v1/status") return void response.end('{"parts": 2}');
+    if (!searchParams.has("part")) return void response.writeHead(400).end('{"type": "urn:escrow:problem:invalid", "code": "invalid"}');
+    response.end(JSON.stringify({ events: [], next: searchParams.get("after"), more: false, through: "" }));
+  });
+  await once(server.unref().listen(0, "127.0.0.1"), "listening");
+  const escrow = new Client({ sites: { iad: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] } });
+  for (const after of [0, "0"]) {
+    const page = await escrow.events("iad", { after });
+    assert.equal(page.ok && page.next, "0.0");
+  }
+  escrow.close();
+});

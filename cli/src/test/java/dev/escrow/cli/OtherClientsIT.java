@@ -2,32 +2,43 @@ package dev.escrow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
+import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.demo.Order;
 import dev.escrow.client.EscrowClient;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.local.DemoFile;
+import dev.escrow.local.Layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The libraries, the examples and a stock gRPC client, as callers install and run them. */
 @ExtendWith(SharedDemo.WithArchiver.class)
 @Tag("online")
 class OtherClientsIT {
-  private final SharedDemo demo;
+  private static final List<String> RELEASES =
+      List.of(".", "target/release-1.0", "target/release-protocol-12", "target/release-1.1");
 
-  OtherClientsIT(SharedDemo demo) {
+  private final SharedDemo demo;
+  private final Path dir;
+
+  OtherClientsIT(SharedDemo demo, @TempDir Path dir) {
     this.demo = demo;
+    this.dir = dir;
   }
 
   @Test
@@ -126,12 +137,40 @@ class OtherClientsIT {
             Reply.Problem.class, problem -> assertThat(problem.code()).isEqualTo(Code.UNAVAILABLE));
   }
 
+  /** Beside the demo, the library's tests get a cluster of one node of each release. */
   private void check(String language) throws Exception {
-    var script = new ProcessBuilder(Run.HOME.resolve("clients/" + language + "/check").toString());
-    script.environment().put("ESCROW_DEMO", DemoFile.in(demo.folder).toString());
-    Run run = Run.of(script);
-    Tools.require(run.exit() != 127, run.err()); // The shell's code for a missing program.
-    assertThat(run.exit()).as(run.out() + run.err()).isZero();
+    var releases = new ObjectMapper().createObjectNode();
+    List<LocalCluster> clusters = new ArrayList<>();
+    try {
+      for (String release : RELEASES) {
+        Path home = Run.HOME.resolve(release).toAbsolutePath().normalize();
+        Tools.require(
+            Files.exists(home.resolve("cli/target/escrow.jar")),
+            "run testing/tools/build-previous-release");
+        LocalCluster cluster =
+            LocalCluster.start(
+                Files.createTempDirectory(dir, language),
+                Layout.of(List.of("iad"), 1),
+                Topology.DEFAULT_RETENTION_SECONDS,
+                home);
+        clusters.add(cluster);
+        releases
+            .putObject(release)
+            .put("url", cluster.nodes().getFirst().endpoint().http().toString())
+            .put("token", cluster.credentials().token());
+      }
+      var script =
+          new ProcessBuilder(Run.HOME.resolve("clients/" + language + "/check").toString());
+      script.environment().put("ESCROW_DEMO", DemoFile.in(demo.folder).toString());
+      script.environment().put("ESCROW_RELEASES", releases.toString());
+      Run run = Run.of(script);
+      Tools.require(run.exit() != 127, run.err()); // The shell's code for a missing program.
+      assertThat(run.exit()).as(run.out() + run.err()).isZero();
+    } finally {
+      for (LocalCluster cluster : clusters) {
+        cluster.close();
+      }
+    }
   }
 
   /** Looks where this JDK is installed, and where Linux keeps them. */
