@@ -14,6 +14,9 @@ public final class CallBatches {
   /** The least time between a stream's batches. A message costs as much as dozens of calls. */
   public static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** Far beyond any timeout. A date near 2^63 ns back would wrap round as the clock goes on. */
+  private static final long OLDEST_NANOS = TimeUnit.DAYS.toNanos(1);
+
   private CallBatches() {}
 
   /** Takes the calls of a batch, in order. Deadlines are on the node's clock. */
@@ -44,10 +47,17 @@ public final class CallBatches {
         .build();
   }
 
+  /**
+   * How long ago a batch says that it was sent, or 0. It cannot have been sent later than now, and
+   * saying so buys no longer timeout.
+   */
+  public static long ageNanos(CallBatch batch, long nowNanos) {
+    long claimedNanos = batch.hasSentNodeNanos() ? nowNanos - batch.getSentNodeNanos() : 0;
+    return Math.max(0, Math.min(claimedNanos, OLDEST_NANOS));
+  }
+
   public static void read(CallBatch batch, long nowNanos, Receiver receiver) {
-    // A batch cannot have been sent later than now, and saying so buys no longer timeout.
-    boolean dated = batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0;
-    long sentNanos = dated ? batch.getSentNodeNanos() : nowNanos;
+    long sentNanos = nowNanos - ageNanos(batch, nowNanos);
     for (int i = 0; i < batch.getCallsCount(); i++) {
       TaggedCall message = batch.getCalls(i);
       String account = message.getAccount();

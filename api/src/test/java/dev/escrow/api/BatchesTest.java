@@ -51,6 +51,16 @@ class BatchesTest {
   }
 
   @Test
+  void noDateIsSoOldThatItsDeadlineWrapsRoundToTheFuture() {
+    for (long laterNanos : List.of(0L, 1_000L, 1_000_000_000L)) {
+      var batch = batchOf(REDEEM, 1_000).setSentNodeNanos(NOW_NANOS + Long.MIN_VALUE + laterNanos);
+      long aMinuteLaterNanos = NOW_NANOS + CallBatches.MAX_TIMEOUT_NANOS;
+
+      assertThat(((Read) read(batch).get(0)).deadlineNanos() - aMinuteLaterNanos).isNegative();
+    }
+  }
+
+  @Test
   void aTimeoutThatHasRunOutIsNotTakenForTheDefault() {
     assertThat(read(batchOf(REDEEM, 0))).containsExactly(new Read(REDEEM, NOW_NANOS + 1_000));
   }

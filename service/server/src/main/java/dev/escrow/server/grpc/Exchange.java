@@ -203,8 +203,9 @@ final class Exchange implements StreamObserver<CallBatch>, Ingress.Listener {
       earliestNanos = reading.orElse(earliestNanos);
     }
     earliestNanos = kept.earliestOfTaken(earliestNanos, nowNanos);
-    if (batch.hasSentNodeNanos() && batch.getSentNodeNanos() - nowNanos < 0) {
-      session.noteCallersDate(batch.getSentNodeNanos());
+    long ageNanos = CallBatches.ageNanos(batch, nowNanos);
+    if (ageNanos > 0) {
+      session.noteCallersDate(nowNanos - ageNanos);
     } else if (batch.hasSentNodeNanos()) {
       session.noteCallersDate(earliestNanos);
     } else {
@@ -216,7 +217,7 @@ final class Exchange implements StreamObserver<CallBatch>, Ingress.Listener {
     if (!batch.hasSentNodeNanos()) {
       return 0;
     }
-    long ageNanos = Math.max(0, nowNanos - batch.getSentNodeNanos());
+    long ageNanos = CallBatches.ageNanos(batch, nowNanos);
     boolean heldUp = !session.threadKeepsUp() || nowNanos - heldBackUntilNanos < ageNanos;
     fewBytes.take(kept.takenBytes());
     fewSinceNanos = fewBytes.earliestOfTaken(fewSinceNanos, nowNanos);

@@ -1,6 +1,7 @@
 package dev.escrow.server.grpc;
 
 import dev.escrow.api.Acknowledgement;
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.FeedMessages;
 import dev.escrow.api.FeedReply;
@@ -23,6 +24,7 @@ import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.View;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -68,14 +70,8 @@ final class FeedService extends FeedGrpc.FeedImplBase {
     if (objection == null) {
       objection = ingress.feedReads().objectionTo(part(request.hasPart(), request.getPart()));
     }
-    if (objection == null
-        && request.getAccountsList().stream()
-            .anyMatch(account -> Parts.of(account, ingress.parts()) != request.getPart())) {
-      objection = new Reply.Problem(Code.INVALID, "name only accounts of that part");
-    }
-    if (objection == null && request.getAccountsCount() > FeedSums.MOST_ACCOUNTS) {
-      objection =
-          new Reply.Problem(Code.INVALID, "name at most " + FeedSums.MOST_ACCOUNTS + " accounts");
+    if (objection == null) {
+      objection = objectionTo(request.getAccountsList(), request.getPart());
     }
     if (objection != null) {
       out.onError(Messages.toError(objection));
@@ -117,6 +113,23 @@ final class FeedService extends FeedGrpc.FeedImplBase {
 
   private void order(int part, Consumer<PartOrders> errand) {
     ingress.order(orders -> orders.toPart(part, errand));
+  }
+
+  private Reply.@Nullable Problem objectionTo(List<String> accounts, int part) {
+    if (accounts.size() > FeedSums.MOST_ACCOUNTS) {
+      return new Reply.Problem(
+          Code.INVALID, "name at most " + FeedSums.MOST_ACCOUNTS + " accounts");
+    }
+    for (String account : accounts) {
+      String problem = Call.balance(account).problem();
+      if (problem != null) {
+        return new Reply.Problem(Code.INVALID, problem);
+      }
+      if (Parts.of(account, ingress.parts()) != part) {
+        return new Reply.Problem(Code.INVALID, "name only accounts of that part");
+      }
+    }
+    return null;
   }
 
   /** An archiver with wrong addresses must not make another feed drop its events. */
