@@ -3,6 +3,7 @@ package dev.escrow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,18 @@ class NginxIT extends BehindAProxy {
           .as(id)
           .isEqualTo("400 invalid");
     }
+  }
+
+  @Test
+  void aBatchMayHaveTwoMebibytesAndALargerOneIsToldSo() throws Exception {
+    String largest = "{\"calls\": []}" + " ".repeat((2 << 20) - 13);
+
+    assertThat(batch(largest).outcome()).isEqualTo("200");
+    assertThat(batch(largest + " ").outcome()).isEqualTo("413 too_large");
+  }
+
+  private Http.Response batch(String body) throws InterruptedException {
+    return cluster.send(cluster.request(front, "/v1/batch").POST(BodyPublishers.ofString(body)));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.escrow.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.escrow.api.BearerToken;
@@ -60,6 +61,23 @@ class ExposedListenersTest {
       http.send(http.getting("/livez").repeat(300));
       for (int answered = 0; answered < 300; answered++) {
         assertThat(http.read().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  /** The body is more than the sockets hold, so its caller sends it only if the node reads on. */
+  @Test
+  void aCallerThatSendsAllOfItsBodyGetsAnEarlyRefusalOverTls() throws IOException {
+    try (var server = TestServer.secured(folder)) {
+      for (String token : List.of("", server.admin)) {
+        try (var http = server.http()) {
+          http.token = token;
+          http.socket.setSendBufferSize(64 << 10);
+          http.send(http.start("POST", "/v1/batch") + "Content-Length: 3000000\r\n\r\n");
+          assertThat(http.read().status()).isEqualTo(token.isEmpty() ? 401 : 413);
+
+          assertThatCode(() -> http.send(" ".repeat(3_000_000))).doesNotThrowAnyException();
+        }
       }
     }
   }

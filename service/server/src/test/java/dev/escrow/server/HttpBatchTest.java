@@ -232,6 +232,14 @@ class HttpBatchTest {
   }
 
   @Test
+  void aSmallBodyOfScrapsGetsASmallAnswer() {
+    assertThat(http.ask(posting(nCopies(10_000, "{}"))).outcome()).isEqualTo("413 too_large");
+    assertThat(resultsOf(http.ask(posting(nCopies(100, "0"))))).hasSize(100);
+    assertThat(resultsOf(http.ask(posting(nCopies(10_000, "{'op':'redeem','account':''}")))))
+        .hasSize(10_000);
+  }
+
+  @Test
   void tooLargeABodyIsRefusedBeforeItIsSent() {
     assertThat(http.ask(head("", (2 << 20) + 1)).outcome()).isEqualTo("413 too_large");
   }

@@ -28,6 +28,13 @@ final class BatchBodies {
   static final int MAX_CALLS = 10_000;
   static final int MAX_BYTES = 2 << 20;
 
+  /**
+   * No call takes so few. A scrap such as <code>{}</code> gets advice of a hundred times its size.
+   */
+  private static final int LEAST_BYTES_PER_CALL = 24;
+
+  private static final int CALLS_OF_ANY_SIZE = 100;
+
   private static final Member OP = Member.text("op");
   private static final Member ACCOUNT = Member.text("account");
   private static final Member ID = Member.text("id");
@@ -64,7 +71,8 @@ final class BatchBodies {
               new Op(Kind.LOCAL_BALANCE))
           .collect(Collectors.toMap(Op::name, op -> op));
 
-  private static final Member CALLS = new Member("calls", "[CALL, ...]", BatchBodies::readCalls);
+  private static final String NO_SUCH_OP =
+      "op must be one of " + OPS.keySet().stream().sorted().toList();
 
   /** One place in a batch. */
   sealed interface Item {}
@@ -88,10 +96,12 @@ final class BatchBodies {
   private BatchBodies() {}
 
   static List<Item> read(byte[] body) throws InvalidRequestException {
-    return ((Items) RequestBodies.read(body, 1, CALLS)[0]).all;
+    var calls = new Member("calls", "[CALL, ...]", in -> readCalls(in, body.length));
+    return ((Items) RequestBodies.read(body, 1, calls)[0]).all;
   }
 
-  private static Items readCalls(JsonParser in) throws IOException, InvalidRequestException {
+  private static Items readCalls(JsonParser in, int bodyBytes)
+      throws IOException, InvalidRequestException {
     if (in.currentToken() != JsonToken.START_ARRAY) {
       throw new InvalidRequestException("calls must be an array");
     }
@@ -101,6 +111,11 @@ final class BatchBodies {
       if (items.size() == MAX_CALLS) {
         throw new InvalidRequestException(
             Code.TOO_LARGE, "a batch may hold " + MAX_CALLS + " calls; none of these has counted");
+      }
+      if (items.size() == CALLS_OF_ANY_SIZE + bodyBytes / LEAST_BYTES_PER_CALL) {
+        throw new InvalidRequestException(
+            Code.TOO_LARGE,
+            "this body has more entries than it has room for calls, each of which needs an op and an account; none has counted");
       }
       try {
         items.add(new Asked(toCall(RequestBodies.readObject(in, "the call", 2, MEMBERS))));
@@ -117,8 +132,7 @@ final class BatchBodies {
   private static Call toCall(Object[] values) throws InvalidRequestException {
     Op op = OPS.get((String) values[0]);
     if (op == null) {
-      throw new InvalidRequestException(
-          "op must be one of " + OPS.keySet().stream().sorted().toList());
+      throw new InvalidRequestException(NO_SUCH_OP);
     }
     for (int place = FIRST_OF_SOME_OPS; place < MEMBERS.length; place++) {
       Member member = MEMBERS[place];

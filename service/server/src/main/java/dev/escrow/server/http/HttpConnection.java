@@ -430,7 +430,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       socket.flush();
     } while (isAnswerDue());
     flushing = false;
-    if (line.isEmpty() && (ending || (inputEnded && !paused))) {
+    if (lingering) {
+      closeInStages();
+    } else if (line.isEmpty() && (ending || (inputEnded && !paused))) {
       socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> closeInStages());
     } else if (paused && line.size() <= MAX_PIPELINED / 2 && !isFull()) {
       socket.eventLoop().execute(this::resume);
@@ -447,8 +449,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (!lingering) {
       lingering = true;
       SslHandler tls = socket.pipeline().get(SslHandler.class);
-      (tls == null ? socket.newSucceededFuture() : tls.closeOutbound())
-          .addListener(_ -> duplex.shutdownOutput());
+      if (tls == null) {
+        duplex.shutdownOutput();
+      } else {
+        // Once TLS has been closed, it takes any further record for the end of the input.
+        socket.pipeline().addBefore(socket.pipeline().context(tls).name(), null, new Drain());
+        socket.config().setAutoRead(true);
+        tls.closeOutbound().addListener(_ -> duplex.shutdownOutput());
+      }
       var limit = socket.eventLoop().schedule(() -> socket.close(), LINGER_SECONDS, SECONDS);
       socket.closeFuture().addListener(_ -> limit.cancel(false));
     }
@@ -523,6 +531,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     HttpListener.report(cause);
     socket.close();
+  }
+
+  /** Drops what it reads. */
+  private static final class Drain extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {}
   }
 
   /**

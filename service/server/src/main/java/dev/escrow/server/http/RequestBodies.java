@@ -9,8 +9,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
-import java.util.Arrays;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Reads requests' bodies. Each is a JSON object, in which an unknown member is a mistake. */
@@ -205,10 +204,10 @@ final class RequestBodies {
   }
 
   private static InvalidRequestException mistake(String what, Member... members) {
-    String sample =
-        Arrays.stream(members)
-            .map(member -> "\"%s\": %s".formatted(member.name, member.sample))
-            .collect(Collectors.joining(", "));
-    return new InvalidRequestException("%s; send {%s}".formatted(what, sample));
+    var sample = new StringJoiner(", ", what + "; send {", "}");
+    for (Member member : members) {
+      sample.add('"' + member.name + "\": " + member.sample);
+    }
+    return new InvalidRequestException(sample.toString());
   }
 }
