@@ -17,6 +17,7 @@ from urllib.parse import urlsplit
 
 from . import _background
 from ._merger import Merger
+from ._trust import Trust
 from .results import Problem
 
 Members = dict[str, Any]
@@ -120,7 +121,7 @@ class _BoundedReader(io.RawIOBase):
 
 
 class Node:
-    def __init__(self, url: str, tls: ssl.SSLContext | None, addresses: tuple[str, ...] = ()) -> None:
+    def __init__(self, url: str, tls: Trust | None, addresses: tuple[str, ...] = ()) -> None:
         parts = urlsplit(url)
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
             raise ValueError(f"a node's address is like https://10.0.0.1:8100, not {url!r}")
@@ -263,7 +264,7 @@ class Node:
                 return connection
             connection.close()
         if self._tls:
-            return http.client.HTTPSConnection(self.host, self._port, context=self._tls)
+            return http.client.HTTPSConnection(self.host, self._port, context=self._tls.context)
         return http.client.HTTPConnection(self.host, self._port)
 
     def _open(self, connection: http.client.HTTPConnection, timeout_s: float, deadline: float) -> float:
@@ -274,7 +275,7 @@ class Node:
             connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             if self._tls:
                 connection.sock.settimeout(_left_s(timeout_s, deadline))
-                connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=self.host)
+                connection.sock = self._tls.secure(connection.sock, self.host)
         left_s = _left_s(timeout_s, deadline)
         connection.sock.settimeout(left_s)
         return left_s

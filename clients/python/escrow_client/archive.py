@@ -1,14 +1,17 @@
 """The figures for customers' pages, from an archiver. docs/archive.md describes their members."""
 
 import os
-import ssl
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from urllib.parse import urlencode
 
 from ._node import Members, Node, Request, build
+from ._nodes import Nodes
+from ._standings import Standings
 from ._tokens import Tokens
+from ._trust import Trust
 from .client import _path
 from .results import Problem
 
@@ -87,7 +90,8 @@ class ArchiveClient:
         timeout_s: float = 10,
     ) -> None:
         """The settings are those of a `Client`."""
-        self._archiver = Node(url, ssl.create_default_context(cafile=ca_file))
+        self._addresses = Nodes([Node(url, Trust(ca_file))])
+        self._standings = Standings()
         self._tokens = Tokens(token)
         self._timeout_s = timeout_s
 
@@ -120,9 +124,10 @@ class ArchiveClient:
         request = Request("GET", f"{path}?{query}" if query else path, slack_s=self._timeout_s)
         deadline = time.monotonic() + self._timeout_s
         has_renewed = False
+        tried: Counter[Node] = Counter()
         while True:
             token = self._tokens.current
-            [answer] = self._archiver.send([request], token, deadline)
+            answer = self._attempt(request, token, tried, deadline)
             if isinstance(answer, OSError):
                 if time.monotonic() + _PAUSE_S >= deadline:
                     return Problem("unavailable", str(answer))
@@ -133,9 +138,22 @@ class ArchiveClient:
                 return answer
             has_renewed = True
 
+    def _attempt(
+        self, request: Request, token: str, tried: Counter[Node], deadline: float
+    ) -> Members | Problem | OSError:
+        self._addresses.refresh(deadline, is_retry=bool(tried))
+        if not (known := self._addresses.all()):
+            return OSError(self._addresses.why_none())
+        archiver = self._standings.pick(known, tried)
+        tried[archiver] += 1
+        [answer] = archiver.send([request], token, deadline)
+        self._standings.note(archiver, answer)
+        return answer
+
     def close(self) -> None:
         """Closes the idle connections."""
-        self._archiver.close()
+        for archiver in self._addresses.all():
+            archiver.close()
 
     def __enter__(self) -> "ArchiveClient":
         return self

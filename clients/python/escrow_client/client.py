@@ -3,8 +3,8 @@
 import json
 import os
 import re
-import ssl
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import compress
 from typing import Any
@@ -16,6 +16,7 @@ from ._nodes import Nodes
 from ._router import Router
 from ._site import Site
 from ._tokens import Tokens
+from ._trust import Trust
 from .results import (
     AccountPage,
     Balance,
@@ -58,13 +59,14 @@ class Client:
         """
         :param sites: the URLs of some or all nodes of each site. The first site is the home site
         :param token: a bearer token, or a function that is asked for one now and whenever a node refuses the last
-        :param ca_file: the authorities to trust for https, in place of the system's
+        :param ca_file: the authorities to trust for https, in place of the system's. If a nodes.pem lies beside
+            it, each new connection to a node also needs a key that is listed there
         :param timeout_s: how long a call may take, retries included
         :param failover_after_s: how long each site gets to decide a call that the next could decide too
         """
         if not sites or not all(sites.values()):
             raise ValueError("give at least one site, and at least one node's URL for each")
-        tls = ssl.create_default_context(cafile=ca_file)
+        tls = Trust(ca_file)
         tokens = Tokens(token)
         self._home = next(iter(sites))
         self._parts = 1  # Until a read of the feed shows otherwise.
@@ -193,12 +195,18 @@ class Client:
         if len(seqs) != self._parts:
             return Problem("invalid", "after must be 0, or the next of an earlier page")
         pages: list[Members] = []
+        gone: Problem | None = None
         for part, seq in enumerate(seqs):
-            waits = part == len(seqs) - 1 and not any(page["events"] or page["more"] for page in pages)
+            waits = part == len(seqs) - 1 and gone is None and not any(page["events"] or page["more"] for page in pages)
             answer = self._read_at(site, "/v1/events", {"part": part, "after": seq} | query, wait_s=int(waits))
-            if isinstance(answer, Problem):
+            if not isinstance(answer, Problem):
+                pages.append(answer)
+            elif answer.code == "expired":
+                gone, seqs[part] = answer, answer.oldest
+            else:
                 return answer
-            pages.append(answer)
+        if gone is not None:
+            return replace(gone, oldest=".".join(map(str, seqs)))
         return EventPage(
             [build(Event, event) for page in pages for event in page["events"]],
             ".".join(str(page["next"]) for page in pages),

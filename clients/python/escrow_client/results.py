@@ -16,7 +16,7 @@ class Problem:
     """How the hold was closed, if the code is `closed`."""
     within_s: int | None = None
     """How many seconds back a lookup's `not_found` holds."""
-    oldest: int | None = None
+    oldest: int | str | None = None
     """The least `after` that works, if a feed's events have `expired`."""
     steward_busy: bool = False
     """Whether the call was `overloaded` because it needs a steward that is asked for too much."""

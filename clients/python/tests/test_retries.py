@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, cast
 from unittest import mock
 
-from escrow_client import Cancellation, Client, Problem, _credit
+from escrow_client import ArchiveClient, Cancellation, Client, Problem, _credit
 from escrow_client._site import RetryBudget
 
 
@@ -236,6 +236,14 @@ class Retries(unittest.TestCase):
             self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "unavailable")
         self.assertLess(time.monotonic() - start, 15)
 
+    def test_an_archiver_is_dialled_while_the_name_server_is_down(self) -> None:
+        addresses = ["127.0.0.1"]
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            archive = ArchiveClient(self.name(addresses, silent.getsockname()[1])[0], timeout_s=1)
+            archive.summary("acme")
+            addresses.clear()
+            self.assertNotIn("the name server is down", str(archive.summary("acme")))
+
     def test_a_tokens_source_that_hangs_holds_no_call_past_its_time(self) -> None:
         tokens, woken = ["good"], threading.Event()
         self.addCleanup(woken.set)
@@ -286,10 +294,12 @@ class Retries(unittest.TestCase):
             retries += budget.take(now=0)
         self.assertAlmostEqual(retries, 1_100, delta=2)
 
-    def test_a_divided_feed_starts_at_0_as_a_number_or_a_text(self) -> None:
+    def test_a_divided_feed_starts_at_0_as_a_number_or_a_text_and_its_oldest_is_a_cursor(self) -> None:
         def read_at(_site: str, path: str, query: dict[str, object], wait_s: int = 1) -> object:
             if path == "/v1/status":
                 return {"parts": 2}
+            if query.get("after") == "3" and "part" in query:
+                return Problem("expired", "", oldest=70)
             page = {"events": [], "next": query.get("after"), "more": False, "through": ""}
             return page if "part" in query else Problem("invalid", "name a part")
 
@@ -298,3 +308,5 @@ class Retries(unittest.TestCase):
             for after in 0, "0":
                 with self.subTest(after=after):
                     self.assertEqual(getattr(escrow.events("iad", cast(Any, after)), "next", None), "0.0")
+            oldest = [getattr(escrow.events("iad", after), "oldest", None) for after in ("3.5", "3.3")]
+            self.assertEqual(oldest, ["70.5", "70.70"])

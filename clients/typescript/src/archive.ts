@@ -5,6 +5,7 @@ import { type Settings, path } from "./client.js";
 import { Node } from "./node.js";
 import { type Result, problem } from "./results.js";
 import { Tokens } from "./tokens.js";
+import { trustIn } from "./trust.js";
 
 const PAUSE_MS = 200;
 
@@ -41,9 +42,9 @@ export class ArchiveClient {
   readonly #tokens: Tokens;
   readonly #timeoutMs: number;
 
-  constructor({ url, token = "", ca, timeoutMs = 10_000 }: { url: string } & Pick<Settings, "token" | "ca" | "timeoutMs">) {
+  constructor({ url, token = "", ca, caFile, timeoutMs = 10_000 }: { url: string } & Pick<Settings, "token" | "ca" | "caFile" | "timeoutMs">) {
     if (!(timeoutMs > 0)) throw new RangeError("timeoutMs must be positive");
-    this.#archiver = new Node("", url, ca);
+    this.#archiver = new Node("", url, trustIn(ca, caFile));
     this.#tokens = new Tokens(token);
     this.#timeoutMs = timeoutMs;
   }

@@ -1,11 +1,12 @@
 import { mint, siteOf } from "./ids.js";
 import { Node, type Request } from "./node.js";
 import { Nodes } from "./nodes.js";
-import type { AccountPage, Balance, Cancellation, EventPage, Freeze, Hold, LocalBalance, PartialBalance, Refund, Result, Yes } from "./results.js";
+import type { AccountPage, Balance, Cancellation, EventPage, Freeze, Hold, LocalBalance, PartialBalance, Problem, Refund, Result, Yes } from "./results.js";
 import { problem } from "./results.js";
 import { Router } from "./router.js";
 import { Site } from "./site.js";
 import { type TokenSource, Tokens } from "./tokens.js";
+import { trustIn } from "./trust.js";
 
 export interface Settings {
   /** The URLs of some or all nodes of each site. The first site is the home site. */
@@ -14,6 +15,8 @@ export interface Settings {
   token?: TokenSource;
   /** The authorities to trust for https, as PEM, in place of the system's. */
   ca?: string | Buffer;
+  /** The path of such a file. If a nodes.pem lies beside it, each new connection to a node also needs a key that is listed there. */
+  caFile?: string;
   /** How long a call may take, retries included. The default is 10 s. */
   timeoutMs?: number;
   /** How long each site gets to decide a call that the next could decide too. The default is 4 s. */
@@ -58,9 +61,9 @@ export class Client {
   /** Until a read of the feed shows otherwise. */
   #parts = 1;
 
-  constructor({ sites, token = "", ca, timeoutMs = 10_000, failoverAfterMs = 4_000 }: Settings) {
-    const tokens = new Tokens(token);
-    const nodesAt = (site: string, urls: readonly string[]) => new Nodes(urls.map((url) => new Node(site, url, ca)));
+  constructor({ sites, token = "", ca, caFile, timeoutMs = 10_000, failoverAfterMs = 4_000 }: Settings) {
+    const [tokens, trust] = [new Tokens(token), trustIn(ca, caFile)];
+    const nodesAt = (site: string, urls: readonly string[]) => new Nodes(urls.map((url) => new Node(site, url, trust)));
     const byName = new Map(Object.entries(sites).map(([name, urls]) => [name, new Site(nodesAt(name, urls), tokens)]));
     const [home] = byName;
     if (!home || Object.values(sites).some((urls) => urls.length === 0)) {
@@ -214,15 +217,18 @@ export class Client {
 
   async #eventsOfParts(site: string, query: EventQuery): Promise<Result<EventPage>> {
     const isOneNumber = String(query.after ?? 0) === "0";
-    const seqs = isOneNumber ? Array.from({ length: this.#parts }, () => query.after) : String(query.after).split(".");
+    const seqs: EventQuery["after"][] = isOneNumber ? Array.from({ length: this.#parts }, () => query.after) : String(query.after).split(".");
     if (seqs.length !== this.#parts) return problem("invalid", "after must be 0, or the next of an earlier page");
     const pages: EventPage[] = [];
+    let gone: Problem | undefined;
     for (const [part, after] of seqs.entries()) {
-      const waits = part === seqs.length - 1 && !pages.some((page) => page.events.length > 0 || page.more);
+      const waits = part === seqs.length - 1 && !gone && !pages.some((page) => page.events.length > 0 || page.more);
       const answer = await this.#readAt<EventPage>(site, "/v1/events", { ...query, part, after }, waits ? 1 : 0);
-      if (!answer.ok) return answer;
-      pages.push(answer);
+      if (answer.ok) pages.push(answer);
+      else if (answer.code === "expired") [gone, seqs[part]] = [answer, answer.oldest];
+      else return answer;
     }
+    if (gone) return { ...gone, oldest: seqs.join(".") };
     return {
       ok: true,
       events: pages.flatMap((page) => page.events),

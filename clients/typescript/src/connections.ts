@@ -5,7 +5,7 @@ import http from "node:http";
 import https from "node:https";
 import net from "node:net";
 import type { Duplex } from "node:stream";
-import { createSecureContext } from "node:tls";
+import type { Trust } from "./trust.js";
 
 /** One node's, of which it has at most one in each family. */
 export type Addresses = [LookupAddress, ...LookupAddress[]];
@@ -45,7 +45,7 @@ export function lookupOf(addresses: Addresses): net.LookupFunction {
   return (_name, { all }, found) => setImmediate(() => (all ? found(null, addresses) : found(null, address, family)));
 }
 
-export function agentFor(url: URL, ca: string | Buffer | undefined): http.Agent {
+export function agentFor(url: URL, trust: Trust): http.Agent {
   if (url.protocol !== "https:") return new http.Agent({ keepAlive: true });
-  return new TlsAgent({ keepAlive: true, secureContext: createSecureContext({ ca }) });
+  return new TlsAgent({ keepAlive: true, ...trust });
 }

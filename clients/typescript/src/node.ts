@@ -10,6 +10,7 @@ import { Lane } from "./lane.js";
 import { Merger } from "./merger.js";
 import { type Problem, type Result, problem } from "./results.js";
 import { until } from "./time.js";
+import type { Trust } from "./trust.js";
 
 export interface Request {
   method: "GET" | "POST" | "PUT" | "DELETE";
@@ -74,12 +75,12 @@ export class Node {
   constructor(
     private readonly site: string,
     private readonly url: string,
-    private readonly ca: string | Buffer | undefined,
+    private readonly trust: Trust,
     private readonly addresses?: Addresses,
   ) {
     if (!/^https?:\/\/[^/]+\/?$/.test(url)) throw new TypeError(`a node's address is like https://10.0.0.1:8100, not '${url}'`);
     this.#url = new URL(url);
-    this.#agent = agentFor(this.#url, ca);
+    this.#agent = agentFor(this.#url, trust);
   }
 
   get host(): string {
@@ -88,7 +89,7 @@ export class Node {
 
   /** The node at some of the addresses of this one's name. Its certificate must still have the name. */
   at(addresses: Addresses): Node {
-    return new Node(this.site, this.url, this.ca, addresses);
+    return new Node(this.site, this.url, this.trust, addresses);
   }
 
   /** Resolves to an error if the node gave no answer of its own. The attempt may then have counted. */

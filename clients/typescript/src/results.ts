@@ -21,7 +21,7 @@ export interface Problem {
   /** How many seconds back a lookup's `not_found` holds. */
   within_s?: number;
   /** The least `after` that works, if a feed's events have `expired`. */
-  oldest?: number;
+  oldest?: number | string;
   /** Set if the call was `overloaded` because it needs a steward that is asked for too much. */
   steward_busy?: boolean;
 }

@@ -4,9 +4,12 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import dns from "node:dns";
 import { once } from "node:events";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
 import net from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import tls from "node:tls";
@@ -180,3 +183,17 @@ test("the wait for a connection does not use up an attempt", async () => {
   escrow.close();
   assert.equal(results.filter((result) => !result.ok).length, 0);
 });
+
+for (const [name, afterRevocation] of [["IP:127.0.0.1,URI:spiffe://escrow/iad/iad-0", false], ["IP:127.0.0.1", true]] as const) {
+  test(`a server named ${name} is ${afterRevocation ? "still" : "no longer"} trusted once nodes.pem lacks its key`, async (context) => {
+    const [pem, folder] = [certificateFor(name), mkdtempSync(join(tmpdir(), "escrow-"))];
+    context.after(() => rmSync(folder, { recursive: true }));
+    for (const file of ["ca.pem", "nodes.pem"]) writeFileSync(join(folder, file), pem);
+    const server = https.createServer({ key: pem, cert: pem }, (_, response) => response.setHeader("Connection", "close").end("{}"));
+    const escrow = new Client({ sites: await sitesAt(server, "https"), caFile: join(folder, "ca.pem"), timeoutMs: 5_000 });
+    assert.ok((await escrow.redeem("acme", "before", 1)).ok);
+    writeFileSync(join(folder, "nodes.pem"), certificateFor(name));
+    assert.equal((await escrow.redeem("acme", "after", 1)).ok, afterRevocation);
+    escrow.close();
+  });
+}

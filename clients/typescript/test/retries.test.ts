@@ -209,11 +209,12 @@ test("a value that JSON would turn into null is invalid, and a missing account t
   assert.deepEqual(node.ids, []);
 });
 
-test("a divided feed starts at 0 as a number or a text", async () => {
+test("a divided feed starts at 0 as a number or a text, and its oldest is a cursor", async () => {
   const server = createServer((request, response) => {
     const { pathname, searchParams } = new URL(String(request.url), "http://node");
     if (pathname === "/v1/status") return void response.end('{"parts": 2}');
     if (!searchParams.has("part")) return void response.writeHead(400).end('{"type": "urn:escrow:problem:invalid", "code": "invalid"}');
+    if (searchParams.get("after") === "3") return void response.writeHead(410).end('{"type": "urn:escrow:problem:expired", "code": "expired", "oldest": 70}');
     response.end(JSON.stringify({ events: [], next: searchParams.get("after"), more: false, through: "" }));
   });
   await once(server.unref().listen(0, "127.0.0.1"), "listening");
@@ -221,6 +222,10 @@ test("a divided feed starts at 0 as a number or a text", async () => {
   for (const after of [0, "0"]) {
     const page = await escrow.events("iad", { after });
     assert.equal(page.ok && page.next, "0.0");
+  }
+  for (const [after, oldest] of [["3.5", "70.5"], ["3.3", "70.70"]]) {
+    const gone = await escrow.events("iad", { after });
+    assert.equal(!gone.ok && gone.oldest, oldest);
   }
   escrow.close();
 });

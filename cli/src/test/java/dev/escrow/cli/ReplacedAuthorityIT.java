@@ -3,7 +3,10 @@ package dev.escrow.cli;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.escrow.bugs.KnownBug;
+import dev.escrow.api.Reply;
+import dev.escrow.client.EscrowClient;
+import dev.escrow.host.NodeId;
+import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.Tls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,11 +15,11 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of docs/security.md after which callers refuse a revoked node. */
 final class ReplacedAuthorityIT {
@@ -31,10 +34,58 @@ final class ReplacedAuthorityIT {
     cluster.init("--revoke", "iad-0");
   }
 
+  /** The node runs on with its revoked key, as a stolen one would. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRevocationAloneMakesCallersRefuseTheOldCertificate() throws Exception {
-    KnownBug.showsIf(callersTrustTheStolenOne(), "callers trust a revoked certificate");
+    cluster.startAndAwait("iad-0");
+    assertThat(buyInJava(Duration.ofSeconds(30))).isInstanceOf(Reply.Yes.class);
+    assertThat(buyInPython(30)).startsWith("Yes(");
+
+    cluster.init("--revoke", "iad-0");
+
+    assertThat(buyInJava(Duration.ofSeconds(3))).isInstanceOf(Reply.Problem.class);
+    assertThat(buyInPython(3)).startsWith("Problem(");
+    Files.delete(tls.resolve("nodes.pem"));
+    assertThat(buyInJava(Duration.ofSeconds(30))).isInstanceOf(Reply.Yes.class);
+    assertThat(buyInPython(30)).startsWith("Yes(");
+  }
+
+  private ClusterFile.Member node() {
+    return ClusterFile.read(cluster.dir.resolve("cluster.json")).member(new NodeId(0, 0));
+  }
+
+  private Reply buyInJava(Duration timeout) throws IOException {
+    try (EscrowClient client =
+        EscrowClient.builder("iad", List.of(node().grpc().toString()))
+            .tls(tls.resolve("ca.pem"))
+            .token(cluster.token)
+            .timeout(timeout)
+            .build()) {
+      return client.purchase("acme", "in-java", 1);
+    }
+  }
+
+  private String buyInPython(int timeoutSeconds) throws Exception {
+    String script =
+        """
+        import sys
+        from escrow_client import Client
+        url, token, ca_file, timeout = sys.argv[1:]
+        escrow = Client({"iad": [url]}, token=token, ca_file=ca_file, timeout_s=int(timeout))
+        print(escrow.purchase("acme", "in-python", 1))
+        """;
+    var python =
+        new ProcessBuilder(
+            "python3",
+            "-B",
+            "-c",
+            script,
+            "https://" + node().http(),
+            cluster.token,
+            tls.resolve("ca.pem").toString(),
+            String.valueOf(timeoutSeconds));
+    Run run = Run.of(python.directory(Run.HOME.resolve("clients/python").toFile()));
+    return run.out() + run.err();
   }
 
   @Test

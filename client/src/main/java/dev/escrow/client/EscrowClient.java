@@ -682,10 +682,12 @@ public final class EscrowClient implements AutoCloseable {
       return this;
     }
 
-    /** Uses TLS, trusting only the authorities in a PEM file. */
+    /**
+     * Uses TLS, trusting only the authorities in a PEM file. If a {@code nodes.pem} lies beside it,
+     * each new connection to a node also needs the key that is listed there.
+     */
     public Builder tls(Path authorities) throws IOException {
-      credentials = TlsChannelCredentials.newBuilder().trustManager(authorities.toFile()).build();
-      return this;
+      return tls(new ClusterTrust(authorities));
     }
 
     /** Uses TLS, trusting whom the manager does. */
