@@ -72,7 +72,10 @@ final class EventsCommand implements Callable<Integer> {
       for (boolean isFirst = true; ; isFirst = false) {
         FeedReply reply = follower.next();
         if (!(reply instanceof FeedReply.Events page)) {
-          return output.printFailure((FeedReply.Failure) reply);
+          var failure = (FeedReply.Failure) reply;
+          return failure.problem().code() == Code.EXPIRED && follower.parts() > 1
+              ? output.printExpired(failure.problem(), follower.oldestCursor())
+              : output.printFailure(failure);
         }
         List<Event> events = page.events();
         // Each part has given so many of its own.

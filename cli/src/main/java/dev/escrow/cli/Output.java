@@ -73,6 +73,14 @@ final class Output {
     return Exit.of(failure.problem());
   }
 
+  /** In a divided cluster, a reader goes on from a cursor with a number for each part. */
+  int printExpired(Reply.Problem problem, String cursor) {
+    printProblem(
+        toJson(problem).put("oldest", cursor),
+        toText(problem) + "\nTo go on from the oldest: --after " + cursor);
+    return Exit.of(problem);
+  }
+
   /** As text it goes to standard error, but a script finds every JSON result in one place. */
   void printProblem(Object data, String text) {
     if (json) {

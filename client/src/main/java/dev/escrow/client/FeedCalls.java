@@ -62,6 +62,7 @@ final class FeedCalls {
       Read<T> read, Function<FeedReply.Failure, T> failed, long timeoutNanos, int waitSeconds) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     long unusedWaitNanos = TimeUnit.SECONDS.toNanos(waitSeconds);
+    boolean maySeekSecondOpinion = true;
     for (ManagedChannel used; (used = channel()) != null; ) {
       long startNanos = System.nanoTime();
       long attemptNanos = Math.min(ATTEMPT_NANOS, deadlineNanos - startNanos) + unusedWaitNanos;
@@ -75,7 +76,13 @@ final class FeedCalls {
       } catch (StatusRuntimeException error) {
         FeedReply.Failure failure = FeedMessages.toFailure(error);
         Code code = failure.problem().code();
-        if ((code != Code.UNAVAILABLE && code != Code.OVERLOADED)
+        // That node's clock may be wrong, or its keys old.
+        boolean isDoubtful = code == Code.UNAUTHENTICATED && maySeekSecondOpinion;
+        maySeekSecondOpinion &= !isDoubtful;
+        if (code == Code.UNAUTHENTICATED) {
+          leave(used);
+        }
+        if (!(code.unresolved() || isDoubtful)
             || error.getStatus().getCode() == Status.Code.UNIMPLEMENTED
             || Thread.currentThread().isInterrupted()) {
           return failed.apply(failure);

@@ -33,6 +33,9 @@ public final class FeedFollower {
   /** The last event that has been read of each part, or none before the first page. */
   private List<Long> seqs;
 
+  /** The same, but past the events that the last read found to be gone. */
+  private List<Long> oldestSeqs = List.of();
+
   private int parts;
 
   /** Starts where the query does. In a divided cluster its {@code after} can only be 0. */
@@ -71,15 +74,26 @@ public final class FeedFollower {
     }
     List<FeedReply.Events> pages = new ArrayList<>();
     boolean hasNews = false;
+    FeedReply.Failure expired = null;
+    oldestSeqs = new ArrayList<>(seqs.isEmpty() ? Collections.nCopies(parts, 0L) : seqs);
     for (int part = 0; part < parts; part++) {
       EventQuery own = seqs.isEmpty() ? query : query.withAfter(seqs.get(part));
       Duration wait = hasNews || part < parts - 1 ? Duration.ZERO : patience();
       FeedReply reply = client.feed(part).events(own.withPatience(wait));
-      if (!(reply instanceof FeedReply.Events page)) {
+      if (reply instanceof FeedReply.Events page) {
+        hasNews |= page.more() || !page.events().isEmpty();
+        pages.add(page);
+      } else if (reply instanceof FeedReply.Failure failure
+          && failure.problem().code() == Code.EXPIRED) {
+        hasNews = true;
+        expired = failure;
+        oldestSeqs.set(part, failure.oldest());
+      } else {
         return reply;
       }
-      hasNews |= page.more() || !page.events().isEmpty();
-      pages.add(page);
+    }
+    if (expired != null) {
+      return expired;
     }
     seqs = pages.stream().map(FeedReply.Events::next).toList();
     return parts == 1 ? pages.get(0) : merge(pages);
@@ -113,9 +127,19 @@ public final class FeedFollower {
 
   /** Where the next page starts, once a page has been read or a cursor given. */
   public Optional<String> cursor() {
-    return seqs.isEmpty()
-        ? Optional.empty()
-        : Optional.of(seqs.stream().map(String::valueOf).collect(joining(".")));
+    return seqs.isEmpty() ? Optional.empty() : Optional.of(textOf(seqs));
+  }
+
+  /**
+   * After {@code expired}, the least cursor that works. The failure's own {@code oldest} is only
+   * one part's.
+   */
+  public String oldestCursor() {
+    return textOf(oldestSeqs);
+  }
+
+  private static String textOf(List<Long> seqs) {
+    return seqs.stream().map(String::valueOf).collect(joining("."));
   }
 
   /** How many parts the cluster has, once a page has been read. */

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Code;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Messages;
+import dev.escrow.api.Reply;
 import dev.escrow.api.v1.FeedGrpc;
 import dev.escrow.api.v1.ListEventsRequest;
 import dev.escrow.api.v1.ListEventsResponse;
@@ -30,6 +33,7 @@ class WaitingFeedReadTest {
   private final List<Server> servers = new ArrayList<>();
   private final AtomicReference<Feed> silent = new AtomicReference<>();
   private volatile long lastAllowedMillis;
+  private volatile boolean refusesToken;
 
   @AfterEach
   void stop() {
@@ -60,6 +64,15 @@ class WaitingFeedReadTest {
     }
   }
 
+  @Test
+  void aReadMovesOnFromOneNodeThatRefusesItsToken() throws IOException {
+    refusesToken = true;
+    try (EscrowClient client =
+        EscrowClient.builder("iad", List.of(startNode(), startNode())).build()) {
+      assertThat(client.events(EventQuery.fromOldest())).isInstanceOf(FeedReply.Events.class);
+    }
+  }
+
   private String startNode() throws IOException {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -70,7 +83,7 @@ class WaitingFeedReadTest {
     return "127.0.0.1:" + server.getPort();
   }
 
-  /** The first node to be asked never answers. */
+  /** The first node to be asked never answers, or only refuses the token. */
   private final class Feed extends FeedGrpc.FeedImplBase {
     @Override
     public void listEvents(ListEventsRequest request, StreamObserver<ListEventsResponse> out) {
@@ -80,6 +93,8 @@ class WaitingFeedReadTest {
       if (!equals(silent.get())) {
         out.onNext(ListEventsResponse.getDefaultInstance());
         out.onCompleted();
+      } else if (refusesToken) {
+        out.onError(Messages.toError(new Reply.Problem(Code.UNAUTHENTICATED, "it has expired")));
       }
     }
   }
