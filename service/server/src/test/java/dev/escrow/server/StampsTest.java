@@ -52,6 +52,22 @@ class StampsTest {
     assertThat(server.node.stamped).containsExactly(moment);
   }
 
+  /** Behind a proxy, most stamps are another node's. */
+  @Test
+  void theTimeOfAnotherNodesStampRunsWhileThisOneIsPaused() throws InterruptedException {
+    String site = newStamp().split("\\.", 6)[5];
+    String stamp = new Stamp(site, List.of(new SiteMoment(5, 2, -9)), 1, -1).text();
+    Runnable resume = server.pauseDoors();
+    http.send(
+        http.start("PUT", "/v1/accounts/acme/freeze")
+            + ("Escrow-Stamp: " + stamp + "; within=100\r\n\r\n"));
+    Thread.sleep(200);
+    resume.run();
+    http.read();
+
+    assertThat(server.node.seen.remove().timeLeftNanos()).isNotPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "1.2.3.4.5.iad", "1.2.iad; within=5", "1.2.3.4.5.iad; within=-5"})
   void aCallWithAMalformedStampIsNotRunUndated(String stamp) {

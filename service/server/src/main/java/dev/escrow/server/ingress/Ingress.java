@@ -232,18 +232,21 @@ public final class Ingress {
     }
 
     /**
-     * Adds that those calls may be as old as the stamp, and returns their deadline. Only the
-     * process that issued a stamp can tell when its time is up.
+     * Adds that those calls may be as old as the stamp, and returns their deadline. The process
+     * that issued a stamp counts their time from then, and any other from when they reached its
+     * machine.
      */
     public long noteStamp(Stamp stamp, long withinNanos, long deadlineNanos) {
-      if (stamp.process() != process) {
-        if (stamp.site().equals(view().site()) && stamp.moments().size() == parts.size()) {
-          stamped = stamp.moments();
-        }
+      long nowNanos = loop.nanos();
+      long sinceNanos = earliestNanos;
+      if (stamp.process() == process) {
+        sinceNanos = stamp.nanos();
+      } else if (stamp.site().equals(view().site()) && stamp.moments().size() == parts.size()) {
+        stamped = stamp.moments();
+      } else {
         return deadlineNanos;
       }
-      long nowNanos = loop.nanos();
-      long ageNanos = Math.clamp(nowNanos - stamp.nanos(), 0, withinNanos);
+      long ageNanos = Math.clamp(nowNanos - sinceNanos, 0, withinNanos);
       earliestNanos = nowNanos - Math.max(ageNanos, nowNanos - earliestNanos);
       return nowNanos + Math.min(withinNanos - ageNanos, deadlineNanos - nowNanos);
     }
