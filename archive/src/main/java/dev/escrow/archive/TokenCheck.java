@@ -36,10 +36,13 @@ public interface TokenCheck {
     var checkers = ThreadLocal.withInitial(guard::newChecker);
     var reloadNanos = new AtomicLong(System.nanoTime());
     return (authorization, account, _) -> {
-      long due = reloadNanos.get();
-      long now = System.nanoTime();
-      if (now - due >= 0 && reloadNanos.compareAndSet(due, now + Duration.ofSeconds(1).toNanos())) {
-        guard.reload();
+      // The keys may be of any age after a quiet spell, so every reader waits for the new ones.
+      synchronized (guard) {
+        long now = System.nanoTime();
+        if (now - reloadNanos.get() >= 0) {
+          guard.reload();
+          reloadNanos.set(now + Duration.ofSeconds(1).toNanos());
+        }
       }
       Access access = checkers.get().check(authorization);
       return account == null
