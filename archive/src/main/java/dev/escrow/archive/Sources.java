@@ -92,12 +92,15 @@ final class Sources implements Task, Alerter.Cluster, AutoCloseable {
       return;
     }
     var names = sites.stream().map(Source::site).collect(Collectors.toCollection(HashSet::new));
-    archive.change(
-        tables -> {
-          names.retainAll(tables.coverage().cursors().keySet());
-          tables.coverage().copyOnly(names);
-          startCopiers(names, tables.identity().parts());
-        });
+    int parts =
+        archive.call(
+            tables -> {
+              names.retainAll(tables.coverage().cursors().keySet());
+              tables.coverage().copyOnly(names);
+              return tables.identity().parts();
+            });
+    archive.commit(); // An acknowledger looks for its site in a snapshot.
+    startCopiers(names, parts);
   }
 
   private void startCopiers(Set<String> names, int parts) {
