@@ -66,3 +66,14 @@ tests:
       - expr: count(ALERTS{alertname="EscrowExpiryLate", alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: a merge fails for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'escrow_archive_failure_timestamp_seconds{work="merge files"}', values: '0+60x10 600x20'}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="EscrowArchiverFailing", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 1}]
+      - expr: count(ALERTS{alertname="EscrowArchiverFailing", alertstate="firing"})
+        eval_time: 30m

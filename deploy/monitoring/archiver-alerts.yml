@@ -44,6 +44,13 @@ groups:
           summary: "Events of {{ $labels.site }} were lost before they were archived"
           action: The archive's table gaps has the times. Adjustments will stand for those events.
 
+      - alert: EscrowArchiverFailing
+        expr: time() - escrow_archive_failure_timestamp_seconds < 600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archiver cannot {{ $labels.work }}: {{ $labels.cause }}"
+          action: Put a damaged or missing file back from a backup. The archiver tries again by itself.
+
       - alert: EscrowExpiryLate
         expr: time() - escrow_archive_next_expiry_timestamp_seconds > 600
         for: 5m

@@ -26,6 +26,7 @@ final class Archive implements AutoCloseable {
   private final Tables tables;
   private final RecentEvents recent;
   private final Readers readers;
+  private final Setbacks setbacks = new Setbacks();
 
   /** It is fair, so that a site with a backlog keeps neither a commit nor another site waiting. */
   private final ReentrantLock turn = new ReentrantLock(true);
@@ -42,6 +43,7 @@ final class Archive implements AutoCloseable {
         throw new IllegalArgumentException("another archiver is using " + folder);
       }
       tables = Tables.forWriting(this.folder);
+      tables.database().keepChecksums();
       recent = tables.totals().load();
       readers = new Readers(folder);
     } catch (IOException | RuntimeException e) {
@@ -54,25 +56,49 @@ final class Archive implements AutoCloseable {
     return folder;
   }
 
+  Setbacks setbacks() {
+    return setbacks;
+  }
+
   /** What has been committed, for slow reads. The caller closes it. */
   Tables snapshot() {
     return Tables.besideItsWriter(readers.take(), folder, recent, readers::giveBack);
   }
 
-  /** A failure closes the connection, so that half of a change is never committed. */
+  /**
+   * Half of a change is never committed. If a {@link Scan} fails, the action's changes are undone.
+   * Any other failure closes the connection, and so does one that comes after a new event.
+   */
   <T> T call(Function<Tables, T> action) {
     turn.lock();
     try {
       if (failure != null) {
         throw failure;
       }
-      return action.apply(tables);
-    } catch (RuntimeException | Error e) {
-      failure = e instanceof RuntimeException known ? known : new IllegalStateException(e);
-      tables.close();
-      throw e;
+      return turn.getHoldCount() > 1 ? action.apply(tables) : callWholly(action);
     } finally {
       turn.unlock();
+    }
+  }
+
+  private <T> T callWholly(Function<Tables, T> action) {
+    boolean isUndone = false;
+    try {
+      tables.database().markChanges();
+      try {
+        T result = action.apply(tables);
+        tables.database().keepChanges();
+        return result;
+      } catch (RuntimeException e) {
+        isUndone = Scan.isItsFailure(e) && tables.database().undoChanges();
+        throw e;
+      }
+    } catch (RuntimeException | Error e) {
+      if (!isUndone) {
+        failure = e instanceof RuntimeException known ? known : new IllegalStateException(e);
+        tables.close();
+      }
+      throw e;
     }
   }
 

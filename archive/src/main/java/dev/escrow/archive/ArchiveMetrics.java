@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
  */
 record ArchiveMetrics(
     BooleanSupplier isCopying, Map<String, Acknowledger> acknowledgers, boolean expires) {
-  FullHttpResponse of(Tables tables) {
+  FullHttpResponse of(Tables tables, Setbacks setbacks) {
     var all =
         MetricSnapshots.of(
             gauge("copying", "1 once the archiver has found its cluster.")
@@ -44,6 +44,7 @@ record ArchiveMetrics(
                 gauge("gaps", "How often a site's events were lost before they were archived."),
                 "SELECT site, count(since_ms) FROM sites LEFT JOIN gaps USING (site) GROUP BY site"),
             acknowledging(),
+            lastFailures(setbacks),
             nextExpiry(tables));
     var text = new ByteArrayOutputStream();
     try {
@@ -65,6 +66,17 @@ record ArchiveMetrics(
         gauge("acknowledging", "0 while a site takes none of this archiver's acknowledgements.");
     acknowledgers.forEach(
         (site, task) -> gauge.dataPoint(point(Labels.of("site", site), task.isHeard() ? 1 : 0)));
+    return gauge.build();
+  }
+
+  private static GaugeSnapshot lastFailures(Setbacks setbacks) {
+    var gauge = gauge("failure_timestamp_seconds", "When some work last failed, and why.");
+    setbacks
+        .byWork()
+        .forEach(
+            (work, last) ->
+                gauge.dataPoint(
+                    point(Labels.of("work", work, "cause", last.cause()), last.millis() / 1e3)));
     return gauge.build();
   }
 

@@ -26,7 +26,7 @@ record ArchiveRoutes(Archive archive, TokenCheck tokens, ArchiveMetrics metrics)
     Target target = Target.of(uri);
     if (target.path().equals("/metrics") && method.equals("GET")) {
       try (Tables tables = archive.snapshot()) {
-        return metrics.of(tables);
+        return metrics.of(tables, archive.setbacks());
       }
     }
     String account = OF_ALL_ACCOUNTS.contains(target.path()) ? null : target.segment(2);

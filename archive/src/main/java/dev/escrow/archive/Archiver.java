@@ -67,6 +67,7 @@ public final class Archiver implements AutoCloseable {
 
   /** It serves what it has at once, and copies once the sites prove to be the archive's own. */
   public Archiver(Directory directory, Settings settings) throws IOException {
+    Duck.spillInto(settings.folder.resolve(Folder.DRAFTS));
     archive = new Archive(settings.folder);
     writer = new PageWriter(archive);
     var registrant =
@@ -81,7 +82,7 @@ public final class Archiver implements AutoCloseable {
         new ArchiveListener(
             settings.listen, settings.tls, new ArchiveRoutes(archive, settings.tokens, metrics));
     if (webhook != null) {
-      repeat(webhook);
+      persist("post alerts", webhook);
     }
     repeat(
         () -> {
@@ -108,19 +109,19 @@ public final class Archiver implements AutoCloseable {
   private void beginCopying(Settings settings) {
     sources.copyAll();
     sources.watchAll();
-    List.of(
-            writer,
-            new Merger(archive, Merger.Shape.USUAL),
-            new LotSweeper(archive),
-            new Reconciler(sources, archive),
-            new Alerter(sources, archive, System::nanoTime))
-        .forEach(this::repeat);
+    start(writer);
+    start(new Scrubber(archive));
+    persist(Merger.WORK, new Merger(archive, Merger.Shape.USUAL));
+    persist("follow expiring purchases", new LotSweeper(archive));
+    persist("make adjustments", new Reconciler(sources, archive));
+    persist("raise alerts", new Alerter(sources, archive, System::nanoTime));
     if (settings.keptDays != null) {
-      repeat(
+      persist(
+          "delete old events",
           new Pruner(archive, sources::knowsTheOrder, InstantSource.system(), settings.keptDays));
     }
     if (settings.expire) {
-      repeat(new Expirer(sources, archive));
+      persist("expire purchases", new Expirer(sources, archive));
     }
     isCopying = true;
   }
@@ -134,7 +135,15 @@ public final class Archiver implements AutoCloseable {
     return failure;
   }
 
+  private void persist(String work, Task task) {
+    start(Retrying.always(work, task, archive));
+  }
+
   private void repeat(Task task) {
+    start(Retrying.afterAFailedScan("copy a site", task, archive));
+  }
+
+  private void start(Task task) {
     threads.execute(
         () -> {
           try {

@@ -1,7 +1,11 @@
 package dev.escrow.archive;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -17,14 +21,31 @@ record Catalogue(Database database) {
 
   /** The first and last of some events' accounts and times. */
   record Span(String firstAccount, String lastAccount, long firstMillis, long lastMillis) {
+    static final Span ALL = ofAccounts("", LAST_ACCOUNT);
+
     static Span ofAccounts(String first, String last) {
       return new Span(first, last, Long.MIN_VALUE, Long.MAX_VALUE);
     }
 
-    /** In SQL. */
+    /** It sorts after that account, and before any later one. */
+    static String after(String account) {
+      return account + "\1";
+    }
+
+    boolean hasAllAccounts() {
+      return firstAccount.isEmpty() && lastAccount.equals(LAST_ACCOUNT);
+    }
+
+    /** In SQL. It fits a file of totals too, if the span has all times. */
     String condition() {
-      return "account BETWEEN %s AND %s AND time_ms BETWEEN %d AND %d"
-          .formatted(Duck.text(firstAccount), Duck.text(lastAccount), firstMillis, lastMillis);
+      String accounts =
+          firstAccount.equals(lastAccount)
+              ? "account = " + Duck.text(firstAccount)
+              : "account BETWEEN %s AND %s"
+                  .formatted(Duck.text(firstAccount), Duck.text(lastAccount));
+      return firstMillis == Long.MIN_VALUE && lastMillis == Long.MAX_VALUE
+          ? accounts
+          : accounts + " AND time_ms BETWEEN " + firstMillis + " AND " + lastMillis;
     }
 
     boolean meets(Span other) {
@@ -166,6 +187,38 @@ record Catalogue(Database database) {
     return runsWhere("true");
   }
 
+  /**
+   * Whether it has as many events of each day as the other, or had before it deleted them, and has
+   * each site's from as early in that day. An archive that was begun anew in its place has not.
+   */
+  boolean covers(Catalogue other) {
+    Map<Long, Long> events = eventsByDay();
+    Map<Start, Long> firstSeqs = firstSeqs();
+    long firstKeptDay = keptSinceMillis() == 0 ? Long.MIN_VALUE : dayOf(keptSinceMillis());
+    return other.eventsByDay().entrySet().stream()
+            .allMatch(day -> day.getValue() <= events.getOrDefault(day.getKey(), 0L))
+        && other.firstSeqs().entrySet().stream()
+            .filter(start -> start.getKey().day >= firstKeptDay)
+            .allMatch(
+                start ->
+                    start.getValue() >= firstSeqs.getOrDefault(start.getKey(), Long.MAX_VALUE));
+  }
+
+  private Map<Long, Long> eventsByDay() {
+    return runs().stream().collect(groupingBy(Run::day, summingLong(Run::events)));
+  }
+
+  private record Start(long day, String site) {}
+
+  private Map<Start, Long> firstSeqs() {
+    Map<Start, Long> seqs = new HashMap<>();
+    database.forEach(
+        "SELECT day, site, min(first_seq) FROM runs JOIN run_feeds USING (run) GROUP BY day, site",
+        row -> Map.entry(new Start(row.getLong(1), row.getString(2)), row.getLong(3)),
+        start -> seqs.put(start.getKey(), start.getValue()));
+    return seqs;
+  }
+
   List<Run> unprunedRuns() {
     return runsWhere("run NOT IN (SELECT run FROM pruned)");
   }
@@ -218,19 +271,23 @@ record Catalogue(Database database) {
   }
 
   /** The files that may have events of those accounts from after that position. */
-  List<StoredFile> filesAfter(long position, String firstAccount, String lastAccount) {
+  List<Slice> slicesAfter(long position, Span accounts) {
     return database.list(
-        SLICES + "AND last_position > ?3", Catalogue::fileOf, firstAccount, lastAccount, position);
+        SLICES + "AND last_position > ?3",
+        Catalogue::sliceOf,
+        accounts.firstAccount,
+        accounts.lastAccount,
+        position);
   }
 
   /** The files that may have the site's events with those numbers. */
-  List<StoredFile> filesOfFeed(String site, long firstSeq, long lastSeq) {
+  List<Slice> slicesOfFeed(String site, long firstSeq, long lastSeq) {
     return database.list(
         """
-        SELECT path, checksum FROM run_feeds CROSS JOIN files USING (run)
-        WHERE site = ? AND last_seq >= ? AND first_seq <= ?
+        SELECT path, checksum, first_account, last_account, first_ms, last_ms
+        FROM run_feeds CROSS JOIN files USING (run) WHERE site = ? AND last_seq >= ? AND first_seq <= ?
         """,
-        Catalogue::fileOf,
+        Catalogue::sliceOf,
         site,
         firstSeq,
         lastSeq);
@@ -239,29 +296,6 @@ record Catalogue(Database database) {
   /** Those of which it has events, and the empty name if it has made any itself. */
   List<String> sites() {
     return database.list("SELECT DISTINCT site FROM run_feeds", row -> row.getString(1));
-  }
-
-  /** Cuts the span's events in one day's slices into times of about so many each, in order. */
-  static List<Span> cutByTime(Folder folder, List<Slice> slices, Span span, long events) {
-    return folder.list(
-        filesOf(slices, span),
-        "WITH counts AS (SELECT count(*) AS n, min(time_ms) AS first_ms, max(time_ms) AS last_ms",
-        """
-        WHERE %s GROUP BY time_ms // 100)
-        SELECT min(first_ms), max(last_ms)
-        FROM (SELECT *, (sum(n) OVER (ORDER BY first_ms) - 1) // %d AS piece FROM counts)
-        GROUP BY piece ORDER BY 1
-        """
-            .formatted(span.condition(), events),
-        row -> new Span(span.firstAccount, span.lastAccount, row.getLong(1), row.getLong(2)));
-  }
-
-  static List<StoredFile> filesOf(List<Slice> slices, Span span) {
-    return filesOf(slices.stream().filter(slice -> slice.span.meets(span)).toList());
-  }
-
-  static List<StoredFile> filesOf(List<Slice> slices) {
-    return slices.stream().map(Slice::file).toList();
   }
 
   private static StoredFile fileOf(ResultSet row) throws SQLException {

@@ -19,10 +19,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.Function;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
 
@@ -54,6 +56,10 @@ final class Database implements AutoCloseable {
   private final Connection connection;
   private final Map<String, PreparedStatement> prepared = new HashMap<>();
   private long committedChanges = -1;
+  private @Nullable RowSums rowSums;
+
+  /** It is null unless there are changes that can be undone. */
+  private @Nullable Runnable undoSums;
 
   /** Of a reader that is used again, what it has found at that version of the file. */
   private @Nullable Map<String, Object> remembered;
@@ -91,6 +97,7 @@ final class Database implements AutoCloseable {
     StaleLog.refuse(folder.resolve(FILE));
     hideFromOthers(folder);
     var database = new Database(folder, settings, false);
+    database.refuseDamage();
     if (database.number("SELECT count(*) FROM sqlite_schema") == 0) {
       database.markAsCurrent();
     }
@@ -176,7 +183,7 @@ final class Database implements AutoCloseable {
         .getFirst();
   }
 
-  private void run(String script) {
+  void run(String script) {
     try (var statement = connection.createStatement()) {
       statement.executeUpdate(script);
     } catch (SQLException e) {
@@ -190,7 +197,65 @@ final class Database implements AutoCloseable {
       throw new IllegalArgumentException(folder + " has no " + FILE);
     }
     StaleLog.refuse(folder.resolve(FILE));
-    return besideItsWriter(folder);
+    Database database = besideItsWriter(folder);
+    database.refuseDamage();
+    return database;
+  }
+
+  /** It reads every row, and closes the connection unless they agree with their checksums. */
+  void refuseDamage() {
+    try {
+      Optional<String> damage = RowSums.damageIn(this);
+      if (damage.isPresent()) {
+        String message =
+            "%s is damaged, since %s; go on from a whole backup".formatted(file, damage.get());
+        throw new UncheckedIOException(message, new IOException(message));
+      }
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** From now on the writer keeps {@link RowSums}, and must add or alter no table. */
+  void keepChecksums() {
+    rowSums = RowSums.follow(this);
+    committedChanges = -1;
+    commit();
+  }
+
+  void define(String name, Function function) {
+    try {
+      Function.create(connection, name, function);
+    } catch (SQLException e) {
+      throw failure(e);
+    }
+  }
+
+  /** The changes from now on can be {@linkplain #undoChanges undone}, until they are kept. */
+  void markChanges() {
+    update("SAVEPOINT mark");
+    undoSums = requireNonNull(rowSums).undoer();
+  }
+
+  /** It is due before anything outside the file comes to depend on the changes. */
+  void keepChanges() {
+    if (undoSums != null) {
+      undoSums = null;
+      update("RELEASE mark");
+    }
+  }
+
+  /** Returns false if it is too late. */
+  boolean undoChanges() {
+    Runnable undo = undoSums;
+    if (undo == null) {
+      return false;
+    }
+    update("ROLLBACK TO mark");
+    undo.run();
+    keepChanges();
+    return true;
   }
 
   /** Only SQLite may open the file here, since closing it would drop all this process's locks. */
@@ -272,10 +337,13 @@ final class Database implements AutoCloseable {
 
   /** It counts itself for {@link StaleLog}, unless no row has changed. */
   void commit() {
-    long changes = number("SELECT total_changes()");
-    if (changes != committedChanges) {
-      committedChanges = changes;
+    keepChanges();
+    if (number("SELECT total_changes()") != committedChanges) {
       run("PRAGMA application_id = " + (number("PRAGMA application_id") + 1));
+      if (rowSums != null) {
+        rowSums.store();
+      }
+      committedChanges = number("SELECT total_changes()");
     }
     try {
       connection.commit();

@@ -9,25 +9,27 @@ import java.util.List;
 final class DraftRun {
   private final Folder folder;
   private final List<Slice> slices = new ArrayList<>();
+  private final List<StoredFile> drafts = new ArrayList<>();
   private long rows;
 
   DraftRun(Folder folder) {
     this.folder = folder;
   }
 
-  /** It reads the file back for its span. */
-  void add(StoredFile draft) {
-    slices.addAll(
-        folder.list(
-            List.of(draft),
-            "SELECT min(account), max(account), min(time_ms), max(time_ms), count(*)",
-            "",
-            row -> {
-              rows += row.getLong(5);
-              return new Slice(
-                  draft,
-                  new Span(row.getString(1), row.getString(2), row.getLong(3), row.getLong(4)));
-            }));
+  /** Writes the query's rows as the next file, which it reads back for its span. */
+  Slice add(Duck duck, String query) {
+    StoredFile draft = folder.draft(duck, query);
+    drafts.add(draft);
+    duck.forEach(
+        "SELECT min(account), max(account), min(time_ms), max(time_ms), count(*) FROM "
+            + Duck.rowsOf(List.of(folder.root().resolve(draft.path()))),
+        row -> {
+          rows += row.getLong(5);
+          return new Slice(
+              draft, new Span(row.getString(1), row.getString(2), row.getLong(3), row.getLong(4)));
+        },
+        slices::add);
+    return slices.getLast();
   }
 
   /**
@@ -50,6 +52,6 @@ final class DraftRun {
   }
 
   void abandon() {
-    slices.forEach(draft -> folder.delete(draft.file().path()));
+    drafts.forEach(draft -> folder.delete(draft.path()));
   }
 }

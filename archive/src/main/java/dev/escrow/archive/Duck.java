@@ -8,11 +8,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Properties;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
@@ -26,27 +30,59 @@ final class Duck implements AutoCloseable {
   private static final String PARQUET =
       "(FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 16384)";
 
+  static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+
   interface Filler {
     void fill(DuckDBAppender rows) throws SQLException;
   }
 
-  /** It is loaded at its first use, which takes a second. */
-  private static final class Engine {
-    static final DuckDBConnection ROOT = start();
+  /** A query has failed. */
+  static final class Failure extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
 
-    private static DuckDBConnection start() {
+    private Failure(SQLException cause) {
+      super(String.valueOf(cause.getMessage()).strip(), new IOException(cause));
+    }
+  }
+
+  private static volatile Path spillFolder = Path.of(System.getProperty("java.io.tmpdir"));
+
+  /**
+   * New events have an engine to themselves, so that no reader or merge takes their memory. The two
+   * limits and the heap that the launcher gives are one budget: see journal/archive-memory.md. Both
+   * are loaded at the first use of either, which takes a second.
+   */
+  private enum Engine {
+    WRITER("512MiB"),
+    READER("768MiB");
+
+    /** Each thread needs memory of its own, so a large machine gets no more. */
+    private static final int MOST_THREADS = 4;
+
+    /** So does each query, and further ones wait. */
+    private static final int MOST_QUERIES = 4;
+
+    @SuppressWarnings("ImmutableEnumChecker") // It stands for a part of the process.
+    final DuckDBConnection root;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final Semaphore turns = new Semaphore(MOST_QUERIES, true);
+
+    Engine(String memory) {
       var settings = new Properties();
       settings.setProperty("autoinstall_known_extensions", "false");
       settings.setProperty("autoload_known_extensions", "false");
       settings.setProperty("enable_external_file_cache", "false");
-      settings.setProperty("memory_limit", "2GiB");
-      settings.setProperty("temp_directory", "");
-      settings.setProperty("threads", Integer.toString(Runtime.getRuntime().availableProcessors()));
-      settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
+      settings.setProperty("memory_limit", memory);
+      settings.setProperty(
+          "temp_directory", spillFolder.resolve("escrow-spill-" + UUID.randomUUID()).toString());
+      int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
+      settings.setProperty("threads", Integer.toString(threads));
+      // The driver can end a streamed result early and drop the error.
+      settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "false");
       try {
-        var root = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
+        root = (DuckDBConnection) new DuckDBDriver().connect("jdbc:duckdb:", settings);
         deleteUnpackedLibrary();
-        return root;
       } catch (SQLException | IOException e) {
         throw new IllegalStateException("cannot start DuckDB: " + e.getMessage(), e);
       }
@@ -65,14 +101,31 @@ final class Duck implements AutoCloseable {
     }
   }
 
+  private final Engine engine;
   private final DuckDBConnection connection;
 
-  Duck() {
+  private Duck(Engine engine) {
+    this.engine = engine;
     try {
-      connection = (DuckDBConnection) Engine.ROOT.duplicate();
+      connection = (DuckDBConnection) engine.root.duplicate();
     } catch (SQLException e) {
-      throw failure(e);
+      throw new Failure(e);
     }
+  }
+
+  /** For the files of new events. */
+  static Duck forWriting() {
+    return new Duck(Engine.WRITER);
+  }
+
+  /** For queries of stored files, and merges. */
+  static Duck forReading() {
+    return new Duck(Engine.READER);
+  }
+
+  /** Where queries put what exceeds their memory. It counts only before the process's first. */
+  static void spillInto(Path folder) {
+    spillFolder = folder.toAbsolutePath();
   }
 
   static String text(String value) {
@@ -81,7 +134,7 @@ final class Duck implements AutoCloseable {
 
   /** For a function that reads files, which takes some characters for wildcards. */
   static String path(Path file) {
-    return text(file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
+    return text(WILDCARD.matcher(file.toAbsolutePath().toString()).replaceAll("[$0]"));
   }
 
   /** The rows of those files, for a {@code FROM} clause. */
@@ -97,7 +150,7 @@ final class Duck implements AutoCloseable {
     try (DuckDBAppender rows = connection.createAppender("temp", "main", table)) {
       filler.fill(rows);
     } catch (SQLException e) {
-      throw failure(e);
+      throw new Failure(e);
     }
   }
 
@@ -108,20 +161,32 @@ final class Duck implements AutoCloseable {
 
   private void run(String sql) {
     try (var statement = connection.createStatement()) {
-      statement.execute(sql);
+      execute(statement, sql);
     } catch (SQLException e) {
-      throw failure(e);
+      throw new Failure(e);
     }
   }
 
+  private void execute(Statement statement, String sql) throws SQLException {
+    engine.turns.acquireUninterruptibly();
+    try {
+      statement.execute(sql);
+    } finally {
+      engine.turns.release();
+    }
+  }
+
+  /** The whole result is in memory before its first row is handed over. */
   <T> void forEach(String query, Database.RowReader<T> reader, Consumer<T> action) {
-    try (var statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(query)) {
-      while (rows.next()) {
-        action.accept(reader.read(rows));
+    try (var statement = connection.createStatement()) {
+      execute(statement, query);
+      try (ResultSet rows = statement.getResultSet()) {
+        while (rows.next()) {
+          action.accept(reader.read(rows));
+        }
       }
     } catch (SQLException e) {
-      throw failure(e);
+      throw new Failure(e);
     }
   }
 
@@ -136,12 +201,7 @@ final class Duck implements AutoCloseable {
     try {
       connection.close();
     } catch (SQLException e) {
-      throw failure(e);
+      throw new Failure(e);
     }
-  }
-
-  private static UncheckedIOException failure(SQLException cause) {
-    String firstLine = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
-    return new UncheckedIOException(firstLine, new IOException(cause));
   }
 }

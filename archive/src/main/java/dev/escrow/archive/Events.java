@@ -7,11 +7,14 @@ import dev.escrow.api.Parts;
 import dev.escrow.archive.Catalogue.Span;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * An archive's events, as one connection sees them. New ones go into Parquet files at the next
@@ -45,6 +48,7 @@ final class Events {
 
   /** The batch's positions rise by one from that, which is after the last. */
   void append(Batch batch, long firstPosition) {
+    database.keepChanges();
     var undoingWithdrawals = new BitSet();
     for (Batch.Notable notable : batch.notables()) {
       Event event = notable.event();
@@ -63,12 +67,14 @@ final class Events {
   /** Makes a durable run of each day's new events. The catalogue's next commit makes them count. */
   void write() {
     if (!unwritten.isEmpty()) {
+      database.keepChanges();
       write(new NewRuns(folder, unwritten));
     }
   }
 
   /** The same with drafts that were made beforehand, unless they have any other rows. */
   void write(NewRuns drafts) {
+    database.keepChanges();
     if (drafts.batches().equals(unwritten)) {
       drafts.publish(new Catalogue(database));
       unwritten.clear();
@@ -78,17 +84,14 @@ final class Events {
     }
   }
 
-  /** A condition that only those accounts' rows meet. It lets DuckDB skip groups of rows. */
-  static String ofAccounts(Collection<String> accounts) {
-    List<String> texts = accounts.stream().sorted().map(Duck::text).toList();
-    return texts.size() == 1
-        ? "account = " + texts.getFirst()
-        : "account BETWEEN %s AND %s AND account IN (SELECT unnest([%s]))"
-            .formatted(texts.getFirst(), texts.getLast(), String.join(",", texts));
+  /** The events of that span. */
+  Scan in(Span span) {
+    return new Scan(folder, catalogue().slicesIn(span), span);
   }
 
-  private List<StoredFile> filesAfter(long position) {
-    return catalogue().filesAfter(position, "", Catalogue.LAST_ACCOUNT);
+  /** Those of the accounts' files that may have events from after that position. */
+  Scan after(long position, Span accounts) {
+    return new Scan(folder, catalogue().slicesAfter(position, accounts), accounts);
   }
 
   /** The sums of those accounts' events after that position and after their sites' numbers. */
@@ -100,56 +103,74 @@ final class Events {
                 site ->
                     "site = %s AND seq > %d".formatted(Duck.text(site.getKey()), site.getValue()))
             .collect(joining(" OR ", "(", ")"));
-    return sumsOf(
-        filesAfter(position),
-        "position > %d AND %s AND %s".formatted(position, feeds, ofAccounts(accounts)));
+    return sumsAfter(position, accounts, feeds);
   }
 
-  /** By account, the sums of the files' rows that meet the condition. */
-  Map<String, Totals.Sum> sumsOf(List<StoredFile> files, String condition) {
+  /** The sums of those accounts' events after that position that meet the condition. */
+  Map<String, Totals.Sum> sumsAfter(long position, List<String> accounts, String condition) {
     Map<String, Totals.Sum> sums = new HashMap<>();
-    folder
-        .list(
-            files,
-            "SELECT account, sum(" + Entry.PURCHASED + ")::BIGINT, sum(change)::BIGINT",
-            "WHERE " + condition + " GROUP BY account",
-            row -> Map.entry(row.getString(1), new Totals.Sum(row.getLong(2), row.getLong(3))))
-        .forEach(sum -> sums.put(sum.getKey(), sum.getValue()));
+    forEachSum(
+        after(position, Span.ofAccounts(Collections.min(accounts), Collections.max(accounts))),
+        "position > %d AND %s AND account IN (SELECT unnest(%s))"
+            .formatted(
+                position,
+                condition,
+                accounts.stream().map(Duck::text).collect(joining(",", "[", "]"))),
+        accounts.size(),
+        sums::put);
     return sums;
   }
 
-  /** In order, the accounts that have events from the first time until before the second. */
-  List<String> accountsBetween(long sinceMillis, long untilMillis) {
-    var span = new Span("", Catalogue.LAST_ACCOUNT, sinceMillis, untilMillis - 1);
-    return folder.list(
-        Catalogue.filesOf(catalogue().slicesIn(span)),
-        "SELECT DISTINCT account",
-        "WHERE time_ms >= %d AND time_ms < %d ORDER BY 1".formatted(sinceMillis, untilMillis),
-        row -> row.getString(1));
+  /** In order, the first so many accounts' sums of the rows that meet the condition. */
+  static void forEachSum(
+      Scan rows, String condition, int most, BiConsumer<String, Totals.Sum> action) {
+    rows.forEach(
+        "SELECT account, sum(" + Entry.PURCHASED + ")::BIGINT, sum(change)::BIGINT",
+        "AND " + condition + " GROUP BY account ORDER BY account LIMIT " + most,
+        row -> Map.entry(row.getString(1), new Totals.Sum(row.getLong(2), row.getLong(3))),
+        sum -> action.accept(sum.getKey(), sum.getValue()));
+  }
+
+  /**
+   * Hands over, in order and some at a time, the accounts that have events from the first time
+   * until before the second.
+   */
+  void forAccountsBetween(long sinceMillis, long untilMillis, Consumer<List<String>> action) {
+    forAccountsIn(
+        in(new Span("", Catalogue.LAST_ACCOUNT, sinceMillis, untilMillis - 1)), "true", action);
+  }
+
+  private static void forAccountsIn(Scan rows, String condition, Consumer<List<String>> action) {
+    for (Scan range : rows.ranges()) {
+      action.accept(
+          range.list(
+              "SELECT DISTINCT account",
+              "AND " + condition + " ORDER BY 1",
+              row -> row.getString(1)));
+    }
   }
 
   Set<String> accountsWrittenOffOrFrozenAfter(long position) {
-    return Set.copyOf(
-        folder.list(
-            filesAfter(position),
-            "SELECT DISTINCT account",
-            "WHERE position > %d AND type IN ('write_off', 'freeze')".formatted(position),
-            row -> row.getString(1)));
+    Set<String> accounts = new HashSet<>();
+    forAccountsIn(
+        after(position, Span.ALL),
+        "position > %d AND type IN ('write_off', 'freeze')".formatted(position),
+        accounts::addAll);
+    return accounts;
   }
 
   /** The feed's events with those numbers and up to that time, in the order of their arrival. */
   List<Event> ofFeed(FeedName feed, long firstSeq, long lastSeq, long lastMillis) {
     int parts = new Identity(database).parts();
-    return folder
-        .list(
-            catalogue().filesOfFeed(feed.site(), firstSeq, lastSeq),
-            "SELECT " + Entry.READ,
-            "WHERE site = %s AND seq BETWEEN %d AND %d AND time_ms <= %d ORDER BY position"
-                .formatted(Duck.text(feed.site()), firstSeq, lastSeq, lastMillis),
-            row -> Entry.read(row).event())
-        .stream()
-        .filter(event -> Parts.of(event.account(), parts) == feed.part())
-        .toList();
+    return new Scan(folder, catalogue().slicesOfFeed(feed.site(), firstSeq, lastSeq), Span.ALL)
+            .list(
+                "SELECT " + Entry.READ,
+                "AND site = %s AND seq BETWEEN %d AND %d AND time_ms <= %d ORDER BY position"
+                    .formatted(Duck.text(feed.site()), firstSeq, lastSeq, lastMillis),
+                row -> Entry.read(row).event())
+            .stream()
+            .filter(event -> Parts.of(event.account(), parts) == feed.part())
+            .toList();
   }
 
   /** The highest number among the site's events up to the day of that time, or 0. */

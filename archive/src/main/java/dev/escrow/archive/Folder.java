@@ -13,16 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.LocalDate;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -39,30 +35,53 @@ final class Folder {
   private static final Logger LOG = LoggerFactory.getLogger(Folder.class);
   static final String DRAFTS = "drafts";
   private static final String UNLISTED = "unlisted";
+
+  /** See {@link BackupDraft}. No catalogue lists it, so it goes the way of any file left over. */
+  static final String CHANGING = "unfinished-backup.parquet";
+
   private static final Pattern PUBLISHED =
-      Pattern.compile("[a-z]+/day=[^/]+/[0-9-]+-[0-9a-f]{8}\\.parquet");
-  private static final int MOST_REMEMBERED = 100_000;
+      Pattern.compile("[a-z]+/day=[^/]+/([0-9-]+-[0-9a-f]{8}\\.parquet|" + CHANGING + ")");
 
   private final Path root;
-
-  /** The files that this process has written or found whole. */
-  private final Set<StoredFile> checked = ConcurrentHashMap.newKeySet();
+  private final FileChecks checks;
 
   Folder(Path root) {
+    // DuckDB takes a backslash for a separator in any path that has a wildcard, even an escaped
+    // one.
+    String path = root.toAbsolutePath().toString();
+    if (path.contains("\\") && Duck.WILDCARD.matcher(path).find()) {
+      throw new IllegalArgumentException(
+          "an archive's path cannot have both a backslash and one of * ? [, as " + path + " has");
+    }
     this.root = root;
+    checks = new FileChecks(root);
   }
 
   Path root() {
     return root;
   }
 
-  /** Makes the inner folders for their owner alone. Old ones keep their group's rights. */
+  FileChecks checks() {
+    return checks;
+  }
+
   void prepare() throws IOException {
+    makeInnerFolders();
+    deleteDraftsUnless(_ -> false);
+  }
+
+  /** New ones are their owner's alone. Old ones keep their group's rights. */
+  void makeInnerFolders() throws IOException {
     for (String name : List.of(EVENTS, TOTALS, DRAFTS)) {
       makePrivate(root.resolve(name));
     }
+  }
+
+  void deleteDraftsUnless(Predicate<String> isWanted) throws IOException {
     for (Path draft : filesUnder(DRAFTS)) {
-      Files.delete(draft);
+      if (!isWanted.test(drafts().relativize(draft).toString())) {
+        Files.delete(draft);
+      }
     }
   }
 
@@ -129,7 +148,7 @@ final class Folder {
       try (var channel = FileChannel.open(file, WRITE)) {
         channel.force(true);
       }
-      return remember(new StoredFile(path, StoredFile.checksumOf(file)));
+      return new StoredFile(path, StoredFile.checksumOf(file));
     } catch (IOException e) {
       delete(path);
       throw new UncheckedIOException("cannot write " + file + ": " + e.getMessage(), e);
@@ -148,8 +167,7 @@ final class Folder {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + root.resolve(path), e);
     }
-    checked.remove(draft);
-    return remember(new StoredFile(path, draft.checksum()));
+    return new StoredFile(path, draft.checksum());
   }
 
   /** Makes durable what has been published or deleted in that inner folder. */
@@ -189,61 +207,6 @@ final class Folder {
       Files.deleteIfExists(root.resolve(path));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot delete " + root.resolve(path), e);
-    }
-  }
-
-  /** Checks the file anew. */
-  void check(StoredFile file) {
-    checked.remove(file);
-    file.checkIn(root);
-    remember(file);
-  }
-
-  private StoredFile remember(StoredFile file) {
-    if (checked.size() >= MOST_REMEMBERED) {
-      checked.clear();
-    }
-    checked.add(file);
-    return file;
-  }
-
-  /**
-   * Lets the action query the files, whose rows it gets as a {@code FROM} clause. A file is checked
-   * before this process first reads it, and again if the query fails.
-   */
-  <T> T read(Collection<StoredFile> files, BiFunction<Duck, String, T> action) {
-    files.stream().filter(file -> !checked.contains(file)).forEach(this::check);
-    try (var duck = new Duck()) {
-      return action.apply(
-          duck, Duck.rowsOf(files.stream().map(file -> root.resolve(file.path())).toList()));
-    } catch (UncheckedIOException e) {
-      files.forEach(this::check);
-      throw e;
-    }
-  }
-
-  /** Runs a query of the files, which is given as the parts before and after its {@code FROM}. */
-  <T> List<T> list(
-      Collection<StoredFile> files, String select, String rest, Database.RowReader<T> reader) {
-    List<T> all = new ArrayList<>();
-    forEach(files, select, rest, reader, all::add);
-    return all;
-  }
-
-  <T> void forEach(
-      Collection<StoredFile> files,
-      String select,
-      String rest,
-      Database.RowReader<T> reader,
-      Consumer<T> action) {
-    if (!files.isEmpty()) {
-      var _ =
-          read(
-              files,
-              (duck, rows) -> {
-                duck.forEach(select + " FROM " + rows + " " + rest, reader, action);
-                return true;
-              });
     }
   }
 }

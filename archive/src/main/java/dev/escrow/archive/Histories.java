@@ -122,34 +122,30 @@ final class Histories {
       List<String> accounts, String select, String rest, Database.RowReader<T> reader) {
     long firstMillis = accounts.stream().mapToLong(this::sinceOf).min().orElseThrow();
     var span = new Span(accounts.getFirst(), accounts.getLast(), firstMillis, Long.MAX_VALUE);
-    List<StoredFile> files = Catalogue.filesOf(tables.events().catalogue().slicesIn(span));
-    if (files.isEmpty()) {
+    Scan events = tables.events().in(span);
+    if (events.slices().isEmpty()) {
       return List.of();
     }
-    return tables
-        .events()
-        .folder()
-        .read(
-            files,
-            (duck, rows) -> {
-              duck.load(
-                  "wanted",
-                  "number INTEGER, account TEXT, since_ms BIGINT",
-                  wanted -> {
-                    int number = 0;
-                    for (String account : accounts) {
-                      wanted
-                          .beginRow()
-                          .append(number++)
-                          .append(account)
-                          .append(sinceOf(account))
-                          .endRow();
-                    }
-                  });
-              return duck.list(
-                  "%s FROM (FROM %s WHERE %s) JOIN wanted USING (account) WHERE time_ms >= since_ms %s"
-                      .formatted(select, rows, span.condition(), rest),
-                  reader);
-            });
+    return events.read(
+        (duck, rows) -> {
+          duck.load(
+              "wanted",
+              "number INTEGER, account TEXT, since_ms BIGINT",
+              wanted -> {
+                int number = 0;
+                for (String account : accounts) {
+                  wanted
+                      .beginRow()
+                      .append(number++)
+                      .append(account)
+                      .append(sinceOf(account))
+                      .endRow();
+                }
+              });
+          return duck.list(
+              "%s FROM (FROM %s) JOIN wanted USING (account) WHERE time_ms >= since_ms %s"
+                  .formatted(select, rows, rest),
+              reader);
+        });
   }
 }

@@ -126,14 +126,8 @@ final class History {
 
   private <T> List<T> list(
       List<Slice> slices, String select, String rest, Database.RowReader<T> reader) {
-    return tables
-        .events()
-        .folder()
-        .list(
-            Catalogue.filesOf(slices),
-            select,
-            "WHERE account = " + Duck.text(account) + " AND " + rest,
-            reader);
+    return new Scan(tables.events().folder(), slices, Span.ofAccounts(account, account))
+        .list(select, "AND " + rest, reader);
   }
 
   /** Hands over the {@link BareEvents} from the first time until before the second. */
@@ -154,13 +148,14 @@ final class History {
                 groupingBy(
                     slice -> Catalogue.dayOf(slice.span().firstMillis()), TreeMap::new, toList()));
     for (List<Slice> day : byDay.values()) {
-      for (Span span : Catalogue.cutByTime(folder, day, whole, EVENTS_PER_QUERY)) {
-        folder.forEach(
-            Catalogue.filesOf(day, span),
-            "SELECT " + bare.columns(),
-            "WHERE " + span.condition() + " ORDER BY time_ms, position",
-            row -> bare.read(row, account),
-            action);
+      var rows = new Scan(folder, day, whole);
+      for (Span span : rows.cutByTime(EVENTS_PER_QUERY)) {
+        rows.within(span)
+            .forEach(
+                "SELECT " + bare.columns(),
+                "ORDER BY time_ms, position",
+                row -> bare.read(row, account),
+                action);
       }
     }
   }

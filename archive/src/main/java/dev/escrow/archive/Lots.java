@@ -133,13 +133,17 @@ final class Lots {
     long sweptMillis = checkpoints().sweptMillis();
     List<String> accounts = new ArrayList<>();
     if (sweptMillis < untilMillis && database.number("SELECT EXISTS (SELECT * FROM lots)") != 0) {
-      database.forEachOfAll(
-          "SELECT column1 FROM (VALUES %s) WHERE EXISTS (SELECT * FROM lots WHERE account = column1)",
-          tables.events().accountsBetween(sweptMillis, untilMillis).stream()
-              .map(account -> new Object[] {account})
-              .toList(),
-          row -> row.getString(1),
-          accounts::add);
+      tables
+          .events()
+          .forAccountsBetween(
+              sweptMillis,
+              untilMillis,
+              some ->
+                  database.forEachOfAll(
+                      "SELECT column1 FROM (VALUES %s) WHERE EXISTS (SELECT * FROM lots WHERE account = column1)",
+                      some.stream().map(account -> new Object[] {account}).toList(),
+                      row -> row.getString(1),
+                      accounts::add));
     }
     return accounts;
   }

@@ -5,7 +5,9 @@ import dev.escrow.archive.Catalogue.Slice;
 import dev.escrow.archive.Catalogue.Span;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,22 +25,34 @@ final class Merge {
 
   private final Folder folder;
   private final List<Run> runs;
-  private final List<Slice> inputs;
+  private final Scan inputs;
+  private final Iterator<Scan> unplanned;
   private final boolean wantsTotals;
   private final long eventsPerFile;
 
   private final Deque<Span> unwritten = new ArrayDeque<>();
   private final DraftRun merged;
-  private final List<StoredFile> draftTotals = new ArrayList<>();
+  private final List<Slice> draftTotals = new ArrayList<>();
   private @Nullable StoredFile totals;
-  private boolean isPlanned;
 
   Merge(Tables tables, List<Run> runs, boolean wantsTotals, long eventsPerFile) {
     folder = tables.events().folder();
     merged = new DraftRun(folder);
     this.runs = runs;
     inputs =
-        runs.stream().flatMap(run -> tables.events().catalogue().slicesOf(run).stream()).toList();
+        new Scan(
+            folder,
+            runs.stream()
+                .flatMap(run -> tables.events().catalogue().slicesOf(run).stream())
+                .toList(),
+            Span.ALL);
+    if (events() <= eventsPerFile) {
+      unwritten.add(Span.ALL);
+      unplanned = Collections.emptyIterator();
+    } else {
+      // A range has some more rows than it is asked for, and should still fit into one file.
+      unplanned = inputs.ranges(eventsPerFile * 3 / 4).iterator();
+    }
     this.wantsTotals = wantsTotals;
     this.eventsPerFile = eventsPerFile;
   }
@@ -57,32 +71,29 @@ final class Merge {
 
   /** Does some of the work, and returns whether the run is ready to be installed. */
   boolean step() {
-    if (!isPlanned) {
-      inputs.forEach(slice -> folder.check(slice.file()));
-      plan();
-      isPlanned = true;
+    if (unwritten.isEmpty()) {
+      plan(unplanned.next());
     }
-    write(unwritten.removeFirst());
     if (!unwritten.isEmpty()) {
+      write(unwritten.removeFirst());
+    }
+    if (!unwritten.isEmpty() || unplanned.hasNext()) {
       return false;
     }
     if (wantsTotals) {
-      totals = folder.read(draftTotals, (duck, rows) -> folder.draft(duck, "FROM " + rows));
-      draftTotals.forEach(file -> folder.delete(file.path()));
+      totals =
+          new Scan(folder, draftTotals, Span.ALL)
+              .read((duck, rows) -> folder.draft(duck, "FROM " + rows));
+      deleteDraftTotals();
     }
     return true;
   }
 
-  private void plan() {
-    if (events() <= eventsPerFile) {
-      unwritten.add(Span.ofAccounts("", Catalogue.LAST_ACCOUNT));
-      return;
-    }
+  private void plan(Scan range) {
     record Count(Span span, long events) {}
     // Small accounts that end within the same multiple of a file's size share a file.
     for (Count count :
-        folder.list(
-            Catalogue.filesOf(inputs),
+        range.list(
             """
             WITH counts AS (SELECT account, count(*) AS n, min(time_ms) AS first_ms, max(time_ms) AS last_ms
             """,
@@ -99,7 +110,7 @@ final class Merge {
                     row.getLong(5)))) {
       if (count.events > eventsPerFile
           && count.span.firstAccount().equals(count.span.lastAccount())) {
-        unwritten.addAll(Catalogue.cutByTime(folder, inputs, count.span, eventsPerFile));
+        unwritten.addAll(range.within(count.span).cutByTime(eventsPerFile));
       } else {
         unwritten.add(count.span);
       }
@@ -107,16 +118,24 @@ final class Merge {
   }
 
   private void write(Span span) {
-    String rest = " WHERE " + span.condition() + " ORDER BY account, time_ms, position";
-    StoredFile file =
-        folder.read(
-            Catalogue.filesOf(inputs, span),
-            (duck, rows) -> folder.draft(duck, "FROM " + rows + rest));
-    merged.add(file);
+    Slice file =
+        inputs
+            .within(span)
+            .read(
+                (duck, rows) ->
+                    merged.add(duck, "FROM " + rows + " ORDER BY account, time_ms, position"));
     if (wantsTotals) {
-      draftTotals.add(
-          folder.read(List.of(file), (duck, rows) -> folder.draft(duck, TOTALS.formatted(rows))));
+      var _ =
+          new Scan(folder, List.of(file), Span.ALL)
+              .read(
+                  (duck, rows) ->
+                      draftTotals.add(
+                          new Slice(folder.draft(duck, TOTALS.formatted(rows)), Span.ALL)));
     }
+  }
+
+  private void deleteDraftTotals() {
+    draftTotals.forEach(draft -> folder.delete(draft.file().path()));
   }
 
   /**
@@ -141,7 +160,7 @@ final class Merge {
 
   void abandon() {
     merged.abandon();
-    draftTotals.forEach(file -> folder.delete(file.path()));
+    deleteDraftTotals();
     if (totals != null) {
       folder.delete(totals.path());
     }

@@ -3,7 +3,6 @@ package dev.escrow.archive;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.escrow.archive.Catalogue.Run;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,8 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps an archive's runs few. Those of one day and of a like size are merged once there are many,
@@ -20,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * so that a day's does not hold up the others. See journal/archive-in-parquet.md.
  */
 final class Merger implements Task {
-  private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
+  static final String WORK = "merge files";
+
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration AFTER_A_FAILURE = Duration.ofMinutes(1);
 
@@ -80,11 +78,11 @@ final class Merger implements Task {
       if (!merge.step()) {
         return Duration.ZERO;
       }
-    } catch (UncheckedIOException e) {
+    } catch (RuntimeException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw e;
       }
-      LOG.error("Cannot merge files, and will try again: {}", e.getMessage());
+      archive.setbacks().note(WORK, e);
       merge.abandon();
       merges.remove(merge);
       merge.runs().forEach(run -> resting.add(run.id()));

@@ -73,9 +73,9 @@ final class NewRuns {
     runs.add(run);
     String scratch = Folder.DRAFTS + "/" + UUID.randomUUID() + ".tsv";
     Path lines = folder.root().resolve(scratch);
-    try (var duck = new Duck()) {
+    try (var duck = Duck.forWriting()) {
       boolean hasEscapes = writeLines(run, lines);
-      run.draft.add(folder.draft(duck, Lines.rowsOf(lines, hasEscapes)));
+      var _ = run.draft.add(duck, Lines.rowsOf(lines, hasEscapes));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + lines + ": " + e.getMessage(), e);
     } finally {

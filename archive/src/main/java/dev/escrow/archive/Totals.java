@@ -1,8 +1,8 @@
 package dev.escrow.archive;
 
 import dev.escrow.api.Event;
+import dev.escrow.archive.Catalogue.Span;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,12 +63,13 @@ final class Totals {
   /** Reads all the events since the checkpoint, unless that has been done. */
   RecentEvents load() {
     if (recent == null) {
+      Map<String, Sum> sums = new HashMap<>();
+      for (Scan range : untotalled(Span.ALL).ranges()) {
+        forEachUntotalled(range, Integer.MAX_VALUE, sums::put);
+      }
       recent =
           new RecentEvents(
-              totalledPosition(),
-              events.lastPosition(),
-              untotalledBetween("", Catalogue.LAST_ACCOUNT, "true"),
-              events.catalogue().lastMillis());
+              totalledPosition(), events.lastPosition(), sums, events.catalogue().lastMillis());
     }
     return recent;
   }
@@ -77,11 +78,12 @@ final class Totals {
     return recent;
   }
 
-  private Map<String, Sum> untotalledBetween(String first, String last, String condition) {
-    long position = totalledPosition();
-    return events.sumsOf(
-        events.catalogue().filesAfter(position, first, last),
-        "position > %d AND %s".formatted(position, condition));
+  private Scan untotalled(Span accounts) {
+    return events.after(totalledPosition(), accounts);
+  }
+
+  private void forEachUntotalled(Scan range, int most, BiConsumer<String, Sum> action) {
+    Events.forEachSum(range, "position > " + totalledPosition(), most, action);
   }
 
   Sum of(String account) {
@@ -111,58 +113,61 @@ final class Totals {
     for (String account : accounts) {
       Sum sum = recent == null ? null : recent.sumOf(account, totalled, last);
       if (sum == null) {
-        return untotalledBetween(
-            Collections.min(accounts), Collections.max(accounts), Events.ofAccounts(accounts));
+        return events.sumsAfter(totalled, accounts, "true");
       }
       sums.put(account, sum);
     }
     return sums;
   }
 
-  /**
-   * Hands over every account that has had an event or a comparison, in order. It is not for a
-   * snapshot in the writer's process.
-   */
+  /** Hands over every account that has had an event or a comparison, in order. */
   void forEach(BiConsumer<String, Sum> action) {
-    var later = new TreeMap<String, Sum>();
-    load().forEachUntotalled(later::put);
+    for (Scan range :
+        untotalled(Span.ofAccounts(Span.after(""), Catalogue.LAST_ACCOUNT)).ranges()) {
+      var later = new TreeMap<String, Sum>();
+      forEachUntotalled(range, Integer.MAX_VALUE, later::put);
+      forEachStored(
+          range.span(),
+          Integer.MAX_VALUE,
+          (account, stored) -> {
+            later.merge(account, stored, Sum::plus);
+            Map<String, Sum> ready = later.headMap(account, true);
+            ready.forEach(action);
+            ready.clear();
+          });
+      later.forEach(action);
+    }
+  }
+
+  private void forEachStored(Span accounts, int most, BiConsumer<String, Sum> action) {
     database.forEach(
-        "SELECT account, purchased, remaining FROM totals WHERE account != '' ORDER BY account",
+        "SELECT account, purchased, remaining FROM totals WHERE account BETWEEN ? AND ? ORDER BY account LIMIT ?",
         row -> Map.entry(row.getString(1), new Sum(row.getLong(2), row.getLong(3))),
-        stored -> {
-          later.merge(stored.getKey(), stored.getValue(), Sum::plus);
-          while (!later.isEmpty() && later.firstKey().compareTo(stored.getKey()) <= 0) {
-            handOver(later.pollFirstEntry(), action);
-          }
-        });
-    later.entrySet().forEach(rest -> handOver(rest, action));
+        stored -> action.accept(stored.getKey(), stored.getValue()),
+        accounts.firstAccount(),
+        accounts.lastAccount(),
+        most);
   }
 
   /** The last account that a page covers, and the sums of those that it does. */
   record Page(String lastAccount, SortedMap<String, Sum> sums) {}
 
-  /** So many of the checkpoint's accounts after that one, and any newer ones among them. */
+  /** Up to so many of the checkpoint's accounts after that one, and as many newer ones. */
   Page pageAfter(String account, int most) {
+    String first = Span.after(account);
     var sums = new TreeMap<String, Sum>();
-    database.forEach(
-        "SELECT account, purchased, remaining FROM totals WHERE account > ? ORDER BY account LIMIT ?",
-        row -> Map.entry(row.getString(1), new Sum(row.getLong(2), row.getLong(3))),
-        stored -> sums.put(stored.getKey(), stored.getValue()),
-        account,
-        most);
+    forEachStored(Span.ofAccounts(first, Catalogue.LAST_ACCOUNT), most, sums::put);
     String last = sums.size() < most ? Catalogue.LAST_ACCOUNT : sums.lastKey();
-    untotalledBetween(
-            account,
-            last,
-            "account > %s AND account <= %s".formatted(Duck.text(account), Duck.text(last)))
-        .forEach((name, sum) -> sums.merge(name, sum, Sum::plus));
-    return new Page(last, sums);
-  }
-
-  private static void handOver(Map.Entry<String, Sum> total, BiConsumer<String, Sum> action) {
-    if (!total.getKey().isEmpty()) {
-      action.accept(total.getKey(), total.getValue());
+    var later = new TreeMap<String, Sum>();
+    for (Scan range : untotalled(Span.ofAccounts(first, last)).ranges()) {
+      forEachUntotalled(range, most - later.size(), later::put);
+      if (later.size() == most) {
+        last = later.lastKey();
+        break;
+      }
     }
+    later.forEach((name, sum) -> sums.merge(name, sum, Sum::plus));
+    return new Page(last, sums.headMap(last, true));
   }
 
   /** Takes up the cluster's figure, and returns by how much it exceeds that of the events. */
@@ -195,6 +200,7 @@ final class Totals {
     if (load().untotalledAccounts() == 0) {
       return;
     }
+    database.keepChanges();
     List<Object[]> rows = new ArrayList<>();
     load()
         .forEachUntotalled(

@@ -1,6 +1,9 @@
 package dev.escrow.archive;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.escrow.archive.Catalogue.Run;
+import dev.escrow.archive.Catalogue.Slice;
 import dev.escrow.archive.Catalogue.Span;
 import java.nio.file.Path;
 import java.sql.ResultSet;
@@ -72,8 +75,9 @@ public record Usage(long purchased, long redeemed, long refunded, long withdrawn
               .incompleteSites(firstDay * Catalogue.DAY_MILLIS, endDay * Catalogue.DAY_MILLIS))) {
         return;
       }
-      sumsOf(tables, firstDay, endDay, Span.ofAccounts("", Catalogue.LAST_ACCOUNT), "account")
-          .forEach(out::accept);
+      for (Scan range : rowsOf(tables, firstDay, endDay, Span.ALL).ranges()) {
+        sumsOf(range, "account").forEach(out::accept);
+      }
     }
   }
 
@@ -82,10 +86,7 @@ public record Usage(long purchased, long redeemed, long refunded, long withdrawn
       Tables tables, String account, long firstDay, long endDay) {
     SortedMap<LocalDate, Map<String, Usage>> days = new TreeMap<>();
     sumsOf(
-            tables,
-            firstDay,
-            endDay,
-            Span.ofAccounts(account, account),
+            rowsOf(tables, firstDay, endDay, Span.ofAccounts(account, account)),
             "regexp_extract(filename, 'day=([^/]*)/[^/]*$', 1) || ' ' || site")
         .forEach(
             (key, usage) -> {
@@ -96,48 +97,34 @@ public record Usage(long purchased, long redeemed, long refunded, long withdrawn
     return days;
   }
 
-  /** By that expression, in order. A run that has totals is read from those. */
-  private static Map<String, Usage> sumsOf(
-      Tables tables, long firstDay, long endDay, Span accounts, String key) {
+  /** A run that has totals is read from those. */
+  private static Scan rowsOf(Tables tables, long firstDay, long endDay, Span accounts) {
     Catalogue catalogue = tables.events().catalogue();
-    List<StoredFile> totals = new ArrayList<>();
-    List<StoredFile> events = new ArrayList<>();
+    List<Slice> slices = new ArrayList<>();
     for (Run run : catalogue.runs()) {
-      if (run.day() < firstDay || run.day() >= endDay) {
-        continue;
-      }
-      StoredFile summed = catalogue.totalsOf(run);
-      if (summed == null) {
-        events.addAll(Catalogue.filesOf(catalogue.slicesOf(run), accounts));
-      } else {
-        totals.add(summed);
+      if (run.day() >= firstDay && run.day() < endDay) {
+        StoredFile totals = catalogue.totalsOf(run);
+        slices.addAll(
+            totals == null ? catalogue.slicesOf(run) : List.of(new Slice(totals, Span.ALL)));
       }
     }
-    String condition =
-        "account BETWEEN %s AND %s"
-            .formatted(Duck.text(accounts.firstAccount()), Duck.text(accounts.lastAccount()));
-    Map<String, Usage> byKey = new TreeMap<>();
-    sum(tables, totals, SUMS_OF_TOTALS, key, condition, byKey);
-    sum(tables, events, SUMS, key, condition, byKey);
-    return byKey;
+    return new Scan(tables.events().folder(), slices, accounts);
   }
 
-  private static void sum(
-      Tables tables,
-      List<StoredFile> files,
-      String sums,
-      String key,
-      String condition,
-      Map<String, Usage> byKey) {
-    tables
-        .events()
-        .folder()
-        .list(
-            files,
-            "SELECT " + key + ", " + sums,
-            "WHERE " + condition + " GROUP BY 1 ORDER BY 1",
-            row -> Map.entry(row.getString(1), read(row)))
-        .forEach(each -> byKey.merge(each.getKey(), each.getValue(), Usage::plus));
+  /** By that expression, in order. */
+  private static Map<String, Usage> sumsOf(Scan rows, String key) {
+    Map<String, Usage> byKey = new TreeMap<>();
+    rows.slices().stream()
+        .collect(partitioningBy(slice -> slice.file().path().startsWith(Folder.TOTALS)))
+        .forEach(
+            (areTotals, slices) ->
+                new Scan(rows.folder(), slices, rows.span())
+                    .forEach(
+                        "SELECT " + key + ", " + (areTotals ? SUMS_OF_TOTALS : SUMS),
+                        "GROUP BY 1 ORDER BY 1",
+                        row -> Map.entry(row.getString(1), read(row)),
+                        each -> byKey.merge(each.getKey(), each.getValue(), Usage::plus)));
+    return byKey;
   }
 
   private static Usage read(ResultSet row) throws SQLException {
