@@ -1,23 +1,25 @@
 package dev.escrow.archive;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.util.Objects.requireNonNull;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.escrow.server.config.WholeFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A copy of an archive, whose archiver may be running. The files never change, so only new ones are
- * copied. The catalogue comes last, so an interrupted backup leaves the one before it whole.
+ * A copy of an archive, whose archiver may be running. The files never change, so only those are
+ * copied that the backup lacks or has in a damaged state. See {@link BackupDraft}.
  *
  * @param files how many Parquet files the copy has
  */
 public record Backup(int files, int copiedFiles, long copiedBytes) {
+  static final String LOCK = "backup-lock";
+
   /** Makes the copy, or brings it up to date. */
   public static Backup make(Path archive, Path copy) throws IOException {
     if (Files.exists(copy.resolve(Archive.LOCK))) {
@@ -26,42 +28,28 @@ public record Backup(int files, int copiedFiles, long copiedBytes) {
     }
     // While this is open, the archiver deletes no file that a later snapshot lists.
     try (Tables source = Tables.forReading(archive)) {
-      refuseAnotherCluster(source, copy);
       WholeFiles.createFolder(copy);
       refuseOtherFiles(copy);
-      var folder = new Folder(copy);
-      folder.prepare();
-      Path from = source.events().folder().root();
-      Path draft = folder.drafts().resolve(Database.FILE);
-      Database.copy(from, draft);
-      List<StoredFile> listed;
-      try (Database snapshot = Database.besideItsWriter(folder.drafts())) {
-        listed = new Catalogue(snapshot).files();
-      }
-      Set<String> leftOver = folder.paths();
-      int copiedFiles = 0;
-      long copiedBytes = 0;
-      for (StoredFile file : listed) {
-        if (!leftOver.remove(file.path())) {
-          copiedBytes += copy(file, from, copy);
-          copiedFiles++;
+      try (var lock = FileChannel.open(copy.resolve(LOCK), CREATE, WRITE)) {
+        if (lock.tryLock() == null) {
+          throw new IllegalArgumentException("another backup is being made in " + copy);
         }
+        refuseAnotherArchive(source, copy);
+        var draft = new BackupDraft(source.events().folder().root(), copy);
+        // An archiver that starts from the copy then tells which name the sites still wait for.
+        Path name = archive.resolve(ArchiverName.FILE);
+        if (Files.isReadable(name)) {
+          WholeFiles.write(copy.resolve(ArchiverName.FILE), out -> Files.copy(name, out));
+        }
+        return draft.publish();
       }
-      // An archiver that starts from the copy then tells which name the sites still wait for.
-      Path name = archive.resolve(ArchiverName.FILE);
-      if (Files.isReadable(name)) {
-        WholeFiles.write(copy.resolve(ArchiverName.FILE), out -> Files.copy(name, out));
-      }
-      Files.move(draft, copy.resolve(Database.FILE), ATOMIC_MOVE);
-      WholeFiles.syncNames(copy);
-      leftOver.forEach(folder::delete);
-      return new Backup(listed.size(), copiedFiles, copiedBytes);
     }
   }
 
   /** A first backup that was interrupted has left only its own files. */
   private static void refuseOtherFiles(Path copy) throws IOException {
-    var own = Set.of(Folder.EVENTS, Folder.TOTALS, Folder.DRAFTS, ArchiverName.FILE, "lost+found");
+    var own =
+        Set.of(Folder.EVENTS, Folder.TOTALS, Folder.DRAFTS, ArchiverName.FILE, LOCK, "lost+found");
     try (Stream<Path> files = Files.list(copy)) {
       if (!Files.exists(copy.resolve(Database.FILE))
           && !files.allMatch(file -> own.contains(copy.relativize(file).toString()))) {
@@ -70,26 +58,19 @@ public record Backup(int files, int copiedFiles, long copiedBytes) {
     }
   }
 
-  /** A backup must not give way to another cluster's archive, or to one that has less. */
-  private static void refuseAnotherCluster(Tables source, Path copy) {
+  /** A backup must not give way to another cluster's archive, or to one that lacks its events. */
+  private static void refuseAnotherArchive(Tables source, Path copy) {
     if (!Files.exists(copy.resolve(Database.FILE))) {
       return;
     }
     try (Tables old = Tables.forReading(copy)) {
       String cluster = old.identity().cluster();
       if (!(cluster.isEmpty() || cluster.equals(source.identity().cluster()))
-          || old.events().lastPosition() > source.events().lastPosition()) {
+          || !source.events().catalogue().covers(old.events().catalogue())) {
         throw new IllegalArgumentException(
-            copy + " has another cluster's events, or more than this archive; give another folder");
+            copy
+                + " has another cluster's events, or some that this archive lacks; give another folder");
       }
     }
-  }
-
-  private static long copy(StoredFile file, Path from, Path to) throws IOException {
-    file.checkIn(from);
-    Path target = to.resolve(file.path());
-    WholeFiles.createFolder(requireNonNull(target.getParent()));
-    WholeFiles.write(target, out -> Files.copy(from.resolve(file.path()), out));
-    return Files.size(target);
   }
 }

@@ -1,5 +1,6 @@
 package dev.escrow.archive;
 
+import java.nio.file.Files;
 import java.util.List;
 
 /**
@@ -25,7 +26,12 @@ final class ReplacedFiles {
       List<String> deleted = paths;
       paths = List.of();
       deleted.forEach(folder::delete);
-      deleted.stream().map(Folder::parentOf).distinct().forEach(folder::sync);
+      // A backup that has been put back has no folder for a day that had just been deleted.
+      deleted.stream()
+          .map(Folder::parentOf)
+          .distinct()
+          .filter(day -> Files.exists(folder.root().resolve(day)))
+          .forEach(folder::sync);
       archive.change(tables -> deleted.forEach(new Catalogue(tables.database())::noteDeleted));
     }
   }

@@ -1,0 +1,163 @@
+package dev.escrow.archive;
+
+import static dev.escrow.api.Event.Type.PURCHASE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.YearMonth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups that overlap, are interrupted or are damaged. {@link FilesTest} has the plain ones. */
+class BackupTest {
+  private static final Merger.Shape TINY = new Merger.Shape(30, 3, 2_000, 40);
+
+  private final Path folder;
+  private final Path copy;
+  private final FakeFeed east = new FakeFeed("east");
+  @AutoClose private final Archive archive;
+
+  BackupTest(@TempDir Path parent) throws IOException {
+    folder = parent.resolve("archive");
+    copy = parent.resolve("copy");
+    archive = new Archive(folder);
+    archive.change(tables -> tables.coverage().copyOnly(Set.of("east")));
+    sell(2);
+    var _ = Backup.make(folder, copy);
+  }
+
+  private void sell(int purchases) {
+    for (int i = 0; i < purchases; i++) {
+      east.add(east.throughMillis + 1, PURCHASE, "acme", "order-" + east.events.size(), 1);
+      east.copyTo(archive);
+    }
+  }
+
+  private void mergeAll() {
+    var merger = new Merger(archive, TINY);
+    while (merger.step().isZero()) {}
+  }
+
+  private long invoiced() {
+    List<Long> units = new ArrayList<>();
+    Usage.ofMonth(copy, YearMonth.of(1970, 1), _ -> true, (_, all) -> units.add(all.purchased()));
+    return units.getFirst();
+  }
+
+  private long seenByOtherEngines() {
+    try (var duck = Duck.forReading()) {
+      String files = Duck.text(copy + "/events/*/*.parquet");
+      return duck.list("SELECT count(*) FROM " + files, row -> row.getLong(1)).getFirst();
+    }
+  }
+
+  /** Within one process the JDK refuses the lock by itself. */
+  @Test
+  void aSecondBackupTouchesNothingWhileTheFirstRuns() throws IOException {
+    sell(1);
+    Path draft = Files.writeString(copy.resolve("drafts/archive.db"), "the first one's");
+    try (var first = FileChannel.open(copy.resolve("backup-lock"), CREATE, WRITE);
+        var _ = first.lock()) {
+      assertThatThrownBy(() -> Backup.make(folder, copy)).isInstanceOf(RuntimeException.class);
+    }
+
+    assertThat(draft).hasContent("the first one's");
+    assertThat(invoiced()).isEqualTo(2);
+  }
+
+  @Test
+  void aDamagedCopyIsMadeAgain() throws IOException {
+    Path file = copy.resolve(new Folder(copy).paths().iterator().next());
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[30] ^= 1;
+    Files.write(file, bytes);
+
+    assertThat(Backup.make(folder, copy).copiedFiles()).isOne();
+    assertThat(invoiced()).isEqualTo(2);
+  }
+
+  @Test
+  void oneThatStopsAfterCopyingAMergedFileLeavesTheLastForEveryReader() throws IOException {
+    sell(1);
+    mergeAll();
+    sell(1);
+    Path last =
+        folder.resolve(
+            archive.call(tables -> tables.events().catalogue().files()).getLast().path());
+    Path away = Files.move(last, folder.resolve("away"));
+
+    assertThatThrownBy(() -> Backup.make(folder, copy)).hasMessageContaining("is missing");
+    assertThat(List.of(invoiced(), seenByOtherEngines())).containsOnly(2L);
+
+    Files.move(away, last);
+    var _ = Backup.make(folder, copy);
+    assertThat(List.of(invoiced(), seenByOtherEngines())).containsOnly(4L);
+    assertThat(copy.resolve(Folder.DRAFTS)).isEmptyDirectory();
+  }
+
+  @Test
+  void oneThatStopsAmidItsRenamingGivesOtherEnginesAnErrorUntilTheNext() throws IOException {
+    sell(1);
+    mergeAll();
+    var draft = new BackupDraft(folder, copy);
+    Files.delete(copy.resolve("drafts/archive.db"));
+
+    assertThatThrownBy(draft::publish).isInstanceOf(IOException.class);
+    assertThat(invoiced()).isEqualTo(2);
+    assertThatThrownBy(this::seenByOtherEngines)
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("unfinished-backup");
+
+    var _ = Backup.make(folder, copy);
+    assertThat(List.of(invoiced(), seenByOtherEngines())).containsOnly(3L);
+  }
+
+  @Test
+  void anArchiverStartsFromOneThatWasMadeJustAfterADayWasDeleted(@TempDir Path fresh)
+      throws IOException {
+    east.throughMillis = 9 * Catalogue.DAY_MILLIS;
+    east.copyTo(archive);
+    mergeAll();
+    archive.change(
+        tables ->
+            tables.events().catalogue().prunable(1).forEach(tables.events().catalogue()::prune));
+    archive.commit();
+    var _ = Backup.make(folder, fresh);
+
+    try (var restored = new Archive(fresh)) {
+      new ReplacedFiles(restored).deleteUnread();
+      assertThat(restored.<List<String>>call(all -> all.events().catalogue().replacedPaths()))
+          .isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, Catalogue.DAY_MILLIS})
+  void anArchiveThatWasBegunAnewNeverReplacesItThoughItHasMoreEvents(
+      long millis, @TempDir Path anew) throws IOException {
+    east.trimmed = east.events.size();
+    for (int i = 0; i < 3; i++) {
+      east.add(millis + i, PURCHASE, "acme", "later-" + i, 10);
+    }
+    try (var other = new Archive(anew)) {
+      other.change(tables -> tables.coverage().copyOnly(Set.of("east")));
+      east.copyTo(other);
+    }
+
+    assertThatThrownBy(() -> Backup.make(anew, copy)).hasMessageContaining("this archive lacks");
+    assertThat(invoiced()).isEqualTo(2);
+  }
+}
