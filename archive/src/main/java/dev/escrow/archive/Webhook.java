@@ -6,9 +6,6 @@ import dev.escrow.server.config.SecretFiles;
 import dev.escrow.server.http.Responses;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -17,9 +14,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.slf4j.Logger;
@@ -36,18 +31,14 @@ final class Webhook implements Task {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int LONGEST_PAUSE_SECONDS = 30;
 
-  private final URI uri;
+  private final WebAddress receiver;
   private final SecretKeySpec key;
   private final Archive archive;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private int failures;
 
   /** Makes the file with the secret if there is none. */
   Webhook(URI uri, Path secretFile, Archive archive) throws IOException {
-    if (uri.getHost() == null || !String.valueOf(uri.getScheme()).matches("https?")) {
-      throw new IllegalArgumentException("a webhook is an http or https URL");
-    }
+    receiver = new WebAddress(uri);
     if (!Files.exists(secretFile)) {
       byte[] random = HexFormat.of().parseHex(SecretFiles.randomHex(32));
       SecretFiles.write(
@@ -58,7 +49,6 @@ final class Webhook implements Task {
       throw new IllegalArgumentException(
           secretFile + " must hold whsec_ and at least 24 bytes in base 64");
     }
-    this.uri = uri;
     this.archive = archive;
     key =
         new SecretKeySpec(
@@ -86,28 +76,24 @@ final class Webhook implements Task {
     byte[] body = Responses.object(alert::writeMembers);
     String id = "alert_" + alert.seq() + "_" + alert.time().toEpochMilli();
     String timestamp = Long.toString(Instant.now().getEpochSecond());
-    var request =
-        HttpRequest.newBuilder(uri)
-            .header("Content-Type", "application/json")
-            .header("webhook-id", id)
-            .header("webhook-timestamp", timestamp)
-            .header("webhook-signature", "v1," + sign(id + "." + timestamp + ".", body))
-            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-    String user = uri.getUserInfo();
-    if (user != null) {
-      byte[] credentials = (user.contains(":") ? user : user + ":").getBytes(UTF_8);
-      request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
-    }
-    var response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
+    var headers =
+        Map.of(
+            "Content-Type",
+            "application/json",
+            "webhook-id",
+            id,
+            "webhook-timestamp",
+            timestamp,
+            "webhook-signature",
+            "v1," + sign(id + "." + timestamp + ".", body));
     String failure;
     try {
-      int status = response.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).statusCode();
+      int status = receiver.post(headers, body, TIMEOUT);
       if (status / 100 == 2) {
         return true;
       }
       failure = "status " + status;
-    } catch (ExecutionException | TimeoutException e) {
-      response.cancel(true);
+    } catch (IOException e) {
       failure = e.toString();
     }
     LOG.warn(

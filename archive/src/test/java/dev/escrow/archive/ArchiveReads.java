@@ -158,8 +158,8 @@ final class ArchiveReads {
       String status = line();
       int length = 0;
       for (String header = line(); !header.isEmpty(); header = line()) {
-        if (header.startsWith("Content-length: ")) {
-          length = Integer.parseInt(header.substring("Content-length: ".length()));
+        if (header.startsWith("content-length: ")) {
+          length = Integer.parseInt(header.substring("content-length: ".length()));
         }
       }
       in.skipNBytes(length);

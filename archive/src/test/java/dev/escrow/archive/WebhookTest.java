@@ -1,6 +1,7 @@
 package dev.escrow.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.escrow.server.config.Address;
@@ -12,12 +13,16 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WebhookTest {
-  @Test
-  void theUserAndPasswordInItsUrlAreSent(@TempDir Path folder) throws Exception {
+  /** A resolver takes the second host, but {@link URI} does not, as with one that has a '_'. */
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "127.1"})
+  void theUserAndPasswordInItsUrlAreSent(String name, @TempDir Path folder) throws Exception {
     List<String> seen = new CopyOnWriteArrayList<>();
-    InetAddress host = InetAddress.getLoopbackAddress();
+    InetAddress host = InetAddress.ofLiteral("127.0.0.1");
     HttpServer receiver = HttpServer.create(new InetSocketAddress(host, 0), 0);
     receiver.createContext(
         "/",
@@ -29,7 +34,7 @@ class WebhookTest {
     try (var archive = new Archive(folder)) {
       archive.change(
           tables -> tables.database().update("INSERT INTO alerts VALUES (1, 1, 'acme', 9, 0, 1)"));
-      var address = new Address(host.getHostAddress(), receiver.getAddress().getPort());
+      var address = new Address(name, receiver.getAddress().getPort());
 
       new Webhook(URI.create("http://me:p%40ss@" + address), folder.resolve("secret"), archive)
           .step();
@@ -38,5 +43,14 @@ class WebhookTest {
     }
 
     assertThat(seen).containsExactly("Basic bWU6cEBzcw==");
+  }
+
+  @Test
+  void aContainersNameIsAHostUnlessTlsMustNameIt() {
+    assertThat(new WebAddress(URI.create("http://me@billing_web_1/alerts")).address())
+        .isEqualTo(new Address("billing_web_1", 80));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new WebAddress(URI.create("https://billing_web_1/alerts")))
+        .withMessageContaining("TLS cannot name the host 'billing_web_1'");
   }
 }

@@ -10,19 +10,17 @@ import dev.escrow.api.BearerToken;
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.FeedReply;
+import dev.escrow.archive.WebAddress;
 import dev.escrow.local.DemoFile;
-import dev.escrow.server.config.Address;
 import dev.escrow.server.security.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,12 +65,14 @@ final class ArchiverPages {
       throws InterruptedException {
     URI archiver = archiver();
     List<String> given = parameters.toList();
-    try (HttpClient http = clientFor(archiver)) {
+    var address = new WebAddress(archiver);
+    SSLContext tls = tlsFor(address);
+    try {
       ArrayNode all = Output.object().arrayNode();
       for (String from = null; ; ) {
         String query =
             Stream.concat(given.stream(), parameter("from", from)).collect(Collectors.joining("&"));
-        JsonNode page = get(http, archiver, path + "?" + query);
+        JsonNode page = get(address, tls, path + "?" + query);
         if (!page.has(list)) {
           return output.printFailure(
               new FeedReply.Failure(
@@ -95,39 +95,29 @@ final class ArchiverPages {
   private URI archiver() {
     URI named =
         archive == null && cluster.isDemo() ? DemoFile.read(cluster.dir).archive() : archive;
-    if (named == null
-        || named.getHost() == null
-        || !String.valueOf(named.getScheme()).matches("https?")) {
+    if (named == null || !String.valueOf(named.getScheme()).matches("https?")) {
       throw new IllegalArgumentException(
           "give the archiver's URL, such as --archive http://127.0.0.1:8400");
     }
     return named;
   }
 
-  private HttpClient clientFor(URI archiver) {
-    var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    if (archiver.getScheme().equals("http")) {
-      cluster.clearText.check(
-          List.of(
-              new Address(archiver.getHost(), archiver.getPort() < 0 ? 80 : archiver.getPort())));
-    } else if (cluster.authorities != null) {
-      http.sslContext(Tls.trusting(cluster.trust()));
+  private @Nullable SSLContext tlsFor(WebAddress archiver) {
+    if (!archiver.isSecure()) {
+      cluster.clearText.check(List.of(archiver.address()));
+      return null;
     }
-    return http.build();
+    return cluster.authorities == null ? null : Tls.trusting(cluster.trust());
   }
 
-  private JsonNode get(HttpClient http, URI archiver, String target)
+  private JsonNode get(WebAddress archiver, @Nullable SSLContext tls, String target)
       throws IOException, InterruptedException {
     // Another archiver than the demo's belongs to a cluster whose token is in the environment.
     String inEnvironment =
         archive != null && cluster.token == null ? System.getenv("ESCROW_TOKEN") : null;
-    var request =
-        HttpRequest.newBuilder(archiver.resolve(target))
-            .header(
-                "Authorization",
-                BearerToken.header(inEnvironment != null ? inEnvironment : cluster.token()))
-            .timeout(cluster.timeout());
-    return new ObjectMapper().readTree(http.send(request.build(), BodyHandlers.ofString()).body());
+    String authorization =
+        BearerToken.header(inEnvironment != null ? inEnvironment : cluster.token());
+    return new ObjectMapper().readTree(archiver.get(target, authorization, tls, cluster.timeout()));
   }
 
   static Stream<String> parameter(String name, @Nullable String value) {

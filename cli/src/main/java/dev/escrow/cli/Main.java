@@ -4,6 +4,7 @@ import dev.escrow.server.config.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -90,6 +91,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // Some locales have other digits, which would get into queries, files and output for programs.
+    Locale.setDefault(Locale.ROOT);
     String name = args.length > 0 ? args[0] : "";
     if (TESTING_COMMANDS.containsKey(name) && load(TESTING_COMMANDS.get(name)).isEmpty()) {
       System.err.printf(
