@@ -9,6 +9,7 @@ The race was that a new site's acknowledger started before the site was committe
 
 **Fix.** `Retrying` notes a failure in `Setbacks`, and tries again after a pause that grows with the cost of the try. The metric `escrow_archive_failure_timestamp_seconds` has the work and the damaged file, and `EscrowArchiverFailing` shows both.
 Each turn of the writer now begins with a savepoint. If a file or a query fails, the turn is undone and the writer stays open. A turn that has appended an event or made a checkpoint has changed memory too, so it gives up its savepoint, and a failure after that still ends the process.
+The expirer halves a batch that meets a damaged file, until it has the accounts that need the file, and only those wait.
 A new site is committed before its tasks start.
 
 We thought of opening the writer anew after a failure, as after a crash. But other tasks remember changes that they have not committed yet.

@@ -5,6 +5,8 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,11 @@ final class Expirer implements Task {
 
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final long LEAST_WAIT_MILLIS = 1_500;
+
+  /** An account that needs a damaged file waits so long for it. */
+  private static final long ASIDE_MILLIS = 60_000;
+
+  static final String WORK = "expire purchases";
 
   /** An archive that is further behind might hold far more than is due. */
   private static final Duration LATELY = Duration.ofSeconds(3);
@@ -76,7 +83,8 @@ final class Expirer implements Task {
     List<Expiry> expiries = hold(call -> ask(site, call), archive, accounts);
     boolean isQuick = System.nanoTime() - begunNanos < QUICK.toNanos();
     boolean isKnown = sources.knowsTheOrder(site, accounts.get(turn % accounts.size()));
-    finish(archive, expiries, isKnown ? dueLots(archive, accounts) : Map.of());
+    List<String> held = expiries.stream().map(Expiry::account).toList();
+    finish(archive, expiries, isKnown ? dueLots(archive, held) : Map.of());
     accountsPerStep =
         Math.clamp(
             isFull && isKnown && isQuick ? 4 * accountsPerStep : accountsPerStep / 2,
@@ -118,14 +126,27 @@ final class Expirer implements Task {
    * Holds what seems to be due. This replay is not kept, since it may lack news of wrong clocks.
    */
   static List<Expiry> hold(Function<Call, Reply> cluster, Archive archive, List<String> accounts) {
-    Map<String, List<Lot>> due;
+    Map<String, List<Lot>> due = new HashMap<>();
+    Set<String> aside = new HashSet<>();
     try (Tables snapshot = snapshotOf(archive)) {
-      due =
-          snapshot
-              .lots()
-              .dueBy(reconciled(snapshot, accounts), snapshot.coverage().throughMillis());
+      long throughMillis = snapshot.coverage().throughMillis();
+      archive
+          .setbacks()
+          .spare(
+              WORK,
+              reconciled(snapshot, accounts),
+              some -> due.putAll(snapshot.lots().dueBy(some, throughMillis)),
+              aside::add);
+      archive.change(
+          tables ->
+              aside.forEach(
+                  account -> tables.lots().postpone(account, throughMillis + ASIDE_MILLIS)));
     }
-    List<Expiry> expiries = accounts.stream().map(account -> new Expiry(cluster, account)).toList();
+    List<Expiry> expiries =
+        accounts.stream()
+            .filter(account -> !aside.contains(account))
+            .map(account -> new Expiry(cluster, account))
+            .toList();
     atOnce(expiries, expiry -> expiry.hold(due.getOrDefault(expiry.account(), List.of())));
     for (Expiry expiry : expiries) {
       if (expiry.wasEmpty()) {

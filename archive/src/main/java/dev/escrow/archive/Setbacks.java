@@ -1,8 +1,10 @@
 package dev.escrow.archive;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,26 @@ final class Setbacks {
       LOG.error("Cannot {}, and will try again", work, failure);
     }
     byWork.put(work, new Setback(cause, System.currentTimeMillis(), loggedNanos));
+  }
+
+  /**
+   * Does some work for the accounts, and hands over those for which it needs a damaged file. It
+   * finds them by halving, so the work must change nothing if it fails.
+   */
+  void spare(
+      String work, List<String> accounts, Consumer<List<String>> action, Consumer<String> aside) {
+    try {
+      action.accept(accounts);
+    } catch (UnreadableFile e) {
+      note(work, e);
+      int half = accounts.size() / 2;
+      if (half == 0) {
+        accounts.forEach(aside);
+      } else {
+        spare(work, accounts.subList(0, half), action, aside);
+        spare(work, accounts.subList(half, accounts.size()), action, aside);
+      }
+    }
   }
 
   Map<String, Setback> byWork() {

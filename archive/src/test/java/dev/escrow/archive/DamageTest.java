@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.escrow.api.Code;
 import dev.escrow.api.Event;
+import dev.escrow.api.Reply;
 import dev.escrow.archive.Catalogue.Span;
 import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
@@ -202,6 +204,26 @@ class DamageTest {
     var _ = sweeper.step();
     assertThat(archive.<Long>call(tables -> tables.lots().checkpoints().sweptMillis()))
         .isEqualTo(3);
+  }
+
+  @Test
+  void onlyTheExpiriesThatNeedADamagedFileWait() throws IOException {
+    east.add(10, PURCHASE, "early", "promotion", 5, Instant.ofEpochMilli(50));
+    east.copyTo(archive);
+    Path file = newestFile();
+    east.add(20, PURCHASE, "late", "promotion", 5, Instant.ofEpochMilli(50));
+    east.throughMillis = 100;
+    east.copyTo(archive);
+    archive.close();
+    flip(file, 30);
+    archive = new Archive(folder);
+
+    List<Expiry> held =
+        Expirer.hold(
+            _ -> new Reply.Problem(Code.UNAVAILABLE, ""), archive, List.of("early", "late"));
+
+    assertThat(held).map(Expiry::account).containsExactly("late");
+    assertThat(archive.setbacks().byWork()).containsOnlyKeys(Expirer.WORK);
   }
 
   @Test
