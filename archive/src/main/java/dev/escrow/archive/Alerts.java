@@ -62,6 +62,9 @@ final class Alerts {
     }
   }
 
+  private static final String NEXT_SEQ =
+      "max((SELECT coalesce(max(seq), 0) + 1 FROM alerts), (SELECT coalesce(max(seq), 0) FROM least_alerts))";
+
   private final Tables tables;
   private final Database database;
 
@@ -168,7 +171,9 @@ final class Alerts {
   void raise(String account, long nowMillis, OptionalLong remaining, boolean complete) {
     String stillLow = " WHERE account = ?1 AND newly_low = 1";
     database.update(
-        "INSERT INTO alerts SELECT NULL, ?2, account, threshold, max(iif(?4, ?5, remaining), 0), ?3 FROM thresholds"
+        "INSERT INTO alerts SELECT "
+            + NEXT_SEQ
+            + ", ?2, account, threshold, max(iif(?4, ?5, remaining), 0), ?3 FROM thresholds"
             + stillLow,
         account,
         nowMillis,
@@ -184,6 +189,11 @@ final class Alerts {
         "DELETE FROM rises WHERE account IN (SELECT account FROM thresholds" + stillLow + ")",
         account);
     database.update("UPDATE thresholds SET alerted = 1" + stillLow, account);
+  }
+
+  /** No later alert has a smaller number. */
+  void numberFrom(long seq) {
+    database.update("INSERT OR IGNORE INTO least_alerts VALUES (?)", seq);
   }
 
   List<Alert> after(long seq, int most) {

@@ -70,6 +70,12 @@ public final class Archiver implements AutoCloseable {
     Duck.spillInto(settings.folder.resolve(Folder.DRAFTS));
     archive = new Archive(settings.folder);
     writer = new PageWriter(archive);
+    if (ArchiverName.isInACopy(settings.folder)) {
+      // The original may have given out further numbers, and a poller asks for those after its
+      // last.
+      archive.change(tables -> tables.alerts().numberFrom(System.currentTimeMillis()));
+      archive.commit();
+    }
     var registrant =
         new Acknowledger.Registrant(new ArchiverName(settings.folder), directory.wantsEverySite());
     sources = new Sources(directory, archive, writer, registrant, this::repeat);
@@ -121,7 +127,7 @@ public final class Archiver implements AutoCloseable {
           new Pruner(archive, sources::knowsTheOrder, InstantSource.system(), settings.keptDays));
     }
     if (settings.expire) {
-      persist("expire purchases", new Expirer(sources, archive));
+      persist(Expirer.WORK, new Expirer(sources, archive));
     }
     isCopying = true;
   }

@@ -27,7 +27,7 @@ final class ArchiverName {
   /** The archive must be open. */
   ArchiverName(Path folder) throws IOException {
     file = folder.resolve(FILE);
-    inode = "inode " + Files.getAttribute(folder.resolve(Database.FILE), "unix:ino");
+    inode = inodeIn(folder);
     List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
     if (lines.size() == 2 && Acknowledgement.isName(lines.getFirst())) {
       name = lines.getFirst();
@@ -35,6 +35,16 @@ final class ArchiverName {
     if (name.isEmpty() || !lines.getLast().equals(inode)) {
       giveUp(name);
     }
+  }
+
+  private static String inodeIn(Path folder) throws IOException {
+    return "inode " + Files.getAttribute(folder.resolve(Database.FILE), "unix:ino");
+  }
+
+  /** Whether the folder has the name of an archive that it was copied from. */
+  static boolean isInACopy(Path folder) throws IOException {
+    Path file = folder.resolve(FILE);
+    return Files.exists(file) && !Files.readAllLines(file).contains(inodeIn(folder));
   }
 
   synchronized String current() {

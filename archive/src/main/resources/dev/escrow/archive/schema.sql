@@ -149,6 +149,10 @@ CREATE TABLE IF NOT EXISTS alerts (
   complete INTEGER NOT NULL
 ) STRICT;
 
+CREATE TABLE IF NOT EXISTS least_alerts (
+  seq INTEGER PRIMARY KEY -- A copy of the archive began to number its alerts from here.
+) STRICT;
+
 CREATE TABLE IF NOT EXISTS cluster (
   id TEXT NOT NULL -- Its one row is written once a node of the archive's cluster has told its ID.
 ) STRICT;

@@ -1,11 +1,14 @@
 package dev.escrow.archive;
 
 import static dev.escrow.api.Event.Type.PURCHASE;
+import static dev.escrow.api.Event.Type.THRESHOLD;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.escrow.client.EscrowClient;
+import dev.escrow.server.config.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -14,6 +17,8 @@ import java.nio.file.Path;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -142,6 +147,40 @@ class BackupTest {
       assertThat(restored.<List<String>>call(all -> all.events().catalogue().replacedPaths()))
           .isEmpty();
     }
+  }
+
+  @Test
+  void anArchiverThatStartsFromItGivesNoAlertsNumberOutAgain() throws IOException {
+    var _ = new ArchiverName(folder);
+    east.add(9, THRESHOLD, "acme", "", 100);
+    east.copyTo(archive);
+    var _ = Backup.make(folder, copy);
+    long polled = raiseAnAlert(archive);
+
+    var settings =
+        new Archiver.Settings(
+            copy, Address.loopback(0), null, (_, _, _) -> null, false, null, false, null);
+    new Archiver(new NoSites(), settings).close();
+    try (var restored = new Archive(copy)) {
+      assertThat(raiseAnAlert(restored)).isGreaterThan(polled);
+    }
+  }
+
+  private static final class NoSites implements Archiver.Directory {
+    @Override
+    public Map<String, List<String>> sites() {
+      return Map.of();
+    }
+
+    @Override
+    public EscrowClient connect(String site, List<String> addresses) {
+      throw new AssertionError(site);
+    }
+  }
+
+  private static long raiseAnAlert(Archive at) {
+    at.change(tables -> tables.alerts().raise("acme", 10, OptionalLong.empty(), true));
+    return at.call(tables -> tables.alerts().after(0, 1)).getFirst().seq();
   }
 
   @ParameterizedTest

@@ -1,0 +1,13 @@
+# After a backup was put back, a poller missed alerts
+
+**Who found it.** A tester, on real processes.
+
+**How it showed.** A poller had had alert 1. After the restore the next alert, for another account, was number 1 again, so `GET /v1/alerts?after=1` never showed it.
+
+**Cause.** An alert's number was SQLite's row number, which goes back with the file.
+
+**Fix.** An archiver that finds itself in a copy numbers its alerts from the time in milliseconds. It commits that before it takes a new name, since the old name is how it knows. Only over a thousand alerts a second, on average since the last restore, could overtake that.
+
+**What is left.** A disk's snapshot that is rolled back keeps its inode, and so does not pass for a copy.
+
+**Test.** `BackupTest.anArchiverThatStartsFromItGivesNoAlertsNumberOutAgain`.
