@@ -191,6 +191,8 @@ class Client:
 
     def _events_of_parts(self, site: str, after: int | str | None, query: Members) -> EventPage | Problem:
         is_one_number = after in (None, 0, "0")
+        if not (is_one_number or isinstance(after, str)):  # As a number, 17.40 has become 17.4, or 17.400.
+            return Problem("invalid", "a divided cluster's cursor is a text; keep it as one")
         seqs: list[int | str | None] = [after] * self._parts if is_one_number else [*str(after).split(".")]
         if len(seqs) != self._parts:
             return Problem("invalid", "after must be 0, or the next of an earlier page")

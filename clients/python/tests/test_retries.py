@@ -310,3 +310,4 @@ class Retries(unittest.TestCase):
                     self.assertEqual(getattr(escrow.events("iad", cast(Any, after)), "next", None), "0.0")
             oldest = [getattr(escrow.events("iad", after), "oldest", None) for after in ("3.5", "3.3")]
             self.assertEqual(oldest, ["70.5", "70.70"])
+            self.assertEqual(getattr(escrow.events("iad", cast(Any, float("17.40"))), "code", None), "invalid")

@@ -217,6 +217,8 @@ export class Client {
 
   async #eventsOfParts(site: string, query: EventQuery): Promise<Result<EventPage>> {
     const isOneNumber = String(query.after ?? 0) === "0";
+    // As a number, 17.40 has become 17.4.
+    if (!isOneNumber && typeof query.after !== "string") return problem("invalid", "a divided cluster's cursor is a text; keep it as one");
     const seqs: EventQuery["after"][] = isOneNumber ? Array.from({ length: this.#parts }, () => query.after) : String(query.after).split(".");
     if (seqs.length !== this.#parts) return problem("invalid", "after must be 0, or the next of an earlier page");
     const pages: EventPage[] = [];

@@ -227,5 +227,7 @@ test("a divided feed starts at 0 as a number or a text, and its oldest is a curs
     const gone = await escrow.events("iad", { after });
     assert.equal(!gone.ok && gone.oldest, oldest);
   }
+  const altered = await escrow.events("iad", { after: Number("17.40") });
+  assert.equal(!altered.ok && altered.code, "invalid");
   escrow.close();
 });
