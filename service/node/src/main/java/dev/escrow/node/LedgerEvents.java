@@ -53,11 +53,11 @@ record LedgerEvents(
   }
 
   @Override
-  public void toppedUp(Key purchaseId) {
-    observer.toppedUp(purchaseId);
+  public void toppedUp(Key subject) {
+    observer.toppedUp(subject);
     Leader leader = node.leader();
     if (leader != null) {
-      leader.toppedUp(purchaseId);
+      leader.toppedUp(subject);
     }
   }
 

@@ -118,6 +118,23 @@ class WaitingInAPartitionTest {
     assertThat(story.redeem("sin", id, 10).answer()).isNotEqualTo("cut_off");
   }
 
+  /** See journal/bug-cut-off-after-a-release.md. */
+  @Test
+  void aKeptRefusalIsNotRepeatedRightAfterAFarRelease() {
+    var near = new Story(3, "dub", "fra", "syd", "jnb");
+    near.isolate("jnb");
+    near.pass(2000);
+    Call order = Call.purchase(ACCOUNT, "order", 10).awaitingDecision();
+    near.ask(near.leader("dub"), order).gets("yes", 2000);
+    Call hold = Call.hold(ACCOUNT, "held", 10, 3_600).awaitingDecision();
+    near.ask(near.leader("dub"), hold).gets("yes", 2000);
+    near.redeem("syd", "job", 10);
+    near.pass(1200);
+    near.ask(near.leader("dub"), Call.release(ACCOUNT, "dub", "held")).gets("yes", 200);
+
+    assertThat(near.redeem("syd", "job", 10).answer()).isNotEqualTo("cut_off");
+  }
+
   /** The seller's witnesses are within 95 ms, so its yes would be 38 ms ahead of its news. */
   @ParameterizedTest
   @CsvSource({"fra", "dub"})

@@ -236,6 +236,7 @@ public final class LedgerContext {
   public void noteGivenBack(Key account, long units) {
     if (units > 0) {
       givenBack.merge(account, units, Units::addWants);
+      observer.toppedUp(account);
     }
   }
 

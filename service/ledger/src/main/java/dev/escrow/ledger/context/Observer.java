@@ -32,8 +32,11 @@ public interface Observer {
     }
   }
 
-  /** News of this purchase has been put in the streams to the sites that want it. */
-  default void toppedUp(Key purchaseId) {}
+  /**
+   * News of a purchase, by its ID, or of units that an account has got back, by the account, goes
+   * into this entry's streams to the sites that want it.
+   */
+  default void toppedUp(Key subject) {}
 
   /** This site keeps a copy of another's charge, so that a lookup may show it. */
   default void kept(ChargeRecord charge) {}

@@ -658,7 +658,7 @@ public final class Leader {
     pendingReplies.charged(from, to);
   }
 
-  public void toppedUp(Key purchaseId) {
-    topUps.toppedUp(purchaseId, loop.nanos());
+  public void toppedUp(Key subject) {
+    topUps.toppedUp(subject, loop.nanos());
   }
 }

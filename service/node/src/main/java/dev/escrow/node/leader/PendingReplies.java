@@ -46,6 +46,13 @@ final class PendingReplies {
   private final LongSupplier doubtNanos;
   private final long firstOwnTicket;
 
+  /**
+   * Every site counts its tickets alike, and an attempt takes its ticket along when its account
+   * gets a new steward. So outside this class a ticket names its site, in bits that no count
+   * reaches.
+   */
+  private final long siteMark;
+
   /** Each tick walks it, which in a plain hash map would take as long as when it was largest. */
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
 
@@ -91,6 +98,7 @@ final class PendingReplies {
     this.forward = forward;
     this.loop = loop;
     this.self = self;
+    siteMark = (self + 1L) << 56;
     this.delays = delays;
     this.admission = admission;
     applying = new EnteredAttempts(List.of(), attempts);
@@ -119,7 +127,7 @@ final class PendingReplies {
       if (turnedBack.get(i)) {
         stale.turnedBack(attempt);
       } else if (!attempt.done && !answered.get(i)) {
-        attempts.parked(attempt, firstTicket + i);
+        attempts.parked(attempt, siteMark | (firstTicket + i));
         park(firstTicket + i, attempt);
       }
     }
@@ -197,9 +205,20 @@ final class PendingReplies {
       at(
           delays.yesDueNanos(credit.key(), self, loop.nanos()),
           () -> attempts.answer(attempt, answer));
+    } else if (showsFreedUnits(attempt.request, answer)) {
+      Answer yes = recent.correct(attempt, answer);
+      at(
+          delays.yesDueNanos(attempt.request.account(), self, loop.nanos()),
+          () -> attempts.answer(attempt, yes));
     } else {
       attempts.answer(attempt, recent.correct(attempt, answer));
     }
+  }
+
+  private static boolean showsFreedUnits(Request request, Answer answer) {
+    return request instanceof Request.Refund
+        ? !(answer instanceof Answer.No)
+        : answer instanceof Answer.Yes yes && yes.hold() != null && !yes.hold().isOpen();
   }
 
   private boolean isForAnotherSite(Attempt attempt) {
@@ -253,15 +272,16 @@ final class PendingReplies {
 
   /** Takes over an attempt whose first copy an earlier leader parked. A second would replay it. */
   boolean adopt(Attempt attempt) {
-    Answer answer = unclaimed.remove(attempt.ticket);
-    if (answer == null && !ledger.isParked(attempt.ticket, attempt.request)) {
+    long ticket = attempt.ticket ^ siteMark;
+    Answer answer = unclaimed.remove(ticket);
+    if (answer == null && !ledger.isParked(ticket, attempt.request)) {
       return false;
     }
     if (answer != null) {
       deliver(attempt, answer);
     } else {
       attempt.passedOn = true;
-      park(attempt.ticket, attempt);
+      park(ticket, attempt);
     }
     return true;
   }

@@ -27,7 +27,10 @@ final class TopUpDelays {
   private final int sites;
   private final IntFunction<Notices> noticesOf;
 
-  /** What had been promised when each recent purchase was credited. Its retries wait no longer. */
+  /**
+   * What had been promised when each recent purchase was credited, or each account got units back
+   * from a hold or a refund. Its retries wait no longer.
+   */
   private final SequencedMap<Key, Long> promised = new LinkedHashMap<>();
 
   /**
@@ -56,18 +59,18 @@ final class TopUpDelays {
     return inReach().allMatch(notices -> notices.informedNanos() - sentNanos >= 0);
   }
 
-  void toppedUp(Key purchaseId, long nowNanos) {
+  void toppedUp(Key subject, long nowNanos) {
     while (!promised.isEmpty() && nowNanos - promised.firstEntry().getValue() > 0) {
       promised.pollFirstEntry();
     }
     long dueNanos = latest(Notices::promisedNanos, nowNanos);
     if (dueNanos - nowNanos > 0) {
-      promised.putLast(purchaseId, dueNanos);
+      promised.putLast(subject, dueNanos);
     }
   }
 
-  long yesDueNanos(Key purchaseId, int madeAt, long nowNanos) {
-    Long known = promised.get(purchaseId);
+  long yesDueNanos(Key subject, int madeAt, long nowNanos) {
+    Long known = promised.get(subject);
     long dueNanos = known != null ? known : nowNanos;
     if (ledger.view().cut() != 0 || others().anyMatch(ledger::hasToldAllTopUpsTo)) {
       dueNanos = Reachability.later(dueNanos, latest(Notices::inheritedNanos, nowNanos));
