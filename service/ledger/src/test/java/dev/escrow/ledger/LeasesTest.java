@@ -119,10 +119,13 @@ class LeasesTest {
     assertThat(sites.send(FORWARDER, job).answer).isEqualTo(No.UNDECIDED);
   }
 
-  /** A withdrawn grant's units come in reach again, though nothing is bought. */
+  /**
+   * A withdrawn grant's units come in reach again, though nothing is bought. From version 14 the
+   * steward refuses without them only if their site is cut off from it.
+   */
   @ParameterizedTest
-  @CsvSource({"0, 1", "1, 61"})
-  void retriesDoNotKeepALeaseThatHasBecomeUntrue(int decider, int seconds) {
+  @CsvSource({"0, 1, 13", "1, 61, 13", "0, 1, 14", "1, 61, 14"})
+  void retriesDoNotKeepALeaseThatHasBecomeUntrue(int decider, int seconds, int version) {
     sites =
         new Sites(
             5,
@@ -131,7 +134,9 @@ class LeasesTest {
               @Override
               public void place(Book book) {}
             });
+    sites.version = version;
     int winner = 4;
+    int cutFromSteward = version == 13 ? 1 << AWAY : 1 << AWAY | 1 << winner;
     sites.send(STEWARD, new Request.Purchase(ACME, "acme", Sites.own("order"), 10, STEWARD));
     sites.runUntilQuiet();
     sites.isolate(AWAY);
@@ -139,7 +144,10 @@ class LeasesTest {
     sites.send(winner, new Redeem(ACME, sites.minted("withdrawn", winner), 10));
     sites.deliver(winner, STEWARD, Lane.URGENT);
     sites.see(winner, 0, 1 << STEWARD | 1 << AWAY);
-    sites.see(STEWARD, 1 << winner, 1 << AWAY);
+    sites.see(STEWARD, 1 << winner, cutFromSteward);
+    if (version > 13) {
+      sites.see(DECIDER, 0, cutFromSteward);
+    }
     var retry = new Redeem(ACME, sites.minted("job", decider), 10);
     sites.send(FORWARDER, retry);
     sites.runUntilQuiet(List.of(Lane.URGENT));

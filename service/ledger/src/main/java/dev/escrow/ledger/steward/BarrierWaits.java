@@ -67,6 +67,11 @@ public final class BarrierWaits {
     await(stewardsBarrierOf(batch), batch);
   }
 
+  /** Sends that member a barrier for which no batch waits, and returns its number. */
+  long sendBarrier(Key account, int member) {
+    return barriers.request(account, 1 << member);
+  }
+
   /** Holds that were made after a member passed can leave a claim neither payable nor refusable. */
   void askForDeclarations(Book book) {
     int members = book.undeclaredAt() & site.uncutSites();

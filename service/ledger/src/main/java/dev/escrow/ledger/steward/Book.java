@@ -408,6 +408,10 @@ public final class Book {
     }
   }
 
+  long inHoldsAt(int holders) {
+    return sum(holders & members(), this::inHolds);
+  }
+
   long declaredAt(int holders) {
     return sum(holders & members(), this::declared);
   }

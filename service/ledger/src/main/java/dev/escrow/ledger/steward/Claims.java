@@ -253,7 +253,7 @@ public final class Claims implements Component {
   }
 
   void confirm(Claim grant) {
-    grant.confirmed = true;
+    grants.confirm(grant);
     if (grant.minted() || grant.matched) {
       close(grant);
       return;

@@ -29,7 +29,7 @@ final class Declarations {
   void review(Book book) {
     if (recent.isEmpty()
         || !recent.contains(book.account)
-        || grants.ofAccount(book.account).stream().anyMatch(grant -> !grant.confirmed)) {
+        || !grants.unconfirmed(book.account).isEmpty()) {
       return;
     }
     recent.remove(book.account);

@@ -21,6 +21,7 @@ public final class Grants {
 
   private final Map<Key, Collection<Claim>> byAccount = new HashMap<>();
   private final Map<Key, Collection<Claim>> byId = new HashMap<>();
+  private final Map<Key, Collection<Claim>> unconfirmedByAccount = new HashMap<>();
   private final Map<Key, Collection<Claim>> staleByAccount = new HashMap<>();
 
   /** Those that wait only for the index. */
@@ -31,10 +32,19 @@ public final class Grants {
     byId.computeIfAbsent(grant.id, _ -> new ArrayList<>(1)).add(grant);
     if (grant.confirmed) {
       confirmed.add(grant);
+    } else {
+      unconfirmedByAccount
+          .computeIfAbsent(grant.account, _ -> new TreeSet<>(OLDEST_FIRST))
+          .add(grant);
     }
     if (grant.confirmsMillis > 0) {
       addStale(grant);
     }
+  }
+
+  void confirm(Claim grant) {
+    grant.confirmed = true;
+    remove(unconfirmedByAccount, grant.account, grant);
   }
 
   void addStale(Claim grant) {
@@ -44,6 +54,7 @@ public final class Grants {
   void remove(Claim grant) {
     remove(byAccount, grant.account, grant);
     remove(byId, grant.id, grant);
+    remove(unconfirmedByAccount, grant.account, grant);
     remove(staleByAccount, grant.account, grant);
     confirmed.remove(grant);
   }
@@ -66,7 +77,11 @@ public final class Grants {
   }
 
   boolean hasOneUnconfirmed(Key account) {
-    return ofAccount(account).stream().filter(grant -> !grant.confirmed).limit(2).count() == 1;
+    return unconfirmed(account).size() == 1;
+  }
+
+  Collection<Claim> unconfirmed(Key account) {
+    return unconfirmedByAccount.getOrDefault(account, List.of());
   }
 
   /** In no particular order. */

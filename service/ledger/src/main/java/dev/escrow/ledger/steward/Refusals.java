@@ -6,6 +6,7 @@ import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.Counted;
 import dev.escrow.ledger.model.Message.GrantCopy;
+import dev.escrow.ledger.model.Message.Passed;
 import dev.escrow.ledger.model.Message.Ping;
 import dev.escrow.ledger.model.Message.Refuse;
 import dev.escrow.ledger.model.ProtocolVersion;
@@ -35,6 +36,7 @@ public final class Refusals implements Component {
   private final LedgerContext site;
   private final Claims claims;
   private final RemainderHints hints;
+  private final WithdrawnGrants withdrawn = new WithdrawnGrants();
   private final int[] unansweredPings = new int[Topology.MAX_SITES];
 
   /** The sites that have been sent a {@link Counted} since the last {@link #endReviews}. */
@@ -58,6 +60,32 @@ public final class Refusals implements Component {
 
   void onPong(int from) {
     unansweredPings[from] = Math.max(0, unansweredPings[from] - 1);
+  }
+
+  /** Comes before the claim is dropped. */
+  void onWithdraw(Claim claim) {
+    if (site.upgrade.active() >= ProtocolVersion.FOURTH
+        && site.partitioned()
+        && isOpenGrantInReach(claim)) {
+      long barrier = claims.barrierWaits.sendBarrier(claim.account, claim.site());
+      withdrawn.add(claim.site(), claim.account, claim.units, barrier);
+    }
+  }
+
+  /** Names the accounts whose withdrawn grants that member has now reported. */
+  void onPassed(int member, Passed reply, Consumer<Key> changed) {
+    if (reply.origin() == site.self) {
+      withdrawn.forget(member, reply.number(), changed);
+    }
+  }
+
+  void viewChanged() {
+    withdrawn.keepOnlyThoseAt(site.uncutSites());
+  }
+
+  @Override
+  public void onReconfigured(Topology before) {
+    viewChanged();
   }
 
   /** Refuses what it can of a line, oldest batch first, until the line is down to that size. */
@@ -84,8 +112,9 @@ public final class Refusals implements Component {
     if (line.mostUnits <= counted) {
       return;
     }
-    long inReach = counted + uncounted(book);
-    line.awaitsIndex |= inReach > counted;
+    long uncounted = uncounted(book);
+    line.awaitsIndex |= uncounted > 0;
+    long inReach = counted + uncounted + mayComeBack(book);
     if (line.mostUnits <= inReach) {
       return;
     }
@@ -118,6 +147,30 @@ public final class Refusals implements Component {
     return tookOver && !site.reconfiguration.isRestatedBy(slot, site.uncutSites())
         ? Units.PLENTY
         : book.uncheckedAmong(site.uncutSites());
+  }
+
+  /**
+   * The units in reach that the book takes for gone, but that no caller is sure to have had. As for
+   * an {@link InsufficiencyProof}, a hold counts only once it is declared, since any other closes
+   * without a word, and a grant only once it is bound or confirmed.
+   */
+  private long mayComeBack(Book book) {
+    if (site.upgrade.active() < ProtocolVersion.FOURTH) {
+      return 0;
+    }
+    int inReach = site.uncutSites();
+    long units =
+        book.inHoldsAt(inReach)
+            - book.declaredAt(inReach & ~site.view.notUp() & ~catchingUp())
+            + withdrawn.units(book.account);
+    for (Claim grant : claims.grants.unconfirmed(book.account)) {
+      units += isOpenGrantInReach(grant) && !grant.bound ? grant.units : 0;
+    }
+    return units;
+  }
+
+  private boolean isOpenGrantInReach(Claim claim) {
+    return !claim.waiting() && !claim.confirmed && (site.uncutSites() >> claim.site() & 1) != 0;
   }
 
   /**
@@ -292,12 +345,14 @@ public final class Refusals implements Component {
   public RefusalsProto save() {
     var saved = RefusalsProto.newBuilder();
     Arrays.stream(unansweredPings, 0, site.topology.size()).forEach(saved::addUnansweredPings);
+    withdrawn.save(saved);
     return saved.build();
   }
 
   @Override
   public void load(ByteString bytes) throws InvalidProtocolBufferException {
     RefusalsProto saved = RefusalsProto.parseFrom(bytes);
+    withdrawn.load(saved.getWithdrawnGrantsList());
     for (int other = 0; other < saved.getUnansweredPingsCount(); other++) {
       unansweredPings[other] = saved.getUnansweredPings(other);
     }

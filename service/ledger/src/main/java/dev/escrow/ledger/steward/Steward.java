@@ -118,6 +118,7 @@ public final class Steward implements Component {
 
   public void onPassed(int member, Passed reply) {
     claims.onPassed(member, reply, changed::add);
+    refusals.onPassed(member, reply, this::noteChange);
   }
 
   /**
@@ -158,7 +159,12 @@ public final class Steward implements Component {
 
   /** Any grant stays with the asker, which reports the rights once they have arrived. */
   public void onWithdraw(int from, Withdraw withdraw) {
-    change(claims.of(from, withdraw.ticket()), claims::drop);
+    change(
+        claims.of(from, withdraw.ticket()),
+        claim -> {
+          refusals.onWithdraw(claim);
+          claims.drop(claim);
+        });
   }
 
   public void onAskMatch(AskMatch match) {
@@ -177,8 +183,12 @@ public final class Steward implements Component {
   }
 
   private void noteChange(Claim claim) {
-    if (claims.lines.containsKey(claim.account)) {
-      changed.add(claim.account);
+    noteChange(claim.account);
+  }
+
+  private void noteChange(Key account) {
+    if (claims.lines.containsKey(account)) {
+      changed.add(account);
     }
   }
 
@@ -209,6 +219,7 @@ public final class Steward implements Component {
    * @param returned the sites that have come back in reach
    */
   public void viewChanged(int returned) {
+    refusals.viewChanged();
     refusals.catchUpWith(returned);
     books.onReturned(returned);
     reviewAllBut(_ -> false);
