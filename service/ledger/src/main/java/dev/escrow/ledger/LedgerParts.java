@@ -181,7 +181,9 @@ final class LedgerParts {
     purchaseList =
         components.add(
             "purchase list", new PurchaseList(site, purchaseIds, Spools.PURCHASE_LIST.on(storage)));
-    Sales sales = new Sales(site, books, names, purchaseIds, purchaseList, saleCopies, deferrals);
+    Sales sales =
+        new Sales(
+            site, books, names, purchaseIds, purchaseList, saleCopies, deferrals, this::isDrained);
     suspensions = components.add("suspensions", new Suspensions(site, purchaseIds));
     totalsSweep = components.add("totals sweep", new TotalsSweep(site, books));
     recount = components.add("recount", new Recount(site, books, totalsSweep));

@@ -454,7 +454,7 @@ public final class Purchases implements Component {
       if (candidates == 0 || (!more && Integer.bitCount(expected) >= wanted)) {
         return;
       }
-      askWitness(purchase, site.nearestUp(candidates), lane);
+      askWitness(purchase, witnesses.bestOf(candidates), lane);
     }
   }
 

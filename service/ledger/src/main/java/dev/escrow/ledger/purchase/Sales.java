@@ -12,9 +12,11 @@ import dev.escrow.ledger.model.Message.Copy;
 import dev.escrow.ledger.model.Message.Expiring;
 import dev.escrow.ledger.model.Message.Heard;
 import dev.escrow.ledger.model.Message.Sale;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Books;
+import java.util.function.BooleanSupplier;
 
 /**
  * Takes in what this site hears of any site's sales: the account's name, the seller's total, the
@@ -29,6 +31,7 @@ public final class Sales {
   private final PurchaseList list;
   private final SaleCopies copies;
   private final Deferrals deferrals;
+  private final BooleanSupplier isDrained;
 
   public Sales(
       LedgerContext site,
@@ -37,7 +40,9 @@ public final class Sales {
       PurchaseIds ids,
       PurchaseList list,
       SaleCopies copies,
-      Deferrals deferrals) {
+      Deferrals deferrals,
+      BooleanSupplier isDrained) {
+    this.isDrained = isDrained;
     this.site = site;
     this.books = books;
     this.names = names;
@@ -89,8 +94,11 @@ public final class Sales {
     }
   }
 
+  /** A drained site leaves only once its feed has ended. */
   public void onExpiring(Expiring purchase) {
-    site.feed.add(EventType.WITNESSED, purchase.label(), purchase.units());
+    if (!isDrained.getAsBoolean() || site.upgrade.active() < ProtocolVersion.FOURTH) {
+      site.feed.add(EventType.WITNESSED, purchase.label(), purchase.units());
+    }
   }
 
   public void onCopy(int from, Copy copy) {

@@ -2,6 +2,7 @@ package dev.escrow.ledger.purchase;
 
 import dev.escrow.ledger.context.LedgerContext;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.WitnessesState;
 import dev.escrow.ledger.proto.WitnessesState.TimedRequest;
@@ -51,6 +52,13 @@ final class Witnesses {
   /** The other sites that are up and not overdue. */
   int prompt() {
     return site.upSites() & ~overdue & ~(1 << site.self);
+  }
+
+  /** The nearest, but a retiring site only for want of another, since its feed must end. */
+  int bestOf(int candidates) {
+    int staying = candidates & ~site.topology.configuration().retiring();
+    boolean sparesTheRetiring = staying != 0 && site.upgrade.active() >= ProtocolVersion.FOURTH;
+    return site.nearestUp(sparesTheRetiring ? staying : candidates);
   }
 
   /** Whether a caller can wait for two witnesses, which in a partition must both be near. */
