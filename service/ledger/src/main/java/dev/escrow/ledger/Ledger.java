@@ -178,6 +178,7 @@ public final class Ledger {
     parts.suspensions.endExpired();
     parts.steward.beginEntry();
     parts.asks.beginEntry();
+    parts.reads.beginEntry();
     parts.freezes.standing.beginEntry();
   }
 
@@ -188,7 +189,7 @@ public final class Ledger {
     site.comparisons.take(entry.indexReports(), parts.indexPort);
     parts.books.advance();
     parts.headroom.flush();
-    parts.freezes.standing.advance();
+    parts.freezes.advance();
     parts.heldLeases.flush();
     if (parts.givenLeases.flush()) {
       parts.purchases.reviewSoon();

@@ -140,4 +140,35 @@ class StandingFreezesTest {
       }
     }
   }
+
+  @Test
+  void aNewSiteTakesNoUnfreezeBeforeItHasTheList() {
+    for (int account = 0; account < 7_000; account++) {
+      sites.settle(STEWARD, new Request.Freeze(Sites.key("closed " + account), true));
+    }
+    buyAndFreeze();
+    int newcomer = sites.join();
+    sites.runUntilQuiet();
+
+    assertThat(sites.settle(newcomer, new Request.Freeze(ACME, false).withAge(60_000, 0)))
+        .isEqualTo(No.UNDECIDED);
+    assertThat(redeemAt(STEWARD)).isEqualTo(No.FROZEN);
+  }
+
+  @Test
+  void aFreezeFromBeforeANewSitesListUndoesNoUnfreezeThatTheListLeavesOut() {
+    buyAndFreeze();
+    sites.settle(STEWARD, new Request.Freeze(ACME, false));
+    int newcomer = sites.join();
+    sites.elapse(1);
+    sites.runUntilSettled();
+    sites.elapse(5_000);
+    sites.reload(newcomer);
+
+    assertThat(sites.settle(newcomer, new Request.Freeze(ACME, true).withAge(6_000, 0)))
+        .isEqualTo(No.STALE);
+    assertThat(redeemAt(STEWARD)).isInstanceOf(Answer.Yes.class);
+    assertThat(sites.settle(newcomer, new Request.Freeze(ACME, true).withAge(100, 0)))
+        .isEqualTo(new Answer.Applied(0b1111, true));
+  }
 }

@@ -1,5 +1,7 @@
 package dev.escrow.ledger.billing;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.Entry;
@@ -18,9 +20,13 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.proto.FreezesState;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.Table;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -33,6 +39,11 @@ import java.util.function.BooleanSupplier;
  * open there. The second sets the freeze wherever the version is unchanged.
  */
 public final class Freezes implements Component {
+  /** A site with full disks is up and yet takes nothing, perhaps for hours. */
+  private static final long PATIENCE_MILLIS = 1_000;
+
+  private static final int MAX_OPEN = 100_000;
+
   private static final int FROZEN = 0;
 
   /** How many orders have been applied. */
@@ -47,13 +58,15 @@ public final class Freezes implements Component {
   /** Its sets of sites have a bit for each. */
   private static final class Call {
     final Request.Freeze request;
+    final long sinceMillis;
     int awaitedSites;
     int appliedSites;
     boolean isSetting;
     final Map<Integer, Long> versions = new TreeMap<>();
 
-    Call(Request.Freeze request, int awaitedSites) {
+    Call(Request.Freeze request, long sinceMillis, int awaitedSites) {
       this.request = request;
+      this.sinceMillis = sinceMillis;
       this.awaitedSites = awaitedSites;
     }
   }
@@ -65,6 +78,11 @@ public final class Freezes implements Component {
   private final BooleanSupplier isDrained;
   private final Table table = new Table();
   private final Map<Long, Call> byTicket = new LinkedHashMap<>();
+  private final Map<Request.Freeze, Set<Long>> ticketsByRequest = new HashMap<>();
+
+  /** The calls in their first round, oldest first. */
+  private final SequencedMap<Long, Call> reading = new LinkedHashMap<>();
+
   private final Quota quota = Quota.forReads();
 
   public Freezes(LedgerContext site, Staleness staleness, BooleanSupplier isDrained) {
@@ -79,27 +97,44 @@ public final class Freezes implements Component {
   }
 
   public void decide(long ticket, Request.Freeze request) {
-    Table.Row row = table.find(request.account());
-    boolean reverses = request.frozen() != isFrozen(request.account());
-    if (reverses && row != null && staleness.isStale(request, row.get(APPLIED_MILLIS))) {
+    boolean isFourth = site.upgrade.active() >= ProtocolVersion.FOURTH;
+    if (isFourth && !standing.areKnown()) {
+      site.answer(ticket, Answer.No.UNDECIDED);
+    } else if (mayUndoALaterCall(request)) {
       site.answer(ticket, Answer.No.STALE);
     } else if (site.disks == Entry.Disks.CRITICAL) {
       site.answer(ticket, Answer.No.DISKS_FULL);
-    } else if (!quota.hasRoomFor(request.account())) {
+    } else if (!quota.hasRoomFor(request.account()) || (isFourth && byTicket.size() >= MAX_OPEN)) {
       site.answer(ticket, Answer.No.OVERLOADED);
     } else {
       site.feed.learnName(request.account(), request.label());
       add(
           ticket,
-          new Call(new Request.Freeze(request.account(), request.frozen()), site.uncutSites()));
+          new Call(
+              new Request.Freeze(request.account(), request.frozen()),
+              isFourth ? site.nowMillis : 0,
+              site.uncutSites()));
       site.sendToAll(
           site.uncutSites(),
           new SetFreeze(request.account(), ticket, request.frozen(), SetFreeze.NO_VERSION));
     }
   }
 
+  private boolean mayUndoALaterCall(Request.Freeze request) {
+    if (request.frozen() == isFrozen(request.account())) {
+      return false;
+    }
+    Table.Row row = table.find(request.account());
+    return (row != null && staleness.isStale(request, row.get(APPLIED_MILLIS)))
+        || (standing.toldMillis() > 0 && staleness.isStale(request, standing.toldMillis()));
+  }
+
   private void add(long ticket, Call call) {
     byTicket.put(ticket, call);
+    ticketsByRequest.computeIfAbsent(call.request, _ -> new LinkedHashSet<>()).add(ticket);
+    if (!call.isSetting) {
+      reading.put(ticket, call);
+    }
     quota.take(call.request.account());
   }
 
@@ -113,13 +148,9 @@ public final class Freezes implements Component {
       row.set(APPLIED_MILLIS, site.nowMillis);
     } else if (order.version() == SetFreeze.NO_VERSION) {
       var opposite = new Request.Freeze(order.account(), !order.frozen());
-      new LinkedHashMap<>(byTicket)
-          .forEach(
-              (ticket, call) -> {
-                if (call.request.equals(opposite)) {
-                  end(ticket, call, Answer.No.UNDECIDED);
-                }
-              });
+      for (long ticket : List.copyOf(ticketsByRequest.getOrDefault(opposite, Set.of()))) {
+        end(ticket, requireNonNull(byTicket.get(ticket)), Answer.No.UNDECIDED);
+      }
     }
     site.send(from, new FreezeState(order.ticket(), isFrozen(order.account()), version));
   }
@@ -171,6 +202,22 @@ public final class Freezes implements Component {
     stopAwaiting(state.ticket(), call, sender);
   }
 
+  /** Goes on without the sites that have left a first round unanswered, as if they were cut off. */
+  public void advance() {
+    standing.advance();
+    while (losesPatience()) {
+      var oldest = reading.firstEntry();
+      if (site.nowMillis - oldest.getValue().sinceMillis < PATIENCE_MILLIS) {
+        return;
+      }
+      stopAwaiting(oldest.getKey(), oldest.getValue(), ~0);
+    }
+  }
+
+  private boolean losesPatience() {
+    return !reading.isEmpty() && site.upgrade.active() >= ProtocolVersion.FOURTH;
+  }
+
   public void viewChanged() {
     new LinkedHashMap<>(byTicket)
         .forEach((ticket, call) -> stopAwaiting(ticket, call, site.missingSites()));
@@ -184,7 +231,7 @@ public final class Freezes implements Component {
 
   @Override
   public boolean wantsTicks() {
-    return standing.isWalking();
+    return standing.isWalking() || losesPatience();
   }
 
   private void stopAwaiting(long ticket, Call call, int sites) {
@@ -201,6 +248,7 @@ public final class Freezes implements Component {
       return;
     }
     call.isSetting = true;
+    reading.remove(ticket);
     call.versions.forEach(
         (to, version) -> {
           if ((site.uncutSites() >> to & 1) != 0) {
@@ -213,6 +261,9 @@ public final class Freezes implements Component {
 
   private void end(long ticket, Call call, Answer answer) {
     byTicket.remove(ticket);
+    reading.remove(ticket);
+    ticketsByRequest.computeIfPresent(
+        call.request, (_, tickets) -> tickets.remove(ticket) && tickets.isEmpty() ? null : tickets);
     quota.release(call.request.account());
     site.answer(ticket, answer);
   }
@@ -233,6 +284,7 @@ public final class Freezes implements Component {
             state
                 .addCallsBuilder()
                 .setTicket(ticket)
+                .setSinceMillis(call.sinceMillis)
                 .setAccount(call.request.account().toProto())
                 .setFrozen(call.request.frozen())
                 .setAwaitedSites(call.awaitedSites)
@@ -251,6 +303,7 @@ public final class Freezes implements Component {
       var call =
           new Call(
               new Request.Freeze(Key.of(saved.getAccount()), saved.getFrozen()),
+              saved.getSinceMillis(),
               saved.getAwaitedSites());
       call.isSetting = saved.getIsSetting();
       for (int i = 0; i < saved.getVersionsCount(); i++) {

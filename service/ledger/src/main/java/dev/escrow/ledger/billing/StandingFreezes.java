@@ -34,6 +34,9 @@ public final class StandingFreezes {
   /** Whether a member's whole list has come. */
   private boolean isTold;
 
+  /** When it came, if version 14 was active by then, and otherwise 0. */
+  private long toldMillis;
+
   /** Whether this site's join was still open under version 13. An earlier one serves meanwhile. */
   private boolean isNew;
 
@@ -75,7 +78,15 @@ public final class StandingFreezes {
   }
 
   void onWholeList() {
+    if (!isTold && site.upgrade.active() >= ProtocolVersion.FOURTH) {
+      toldMillis = site.nowMillis;
+    }
     isTold = true;
+  }
+
+  /** The list stands for all earlier calls, so any of them may have been as late as this. */
+  long toldMillis() {
+    return toldMillis;
   }
 
   /** The list's start shares the first record that a new site is sent. */
@@ -88,7 +99,7 @@ public final class StandingFreezes {
     }
   }
 
-  public void advance() {
+  void advance() {
     if (!hasBegun && site.upgrade.active() >= ProtocolVersion.THIRD && hasWholeList()) {
       hasBegun = true;
       shows = true;
@@ -124,6 +135,7 @@ public final class StandingFreezes {
   StandingFreezesState save() {
     return StandingFreezesState.newBuilder()
         .setIsTold(isTold)
+        .setToldMillis(toldMillis)
         .setIsNew(isNew)
         .setHasBegun(hasBegun)
         .setShows(shows)
@@ -134,6 +146,7 @@ public final class StandingFreezes {
 
   void load(StandingFreezesState saved) {
     isTold = saved.getIsTold();
+    toldMillis = saved.getToldMillis();
     isNew = saved.getIsNew();
     hasBegun = saved.getHasBegun();
     shows = saved.getShows();

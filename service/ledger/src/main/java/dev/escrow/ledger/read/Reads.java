@@ -34,6 +34,7 @@ import dev.escrow.ledger.model.Roster;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.ledger.model.Totals;
 import dev.escrow.ledger.proto.ReadsState;
+import dev.escrow.ledger.read.RecentVoids.Tally;
 import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Books;
@@ -75,6 +76,12 @@ public final class Reads implements Component {
    */
   private static final int MAX_ASKS = IndexReport.MAX_MATCHES / 2;
 
+  /**
+   * An entry, or a leader's tick, tallies no further balance once it has walked so many duplicates.
+   * After a heal a thousand balances may each have seen a hundred thousand.
+   */
+  private static final long MATCHES_PER_ENTRY = 16_384;
+
   /** Takes the charges of the ID that a refund names. */
   public interface RefundTaker {
     void onFound(long ticket, Request.Refund request, Cost largest, List<Cost> all);
@@ -100,6 +107,9 @@ public final class Reads implements Component {
   private final Map<AskPlace, Read> byAsk = new HashMap<>();
   private final Map<Key, RecentVoids> recentVoids = new LinkedHashMap<>();
   private long lastNumber;
+
+  /** This lasts only until the end of an entry. */
+  private long walkedMatches;
 
   // A fenced site may have charged IDs that replay until this generation, and that callers may
   // count on until this time.
@@ -259,14 +269,11 @@ public final class Reads implements Component {
 
   /** The account's open balances may have polled a payer before it applied a promised refund. */
   public void onPromiseKept(Key account) {
-    if (!recentVoids.containsKey(account)) {
-      return;
-    }
-    for (Read read : List.copyOf(open.values())) {
-      if (read.request instanceof Request.Balance && read.request.account().equals(account)) {
-        remove(read);
-        begin(read.ticket, read.request);
-      }
+    RecentVoids recent = recentVoids.get(account);
+    for (long number : recent == null ? List.<Long>of() : recent.reads()) {
+      Read read = requireNonNull(open.get(number));
+      remove(read);
+      begin(read.ticket, read.request);
     }
   }
 
@@ -371,6 +378,10 @@ public final class Reads implements Component {
     if (read != null) {
       read.keptUnits = Math.max(read.keptUnits, reply.units());
     }
+  }
+
+  public void beginEntry() {
+    walkedMatches = 0;
   }
 
   /** Answers the reads that have nothing left to wait for. It comes at the end of an entry. */
@@ -500,20 +511,26 @@ public final class Reads implements Component {
       long here = rightsHere(book.account);
       return new Answer.Balance(book.purchased(), read.heldAsReported(book, here), false);
     }
-    long unchecked = unsettledUnits(read, book);
-    if (unchecked == 0 || !mayWait) {
-      unchecked += unvoidedUnits(read);
+    long unsettled = unsettledUnits(read, book);
+    RecentVoids recent = recentVoidsOf(read);
+    long matches = recent.matchesSince(read);
+    if (matches > 0
+        && walkedMatches >= MATCHES_PER_ENTRY
+        && site.upgrade.active() >= ProtocolVersion.FOURTH) {
+      return mayWait ? null : totals(read, book, unsettled, recent.bound(read));
     }
-    if (unchecked > 0 && mayWait) {
+    if (mayWait && (unsettled > 0 || recent.isAnyDue(read, books.voids))) {
       return null;
     }
-    if (unchecked == 0 && recentVoidsOf(read).reclassifiesFor(read)) {
+    walkedMatches += matches;
+    Tally tally = recent.tally(read, books.voids);
+    if (unsettled + tally.due() == 0 && tally.reclassifies()) {
       // The replies do not show whether they include the refunds that such a void has met.
       remove(read);
       begin(read.ticket, read.request);
       return null;
     }
-    return totals(read, book, unchecked);
+    return totals(read, book, unsettled, tally);
   }
 
   /**
@@ -522,6 +539,7 @@ public final class Reads implements Component {
    */
   public Map<Long, Answer> uncheckedBalances(Set<Long> tickets) {
     Map<Long, Answer> balances = new LinkedHashMap<>();
+    long walked = 0;
     for (Read read : replied.values()) {
       if (tickets.contains(read.ticket)
           && read.request instanceof Request.Balance
@@ -529,9 +547,13 @@ public final class Reads implements Component {
           && knowsFencedSites(read)
           && !books.doubts.cover(read.request.account())) {
         Book book = books.read(read.request.account());
-        long unchecked = unsettledUnits(read, book) + unvoidedUnits(read);
-        if (unchecked > 0) {
-          balances.put(read.ticket, totals(read, book, unchecked));
+        RecentVoids recent = recentVoidsOf(read);
+        Tally tally =
+            walked < MATCHES_PER_ENTRY ? recent.tally(read, books.voids) : recent.bound(read);
+        walked += recent.matchesSince(read);
+        long unsettled = unsettledUnits(read, book);
+        if (unsettled + tally.due() > 0) {
+          balances.put(read.ticket, totals(read, book, unsettled, tally));
         }
       }
     }
@@ -543,8 +565,9 @@ public final class Reads implements Component {
         && (site.topology.roster().fenced() == 0 || site.reconfiguration.isComplete(slotOf(read)));
   }
 
-  private Answer totals(Read read, Book book, long unchecked) {
-    long remaining = read.remainder(book) + recentVoidsOf(read).returnedFor(read);
+  private Answer totals(Read read, Book book, long unsettled, Tally tally) {
+    long unchecked = unsettled + tally.due();
+    long remaining = read.remainder(book) + tally.returned();
     long laterRefunds = read.riseSincePoll(book, Totals::refunded);
     return new Answer.Balance(
         book.purchased() - laterRefunds,
@@ -574,14 +597,6 @@ public final class Reads implements Component {
       }
     }
     return units;
-  }
-
-  private long unvoidedUnits(Read read) {
-    return recentVoidsOf(read).countedBy(read).stream()
-        .map(Match::later)
-        .distinct()
-        .mapToLong(books.voids::dueOn)
-        .sum();
   }
 
   @Override

@@ -10,7 +10,6 @@ import dev.escrow.ledger.model.Message.Voided;
 import dev.escrow.ledger.proto.ReadsState;
 import dev.escrow.ledger.proto.ReadsState.Rise;
 import dev.escrow.ledger.steward.Voids;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +27,26 @@ import java.util.TreeSet;
  * the poll could hide a yes that came before the read.
  */
 final class RecentVoids {
+  /**
+   * What has become of the duplicates among the charges that one read counts.
+   *
+   * @param due the units that their payers have yet to take back
+   * @param returned the units that have come back since the replies
+   * @param reclassifies whether any of those was a withdrawal, or had been refunded
+   */
+  record Tally(long due, long returned, boolean reclassifies) {}
+
   private record Place(int payer, long position) {}
+
+  /** The running sums before it matter only by their differences, so they are not saved. */
+  private record Found(Match match, long countBefore, long unitsBefore) {}
 
   // Reads, matches and voids are numbered in one sequence.
   private final NavigableSet<Long> reads = new TreeSet<>();
-  private final NavigableMap<Long, Match> matches = new TreeMap<>();
+  private final NavigableMap<Long, Found> matches = new TreeMap<>();
   private final NavigableMap<Long, Rise> rises = new TreeMap<>();
+  private long matchCount;
+  private long matchedUnits;
 
   void begin(Read read) {
     reads.add(read.number);
@@ -50,7 +63,8 @@ final class RecentVoids {
   }
 
   void onMatch(long number, Match match) {
-    matches.put(number, match);
+    matches.put(number, new Found(match, matchCount++, matchedUnits));
+    matchedUnits += match.later().units();
   }
 
   void onVoided(long number, int payer, Voided reply) {
@@ -66,49 +80,72 @@ final class RecentVoids {
             .build());
   }
 
-  /** The duplicates among the charges that the read counts, of which its replies knew nothing. */
-  List<Match> countedBy(Read read) {
-    return matches.tailMap(read.number).values().stream()
-        .filter(match -> read.replies.containsKey(match.later().payer()))
-        .filter(match -> read.counts(match.earlier()) && read.counts(match.later()))
-        .toList();
+  /** The numbers of the open balances, oldest first. */
+  List<Long> reads() {
+    return List.copyOf(reads);
   }
 
-  /** The units that have come back for those duplicates. */
-  long returnedFor(Read read) {
-    return risesFor(read).stream().mapToLong(rise -> rise.getTo() - rise.getFrom()).sum();
+  /** How many matches a {@link #tally} for the read must walk. */
+  long matchesSince(Read read) {
+    var first = matches.ceilingEntry(read.number);
+    return first == null ? 0 : matchCount - first.getValue().countBefore;
   }
 
-  /** Whether any of those duplicates was a withdrawal, or had been refunded. */
-  boolean reclassifiesFor(Read read) {
-    return risesFor(read).stream().anyMatch(Rise::getReclassifies);
+  /** A bound for a {@link #tally}, which takes no walk. It has every duplicate as still due. */
+  Tally bound(Read read) {
+    var first = matches.ceilingEntry(read.number);
+    return new Tally(first == null ? 0 : matchedUnits - first.getValue().unitsBefore, 0, false);
   }
 
-  /** The voids that followed their payers' replies, as far as those duplicates account for them. */
-  private List<Rise> risesFor(Read read) {
-    Map<Place, Long> covered = new HashMap<>();
-    for (Match match : countedBy(read)) {
-      var place = new Place(match.later().payer(), match.later().position());
-      covered.merge(place, Voids.unitsOf(match), Math::max);
+  /** Voids are answered in order, so this seldom looks past the newest match. */
+  boolean isAnyDue(Read read, Voids voids) {
+    for (Found found : matches.tailMap(read.number, true).descendingMap().values()) {
+      if (voids.dueOn(found.match.later()) > 0 && isCountedBy(read, found.match)) {
+        return true;
+      }
     }
-    List<Rise> counted = new ArrayList<>();
+    return false;
+  }
+
+  /** Whether the read counts both charges, and its replies knew nothing of the duplicate. */
+  private static boolean isCountedBy(Read read, Match match) {
+    return read.replies.containsKey(match.later().payer())
+        && read.counts(match.earlier())
+        && read.counts(match.later());
+  }
+
+  /** Only the voids that followed their payers' replies count, as far as the duplicates go. */
+  Tally tally(Read read, Voids voids) {
+    Map<Place, Long> covered = new HashMap<>();
+    long due = 0;
+    for (Found found : matches.tailMap(read.number).values()) {
+      if (isCountedBy(read, found.match)) {
+        ChargeRecord later = found.match.later();
+        var place = new Place(later.payer(), later.position());
+        due += covered.containsKey(place) ? 0 : voids.dueOn(later);
+        covered.merge(place, Voids.unitsOf(found.match), Math::max);
+      }
+    }
+    long returned = 0;
+    boolean reclassifies = false;
     for (Rise rise : rises.tailMap(read.number).values()) {
       Read.Reply reply = read.replies.get(rise.getPayer());
       Long upTo = covered.get(new Place(rise.getPayer(), rise.getPosition()));
       if (upTo != null && reply != null && reply.number() < rise.getNumber()) {
-        counted.add(rise.toBuilder().setTo(Math.clamp(upTo, rise.getFrom(), rise.getTo())).build());
+        returned += Math.clamp(upTo, rise.getFrom(), rise.getTo()) - rise.getFrom();
+        reclassifies |= rise.getReclassifies();
       }
     }
-    return counted;
+    return new Tally(due, returned, reclassifies);
   }
 
   ReadsState.RecentVoids save(Key account) {
     var state = ReadsState.RecentVoids.newBuilder().setAccount(account.toProto());
     Encoder out = new Encoder();
     matches.forEach(
-        (number, match) -> {
-          match.earlier().encode(out);
-          match.later().encode(out);
+        (number, found) -> {
+          found.match.earlier().encode(out);
+          found.match.later().encode(out);
           state.addMatches(
               ReadsState.Match.newBuilder()
                   .setNumber(number)
@@ -120,7 +157,7 @@ final class RecentVoids {
   void load(ReadsState.RecentVoids state) {
     for (ReadsState.Match each : state.getMatchesList()) {
       Decoder in = new Decoder(each.getCharges().toByteArray());
-      matches.put(each.getNumber(), new Match(ChargeRecord.decode(in), ChargeRecord.decode(in)));
+      onMatch(each.getNumber(), new Match(ChargeRecord.decode(in), ChargeRecord.decode(in)));
     }
     state.getRisesList().forEach(rise -> rises.put(rise.getNumber(), rise));
   }

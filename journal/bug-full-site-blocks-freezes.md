@@ -1,0 +1,13 @@
+# One site's full disks kept every account from being frozen
+
+**Who found it.** A tester, on real processes of release 1.1.0.
+
+**How it showed.** All freezes were `unavailable`, and the account went on spending at the healthy sites. With the full site dead, the same call took 0.3 s.
+
+**Cause.** A full site is up and takes no messages. The second round began only when every site in reach had answered the first. Refunds and purchases had been given patience for this, and freezes had not.
+
+**Fix.** From version 14 the call goes on after a second with the sites that have answered, and is not complete. That is safe for the reason that a cut is: the call sets nothing where it has not read.
+
+**Cost.** A site that is over a second behind is left out, and the caller must repeat the freeze.
+
+**Test.** `FreezesTest.aSiteThatIsUpButTakesNothingKeepsNoOtherFromFreezing`.
