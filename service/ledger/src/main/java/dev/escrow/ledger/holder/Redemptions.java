@@ -220,8 +220,9 @@ public final class Redemptions {
   /**
    * Rules out all later attempts under the ID, unless this site has said yes.
    *
-   * <p>The cancel is undecided until the ID's parked attempts have their verdicts. Withdrawing one
-   * would leave its grant unspent, and make other requests wait for those rights to come back.
+   * <p>The cancel is undecided until the ID's parked redemptions and holds have their verdicts.
+   * Withdrawing one would leave its grant unspent, and make other requests wait for those rights to
+   * come back.
    */
   public Answer cancel(Request.Cancel request, boolean disksFull) {
     RequestId id = request.id();
@@ -229,7 +230,9 @@ public final class Redemptions {
     if (known != null) {
       return new Answer.Cancellation(known.units(), known.site());
     }
-    if (parked.hasId(id.key())) {
+    if (parked.hasId(id.key())
+        || (site.upgrade.active() >= ProtocolVersion.FOURTH
+            && parked.hasId(RequestId.holdKeyOf(id.key())))) {
       return No.UNDECIDED;
     }
     Answer objection = disksFull ? No.DISKS_FULL : ids.objectionTo(id);

@@ -20,8 +20,10 @@ import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.Request.Redeem;
 import dev.escrow.ledger.model.RequestId;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -224,5 +226,45 @@ class FreezesTest {
     assertThat(cluster.ledger(WEST).site.feed.eventsAfter(seq))
         .map(event -> event.type() + " " + event.units())
         .isEqualTo(version == ProtocolVersion.FIRST ? List.of() : List.of("FREEZE 1", "FREEZE 0"));
+  }
+
+  @Test
+  void aSiteThatIsUpButTakesNothingKeepsNoOtherFromFreezing() {
+    Sites.Pending freeze = sites.send(EAST, new Request.Freeze(ACME, true));
+    for (int round = 0; round < 2; round++) {
+      sites.deliver(EAST, STEWARD, Lane.URGENT);
+      sites.deliver(STEWARD, EAST, Lane.URGENT);
+      sites.reload(EAST);
+      sites.elapse(1_000);
+    }
+
+    assertThat(freeze.answer).isEqualTo(new Answer.Applied(1 << STEWARD | 1 << EAST, false));
+    assertThat(sites.send(EAST, new Redeem(ACME, JOB, 1)).answer).isEqualTo(No.FROZEN);
+  }
+
+  /** A walk over all open calls for each of them would take hours. */
+  @Test
+  @Tag("long")
+  void aHundredThousandFreezesMayBeOpenAtOnceAndNoMore() {
+    List<Request> freezes =
+        IntStream.rangeClosed(0, 100_000)
+            .<Request>mapToObj(account -> new Request.Freeze(Sites.key("debtor " + account), true))
+            .toList();
+
+    List<Sites.Pending> answers = sites.sendAll(EAST, freezes);
+    sites.runUntilQuiet();
+
+    assertThat(answers.getLast().answer).isEqualTo(No.OVERLOADED);
+    assertThat(answers.subList(0, 100_000))
+        .allMatch(each -> new Answer.Applied(0b111, true).equals(each.answer));
+  }
+
+  @Test
+  void aCancelWaitsForTheVerdictOnAHoldThatIsFetchingRights() {
+    Sites.Pending hold = sites.send(EAST, Redeem.hold(ACME, JOB, 80, 60));
+
+    assertThat(sites.send(EAST, new Request.Cancel(ACME, JOB)).answer).isEqualTo(No.UNDECIDED);
+    sites.runUntilQuiet();
+    assertThat(hold.isYes()).isTrue();
   }
 }
