@@ -106,7 +106,7 @@ final class BillingBugs {
               "refund-counted-at-both",
               "A balance counts the refund of a duplicate twice",
               "ledger/read/Reads",
-              "unchecked == 0 && recentVoidsOf(read).reclassifiesFor(read)",
+              "unsettled + tally.due() == 0 && tally.reclassifies()",
               "false",
               REFUNDS),
           new Bug(
@@ -204,15 +204,15 @@ final class BillingBugs {
               "freeze-ignores-its-age",
               "A call that has waited at a paused node undoes a later one",
               "ledger/billing/Freezes",
-              "if (reverses &&",
-              "if (false &&",
+              "if (mayUndoALaterCall(request))",
+              "if (false)",
               FREEZES),
           new Bug(
               "open-freeze-outlives-rival",
               "A call that is still open undoes a later one that was complete",
               "ledger/billing/Freezes",
-              "call.request.equals(opposite)",
-              "false",
+              "ticketsByRequest.getOrDefault(opposite, Set.of())",
+              "Set.<Long>of()",
               FREEZES));
 
   private BillingBugs() {}
