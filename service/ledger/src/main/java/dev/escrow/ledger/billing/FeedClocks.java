@@ -62,8 +62,13 @@ public final class FeedClocks implements Component {
     return wasNeededAt(feed.millis());
   }
 
+  /** A site whose own clock is far ahead would think that everything has expired. */
   private boolean wasNeededAt(long millis) {
-    return feed.latestExpiryMillis() > Math.max(0, millis - EventFeed.MOST_SETBACK_MILLIS);
+    long slowestMillis =
+        site.upgrade.active() >= ProtocolVersion.FOURTH
+            ? Math.min(millis, site.wallClock.slowestMillis())
+            : millis;
+    return feed.latestExpiryMillis() > Math.max(0, slowestMillis - EventFeed.MOST_SETBACK_MILLIS);
   }
 
   public void beginEntry() {

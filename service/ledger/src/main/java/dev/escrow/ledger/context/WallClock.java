@@ -52,6 +52,7 @@ public final class WallClock implements Component {
 
   // These follow from each entry.
   private long agreedMillis;
+  private long slowestMillis;
   private boolean farAhead;
 
   WallClock(LedgerContext site) {
@@ -78,6 +79,11 @@ public final class WallClock implements Component {
    */
   public long agreedMillis() {
     return agreedMillis;
+  }
+
+  /** The slowest of the members' wall clocks. */
+  public long slowestMillis() {
+    return slowestMillis;
   }
 
   /**
@@ -120,6 +126,7 @@ public final class WallClock implements Component {
       walls[count++] = site.nowMillis + leadBySite[peer];
     }
     Arrays.sort(walls);
+    slowestMillis = walls[0];
     long median = walls[(walls.length - 1) / 2];
     agreedMillis = Math.clamp(median, wallMillis - ERROR_MILLIS, wallMillis);
     farAhead = followJumps() || wallMillis - median > 2 * ERROR_MILLIS;

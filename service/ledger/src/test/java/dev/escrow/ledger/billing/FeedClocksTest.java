@@ -78,6 +78,18 @@ class FeedClocksTest {
     assertThat(spent).isBetween(bought - errorAt(bought), bought - 1);
   }
 
+  /** See journal/bug-a-far-clock-told-nobody.md. */
+  @Test
+  void aSiteWhoseClockIsFarPastEveryExpiryStillShowsItsError() {
+    buyALot();
+    sites.runUntilQuiet();
+    sites.wallErrorMillis[SPENDER] = 8 * HOUR;
+    long spent = spend();
+    sites.runUntilQuiet();
+
+    assertThat(spent).isBetween(expiryMillis, expiryMillis + errorAt(expiryMillis) - 1);
+  }
+
   @Test
   void itAlsoDoesIfTheSitesWereCutOffForLongerThanTheError() {
     sites.isolate(SPENDER);
