@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -26,6 +27,11 @@ import org.slf4j.LoggerFactory;
 final class Sources implements Task, Alerter.Cluster, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
   static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** See {@link #catchUp}. */
+  interface CatchingUp {
+    boolean catchUp() throws InterruptedException;
+  }
 
   private final Archiver.Directory directory;
   private final Archive archive;
@@ -208,10 +214,16 @@ final class Sources implements Task, Alerter.Cluster, AutoCloseable {
 
   /**
    * Whether the archive knows the order of every debit so far. In a cut the sites cannot compare
-   * their clocks, so it also asks for a balance that takes them all.
+   * their clocks, so it asks for a balance that takes them all, and only then reads what they have
+   * found.
    */
   boolean knowsTheOrder(EscrowClient site, String anyAccount) throws InterruptedException {
-    return catchUp(PATIENCE) && site.call(Call.balance(anyAccount)) instanceof Reply.Balance;
+    return knowsTheOrder(site::call, anyAccount, () -> catchUp(PATIENCE));
+  }
+
+  static boolean knowsTheOrder(Function<Call, Reply> site, String anyAccount, CatchingUp feeds)
+      throws InterruptedException {
+    return site.apply(Call.balance(anyAccount)) instanceof Reply.Balance && feeds.catchUp();
   }
 
   /** The same, by asking any site. */

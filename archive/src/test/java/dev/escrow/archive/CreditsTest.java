@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedSums;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** West is lost. What the archive says it had spent, and when the credited units expire. */
 class CreditsTest {
@@ -277,6 +279,18 @@ class CreditsTest {
     reconcile(2_100, 1_600);
 
     assertThat(dueAt(200)).containsExactly(700L);
+  }
+
+  /** See journal/what-expiry-cannot-know.md. The archive cannot tell this from the next. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void norIsItIfAnEarlierReleaseMadeTheMigration() {
+    east.add(1, CREDIT, ACME, "opening-balance", 900);
+    east.add(2, PURCHASE, ACME, "lot", 700, Instant.ofEpochMilli(100));
+    fenceWestAt(10);
+    reconcile(2_100, 1_600);
+
+    assertThat(KnownBug.showsAs(List.of(200L), dueAt(200))).isEqualTo(List.of(700L));
   }
 
   /** The same figures, but the lost site had sold and redeemed those 500 units. */

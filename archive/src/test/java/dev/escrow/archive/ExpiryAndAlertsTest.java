@@ -9,8 +9,11 @@ import static dev.escrow.api.Event.Type.WITHDRAWAL;
 import static dev.escrow.api.Event.Type.WITNESSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.ClockError;
 import dev.escrow.api.FeedSums;
+import dev.escrow.api.Reply;
+import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an archive says is due to expire, and which accounts it finds low. */
 class ExpiryAndAlertsTest {
@@ -260,6 +265,30 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(20_000)).isEmpty();
   }
 
+  /** See journal/bug-expiry-met-a-heal.md. The sites compare their clocks as the cut ends. */
+  @Test
+  void aClocksErrorThatIsFoundAtAHealIsReadBeforeAnythingIsFinal() throws InterruptedException {
+    buy(1, "lot", 500, 5_000);
+    east.add(2, PURCHASE, ACME, "lasting", 3_000);
+    west.add(6_000, REDEMPTION, ACME, "job", 400);
+    Function<Call, Reply> healing =
+        _ -> {
+          westIsSlow();
+          return new Reply.Balance(3_500, 400, Map.of());
+        };
+    Sources.CatchingUp feeds =
+        () -> {
+          copyThrough(20_000);
+          return true;
+        };
+
+    assertThat(Sources.knowsTheOrder(healing, ACME, feeds)).isTrue();
+
+    assertThat(Expirer.dueLots(archive, List.of(ACME)).get(ACME))
+        .map(Lot::units)
+        .containsExactly(100L);
+  }
+
   @Test
   void norIsOneThatItDatesBeforeALateHoldAndAStoredReplay() {
     buy(1, "lot", 100, 100);
@@ -386,6 +415,16 @@ class ExpiryAndAlertsTest {
 
     assertThat(basis.complete()).isEqualTo(nothingExpires);
     assertThat(basis.undated()).isEqualTo(nothingExpires ? Map.of() : Map.of(ACME, 100L));
+  }
+
+  /** See journal/what-expiry-cannot-know.md. No site witnesses a purchase before version 13. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aLostPurchaseExpiresThoughNoSiteWitnessedIt() {
+    west.add(1, PURCHASE, ACME, "lot", 100, Instant.ofEpochMilli(100));
+    loseAndAdjust(false, false, () -> {});
+
+    assertThat(KnownBug.showsAs(List.of(), dueAt(200))).isEqualTo(List.of(100L));
   }
 
   private void witness(long millis, String id, long units) {

@@ -45,6 +45,10 @@ class ReleasedArchivesTest {
     this.release = release;
     this.dir = dir;
     this.folder = dir.resolve(folder);
+    unzip(release, dir);
+  }
+
+  static void unzip(String release, Path dir) throws IOException {
     try (var zip = new ZipInputStream(Files.newInputStream(FIXTURES.resolve(release + ".zip")))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         Path file = dir.resolve(entry.getName());
