@@ -158,7 +158,9 @@ final class LotReplay {
   /** Follows an event without booking it on any lot, as is due for one from before the start. */
   void observe(Event event) {
     if (event.change() > 0) {
-      inflows.add(event.time().toEpochMilli(), event.change());
+      // A restored purchase is dated as early as it can be, but may have come after any debit.
+      boolean isRestored = event.type() == Event.Type.PURCHASE && event.site().isEmpty();
+      inflows.add(isRestored ? Long.MAX_VALUE : event.time().toEpochMilli(), event.change());
     } else if (isSpending(event)) {
       sites.add(event.site());
       lastDatedMillis = Math.max(lastDatedMillis, times.datedMillis(event));

@@ -478,6 +478,22 @@ class ExpiryAndAlertsTest {
     assertThat(dueAt(200)).containsExactly(50L);
   }
 
+  /** See journal/bug-restored-purchase-hid-late-spending.md. */
+  @Test
+  void itHidesNoEarlierSpendingOfExpiredUnits() {
+    buy(1, "expired", 50, 3);
+    copyThrough(2);
+    east.add(4, REDEMPTION, ACME, "late job", 50);
+    west.add(5, PURCHASE, ACME, "lot", 100, Instant.ofEpochMilli(100));
+    witness(6, "lot", 100);
+    east.add(7, PURCHASE, ACME, "lasting", 1_000);
+    east.add(8, REDEMPTION, ACME, "job", 100);
+
+    loseWestAndAdjust(new FeedSums.Part(1_150, 1_000, true), false, false, () -> {});
+
+    assertThat(dueAt(200)).isEmpty();
+  }
+
   @Test
   void aLateWitnessBringsNoSpentLotBackThoughALastingPurchaseIsLost() {
     west.add(1, PURCHASE, ACME, "lot", 100, Instant.ofEpochMilli(5));
