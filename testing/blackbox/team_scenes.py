@@ -165,7 +165,7 @@ class TeamScenes(Ordeals):
         """The fragments of half of the site rot. Once none of them is left and all nodes are ready, the team is destroyed."""
         def is_left(path: Path) -> bool:
             with suppress(FileNotFoundError):
-                return path.read_bytes() == rotten[path]
+                return path.read_bytes().startswith(rotten[path])
             return False
 
         part, metric = self.some_part(), "escrow_vault_damaged_files_total"

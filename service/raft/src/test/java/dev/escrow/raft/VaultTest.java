@@ -7,12 +7,14 @@ import dev.escrow.host.Network.Channel;
 import dev.escrow.raft.model.Position;
 import dev.escrow.raft.vault.Fragments;
 import dev.escrow.raft.vault.Vault;
+import dev.escrow.world.MemoryDisk;
 import dev.escrow.world.Wires;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -346,6 +348,80 @@ class VaultTest {
 
     site.awaitRecovery();
     assertThat(FIRST_TEAM).anyMatch(node -> vault(site, node).rebuiltBytes() > 0);
+  }
+
+  @Test
+  void fragmentsOutliveSomeSecondsOfFailedReadsWhileTheirTeamIsDestroyed() {
+    Site site = trimmed(27, 12);
+    List<Integer> failing = List.of(6, 7, 8, 9, 10, 11);
+    failing.forEach(node -> site.disk(node).failReads(true));
+    FIRST_TEAM.forEach(site::wipeAndRestart);
+    site.runMillis(5_000);
+    List<Integer> ready = failing.stream().filter(site::ready).toList();
+    failing.forEach(node -> site.disk(node).failReads(false));
+
+    site.awaitRecovery();
+    assertThat(failing).allMatch(node -> vault(site, node).damagedFiles() > 0);
+    assertThat(ready).isEmpty();
+  }
+
+  /** Its first part has a file of many stripes, and is sealed for the last time. */
+  private static Site withLongFragments(long seed) {
+    Site site = unfounded(seed, 12);
+    site.stateBytes = 5 << 20;
+    site.settings = RaftLog.Settings.DEFAULT.checkpointingEvery(256 << 10);
+    rest(awaitTrimming(awaitTrimming(site.found())));
+    site.runMillis(5_000);
+    return site;
+  }
+
+  /** Damages one byte of the node's longest fragment of the first part. */
+  private static void rot(Site site, int node, int percentIntoIt) {
+    MemoryDisk disk = site.disk(node);
+    String path =
+        fragmentsOn(site, node).stream()
+            .filter(it -> it.startsWith(Vault.FOLDER + "0/"))
+            .max(Comparator.comparingInt(disk::syncedSize))
+            .orElseThrow();
+    disk.corrupt(path, disk.syncedSize(path) / 100L * percentIntoIt);
+  }
+
+  @Test
+  void aTeamIsRebuiltFromTheSoundPiecesOfFragmentsThatAreAllDamaged() {
+    Site site = withLongFragments(28);
+    destroy(site, FIRST_TEAM);
+    Wires.Fault noRebuild = dropParcels(site, _ -> true);
+    IntStream.range(3, 12).forEach(node -> rot(site, node, 8 * node));
+    site.runMillis(40_000);
+    assertThat(Site.range(3, 12)).allMatch(node -> vault(site, node).damagedFiles() == 1);
+
+    noRebuild.heal();
+    site.start(FIRST_TEAM);
+    site.loaded = true;
+    site.awaitRecovery();
+  }
+
+  @Test
+  void aNodeThatHasFoundDamageIsNotWholeUntilItIsMendedEvenAfterARestart() {
+    Site site = unfounded(29, 12);
+    site.bulk = new Tally.Bulk(2_000, 1 << 20, 150);
+    rest(awaitTrimming(site.found()));
+    awaitWhole(site);
+    Wires.Fault noMending = dropParcels(site, node -> node == 11);
+    List<String> rotten = fragmentsOn(site, 11);
+    rotten.forEach(site.disk(11)::corrupt);
+
+    site.runMillis(30_000);
+    assertThat(vault(site, 11).damagedFiles()).isEqualTo(rotten.size()).isGreaterThan(200);
+    assertThat(site.ready(11)).isFalse();
+    site.machine(11).kill();
+    site.start(List.of(11));
+    site.runMillis(3_000);
+    assertThat(site.ready(11)).isFalse();
+    assertThat(vault(site, 11).damagedFiles()).as("since it knew them").isZero();
+
+    noMending.heal();
+    awaitWhole(site);
   }
 
   @Test

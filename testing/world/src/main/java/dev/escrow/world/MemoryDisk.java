@@ -37,6 +37,7 @@ public final class MemoryDisk implements Disk {
   private long lastSyncEndsNanos;
   private int powerCycle;
   private boolean refusesLinks;
+  private boolean failsReads;
 
   private boolean inBackground;
   private long namesUsedOnLoop;
@@ -96,6 +97,11 @@ public final class MemoryDisk implements Disk {
   /** Has every link fail, however much room there is. */
   public void refuseLinks(boolean refuses) {
     refusesLinks = refuses;
+  }
+
+  /** Has every read fail, though the files are sound. */
+  public void failReads(boolean fails) {
+    failsReads = fails;
   }
 
   public long usedBytes() {
@@ -351,6 +357,7 @@ public final class MemoryDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer into) {
       if (position + into.remaining() > size()) throw failure(path + " ends too early");
+      if (failsReads) throw failure("input/output error");
       readsOnLoop += inBackground ? 0 : 1;
       inode.read(position, into);
     }

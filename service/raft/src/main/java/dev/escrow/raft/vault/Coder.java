@@ -21,6 +21,14 @@ import org.apache.hadoop.io.erasurecode.rawcoder.RSRawDecoder;
  * the first k rows are the stripe's own bytes. It is for one thread at a time.
  */
 final class Coder {
+  static {
+    // The library shares an array of zeros among all threads, and may shorten it if two grow it at
+    // once. So it is given its greatest length before any thread codes.
+    byte[][] known = new byte[ROWS][];
+    known[0] = new byte[Coding.STRIPE_BYTES_PER_K];
+    new Coder().fill(1, known[0].length, known, IntStream.of(1));
+  }
+
   /** By k. A decoder computes only the rows that are asked for, so it serves to cut as well. */
   private final Map<Integer, RSRawDecoder> decoders = new HashMap<>();
 

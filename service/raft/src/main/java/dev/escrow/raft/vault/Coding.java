@@ -19,7 +19,7 @@ public record Coding(Digest digest, long bytes, int k) {
   public static final int MAX_K = ROWS / 2;
 
   /** So the pieces of a stripe come to a few megabytes in all, whatever k is. */
-  private static final int STRIPE_BYTES_PER_K = 128 << 10;
+  static final int STRIPE_BYTES_PER_K = 128 << 10;
 
   private static final int MAX_STRIPE_BYTES = 1 << 20;
 

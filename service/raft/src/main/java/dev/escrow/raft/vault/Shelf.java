@@ -9,8 +9,11 @@ import dev.escrow.raft.vault.Parcel.Listing;
 import dev.escrow.raft.vault.Parcel.Piece;
 import dev.escrow.raft.vault.Parcel.Stored;
 import dev.escrow.raft.vault.Parcel.WantPiece;
+import dev.escrow.raft.vault.Patrol.Stretch;
+import dev.escrow.raft.vault.ShelfFiles.Flaw;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,13 +24,12 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** This node's fragments of one part: it takes them from keepers, lends them and checks them. */
+/**
+ * This node's fragments of one part: it takes them from keepers, lends them and checks them. A file
+ * with a flaw counts as lacking, so that it is sent again. Until then it lends what it can.
+ */
 final class Shelf {
-  private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
-
   /** Those who send or ask for pieces do so again. */
   private static final int MAX_JOBS = 32;
 
@@ -56,22 +58,31 @@ final class Shelf {
   /** The sizes of the files other than catalogues, by name. */
   private final NavigableMap<String, Long> sizes = new TreeMap<>();
 
+  /** By name, until the file is replaced, or if it was only unreadable, has been read. */
+  private final Map<String, Flaw> flaws = new HashMap<>();
+
+  /** Those of the last seal whose catalogue came here. A later seal inherits most of them. */
+  private List<Coding> sealedFiles = List.of();
+
+  private final Patrol patrol;
+  private final Runnable onDamage;
   private Custody custody;
   private boolean isLoaded;
+  private boolean isChecking;
   private boolean mayHaveLitter = true;
   private @Nullable Delivery delivery;
   private int writes;
   private long heldBytes;
   private long damagedFiles;
 
-  // The next piece to check.
-  private int checkedFiles;
-  private long checkedStripes;
-
   /**
    * @param reserveBytes fragments leave this much of the disk free
+   * @param onDamage run for each file whose bytes prove wrong
    */
-  Shelf(Host host, int part, long reserveBytes, Parcel.Post post) {
+  Shelf(
+      Host host, int part, long reserveBytes, Parcel.Post post, Patrol patrol, Runnable onDamage) {
+    this.patrol = patrol;
+    this.onDamage = onDamage;
     this.host = host;
     this.reserveBytes = reserveBytes;
     this.post = post;
@@ -84,6 +95,7 @@ final class Shelf {
         found -> {
           found.sizes().forEach(this::add);
           found.catalogues().forEach(this::add);
+          found.flaws().forEach(this::noteFlaw);
           isLoaded = true;
         });
   }
@@ -99,6 +111,7 @@ final class Shelf {
   }
 
   private void forget(String name) {
+    flaws.remove(name);
     Long bytes = sizes.remove(name);
     heldBytes -= bytes == null ? 0 : bytes;
   }
@@ -114,13 +127,16 @@ final class Shelf {
   }
 
   private boolean has(Coding file) {
-    return file.bytes() == 0 || sizes.getOrDefault(file.fragmentName(), 0L) == file.fragmentBytes();
+    String name = file.fragmentName();
+    return file.bytes() == 0
+        || (sizes.getOrDefault(name, 0L) == file.fragmentBytes() && !flaws.containsKey(name));
   }
 
   /** The tags of the catalogues of which nothing is lacking. */
   Stream<Integer> complete() {
     return catalogues.values().stream()
         .filter(kept -> kept.lacking.isEmpty())
+        .filter(kept -> flaws.isEmpty() || !flaws.containsKey(ShelfFiles.nameOf(kept.catalogue)))
         .map(kept -> kept.catalogue.id().tag());
   }
 
@@ -228,8 +244,7 @@ final class Shelf {
           () -> {
             going.written++;
             if (isLast) {
-              add(file.fragmentName(), file.fragmentBytes());
-              catalogues.values().forEach(kept -> kept.lacking.remove(file));
+              addSound(file);
             }
             reply.run();
           };
@@ -264,57 +279,84 @@ final class Shelf {
 
   void lend(int node, WantPiece want) {
     Coding file = want.file();
-    if (want.stripe() < file.stripes() && has(file) && files.jobs() < MAX_JOBS) {
+    long stripe = want.stripe();
+    if (stripe < file.stripes()
+        && sizes.containsKey(file.fragmentName())
+        && files.jobs() < MAX_JOBS) {
       files.read(
-          file,
-          want.stripe(),
-          piece -> post.send(1L << node, new LentPiece(file, want.stripe(), piece)),
-          () -> discard(file));
+          new Stretch(file, stripe, stripe + 1),
+          piece -> post.send(1L << node, new LentPiece(file, stripe, piece)),
+          flaw -> noteFlaw(file.fragmentName(), flaw));
     }
   }
 
-  /** Reads the next piece of the sealed fragments, or after the last of them their catalogue. */
+  /** Takes this part's turn of the {@link Patrol}. Each round begins with the sealed catalogue. */
   void checkNext() {
     Catalogue sealed = catalogue(custody.seal());
-    if (sealed == null || files.jobs() > 0) {
+    sealedFiles = sealed == null ? sealedFiles : sealed.files();
+    if (isChecking) {
       return;
     }
-    if (checkedFiles >= sealed.files().size()) {
-      checkedFiles = 0;
-      files.check(sealed, sound -> discardUnless(sound, sealed));
-      return;
-    }
-    Coding file = sealed.files().get(checkedFiles);
-    if (has(file) && checkedStripes < file.stripes()) {
-      files.read(file, checkedStripes++, _ -> {}, () -> discard(file));
+    if (patrol.beginsRound(sealedFiles) && sealed != null) {
+      files.check(sealed, isSound -> checked(sealed, isSound));
     } else {
-      checkedStripes = 0;
-      checkedFiles++;
+      patrol.next(heldBytes, this::maySeemSound).ifPresent(this::check);
     }
   }
 
-  /** The sequencer then hears that this node lacks it, and has it sent again. */
-  private void discard(Coding file) {
-    if (has(file)) {
-      reportDamage(file.fragmentName());
-      for (Kept kept : catalogues.values()) {
-        if (kept.catalogue.files().contains(file)) {
-          kept.lacking.add(file);
-        }
-      }
+  private boolean maySeemSound(Coding file) {
+    return file.bytes() > 0 && (has(file) || flaws.get(file.fragmentName()) == Flaw.UNREADABLE);
+  }
+
+  private void check(Stretch stretch) {
+    Coding file = stretch.file();
+    isChecking = true;
+    files.read(
+        stretch,
+        _ -> {
+          isChecking = false;
+          patrol.ended(stretch, /* wasSound= */ true);
+          if (stretch.to() == file.stripes() && flaws.get(file.fragmentName()) == Flaw.UNREADABLE) {
+            addSound(file);
+          }
+        },
+        flaw -> {
+          isChecking = false;
+          patrol.ended(stretch, /* wasSound= */ false);
+          noteFlaw(file.fragmentName(), flaw);
+        });
+  }
+
+  /** The copy in memory is still lent, and the next spread brings a new catalogue. */
+  private void checked(Catalogue catalogue, boolean isSound) {
+    if (isSound) {
+      flaws.remove(ShelfFiles.nameOf(catalogue));
+    } else if (catalogues.containsKey(catalogue.id())
+        && flaws.put(ShelfFiles.nameOf(catalogue), Flaw.UNREADABLE) == null) {
+      damagedFiles++;
     }
   }
 
-  private void discardUnless(boolean isSound, Catalogue catalogue) {
-    if (!isSound && catalogues.remove(catalogue.id()) != null) {
-      reportDamage(ShelfFiles.nameOf(catalogue));
-    }
+  private void addSound(Coding file) {
+    add(file.fragmentName(), file.fragmentBytes());
+    catalogues.values().forEach(kept -> kept.lacking.remove(file));
   }
 
-  private void reportDamage(String name) {
-    LOG.warn("{} deletes {} from its vault, since it is damaged", host.self(), name);
-    damagedFiles++;
-    forget(name);
-    files.delete(List.of(name), false);
+  /** The sequencer then hears that this node lacks the file, and has it sent again. */
+  private void noteFlaw(String name, Flaw flaw) {
+    Flaw known = flaws.get(name);
+    if (!sizes.containsKey(name) || known == flaw || known == Flaw.DAMAGED) {
+      return;
+    }
+    flaws.put(name, flaw);
+    damagedFiles += known == null ? 1 : 0;
+    for (Kept kept : catalogues.values()) {
+      kept.catalogue.files().stream()
+          .filter(file -> file.fragmentName().equals(name))
+          .forEach(kept.lacking::add);
+    }
+    if (flaw == Flaw.DAMAGED) {
+      onDamage.run();
+    }
   }
 }

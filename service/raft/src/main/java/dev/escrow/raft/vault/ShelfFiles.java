@@ -3,6 +3,7 @@ package dev.escrow.raft.vault;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.Disk;
 import dev.escrow.host.Host;
+import dev.escrow.raft.vault.Patrol.Stretch;
 import dev.escrow.raft.wal.Files;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,7 +17,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The folder of one part's catalogues and fragments. A file gets its name only once it is whole and
  * synced. The work is done off the loop, one job at a time and in the order given.
+ *
+ * <p>No reading ever deletes a file, since its sound pieces may be the last. A fragment that fails
+ * a digest is made one byte too long instead, so that later runs know it for damaged too.
  */
 final class ShelfFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ShelfFiles.class);
@@ -39,8 +42,16 @@ final class ShelfFiles {
 
   /**
    * @param sizes of the other files, by name. A damaged catalogue is among them
+   * @param flaws of those that were read and were not sound, by name
    */
-  record Contents(List<Catalogue> catalogues, Map<String, Long> sizes) {}
+  record Contents(List<Catalogue> catalogues, Map<String, Long> sizes, Map<String, Flaw> flaws) {}
+
+  enum Flaw {
+    /** The bytes are wrong. */
+    DAMAGED,
+    /** The disk did not give them, which may pass. */
+    UNREADABLE
+  }
 
   private final Host host;
   private final Disk disk;
@@ -73,20 +84,21 @@ final class ShelfFiles {
             .map(path -> path.substring(folder.length()))
             .filter(OWN.asMatchPredicate())
             .toList();
-    Contents none = new Contents(List.of(), Map.of());
+    Contents none = new Contents(List.of(), Map.of(), Map.of());
     if (names.isEmpty()) {
       then.accept(none);
     } else {
       run(
-          () -> withoutDamage(inspect(names)),
+          () -> withFirstFlaws(inspect(names)),
           found -> disk.syncNames(() -> end(() -> then.accept(found))),
-          () -> then.accept(none));
+          _ -> then.accept(none));
     }
   }
 
   private Contents inspect(List<String> names) {
-    Contents found = new Contents(new ArrayList<>(), new HashMap<>());
+    Contents found = new Contents(new ArrayList<>(), new HashMap<>(), new HashMap<>());
     for (String name : names) {
+      found.sizes.put(name, 0L);
       try (Disk.File file = disk.open(folder + name)) {
         found.sizes.put(name, file.size());
         if (name.endsWith(CATALOGUE)) {
@@ -98,23 +110,24 @@ final class ShelfFiles {
         }
       } catch (MalformedException | UncheckedIOException e) {
         LOG.warn("{} cannot read {}{}: {}", host.self(), folder, name, e.getMessage());
+        found.flaws.put(name, flawOf(e));
       }
     }
     return found;
   }
 
-  private Contents withoutDamage(Contents found) {
+  private Contents withFirstFlaws(Contents found) {
     long leftBytes = CHECKED_AT_START_BYTES;
     for (Coding file :
         found.catalogues.stream().flatMap(it -> it.files().stream()).distinct().toList()) {
-      if (found.sizes.containsKey(file.fragmentName()) && file.fragmentBytes() <= leftBytes) {
-        leftBytes -= file.fragmentBytes();
+      long bytes = found.sizes.getOrDefault(file.fragmentName(), -1L);
+      if (bytes == file.fragmentBytes() && bytes <= leftBytes) {
+        leftBytes -= bytes;
         try {
-          LongStream.range(0, file.stripes()).forEach(stripe -> pieceOf(file, stripe));
+          var _ = lastPieceOf(new Stretch(file, 0, file.stripes()));
         } catch (MalformedException | UncheckedIOException e) {
-          LOG.warn("{} deletes a damaged file in {}: {}", host.self(), folder, e.getMessage());
-          found.sizes.remove(file.fragmentName());
-          disk.delete(folder + file.fragmentName());
+          LOG.warn("{} has trouble in {}: {}", host.self(), folder, e.getMessage());
+          found.flaws.put(file.fragmentName(), flawOf(e));
         }
       }
     }
@@ -124,7 +137,7 @@ final class ShelfFiles {
   /** Adds to the one file that is being written, or begins it at offset 0. */
   void write(String name, long offset, byte[] bytes, boolean isLast, Consumer<Boolean> succeeded) {
     Runnable done = () -> end(() -> succeeded.accept(true));
-    Runnable failed = () -> succeeded.accept(false);
+    Consumer<RuntimeException> failed = _ -> succeeded.accept(false);
     run(
         () -> append(name, offset, bytes),
         file -> {
@@ -166,19 +179,36 @@ final class ShelfFiles {
     }
   }
 
-  /** Reads this node's piece, and checks it. */
-  void read(Coding file, long stripe, Consumer<byte[]> sound, Runnable damaged) {
-    run(() -> pieceOf(file, stripe), piece -> end(() -> sound.accept(piece)), damaged);
+  /** Reads and checks those pieces of this node's, and gives the last of them. */
+  void read(Stretch stretch, Consumer<byte[]> sound, Consumer<Flaw> flawed) {
+    run(
+        () -> lastPieceOf(stretch),
+        piece -> end(() -> sound.accept(piece)),
+        failure -> flawed.accept(flawOf(failure)));
   }
 
-  private byte[] pieceOf(Coding file, long stripe) {
+  private static Flaw flawOf(RuntimeException failure) {
+    return failure instanceof MalformedException ? Flaw.DAMAGED : Flaw.UNREADABLE;
+  }
+
+  private byte[] lastPieceOf(Stretch stretch) {
+    Coding file = stretch.file();
+    byte[] piece = {};
     try (Disk.File fragment = disk.open(folder + file.fragmentName())) {
-      byte[] piece = Files.read(fragment, file.pieceOffset(stripe), file.pieceBytes(stripe));
-      if (!Coder.isSound(file, stripe, host.self().number(), piece)) {
-        throw new MalformedException(file.fragmentName() + " fails its digest");
+      for (long stripe = stretch.from(); stripe < stretch.to(); stripe++) {
+        if (fragment.size() < file.pieceOffset(stripe) + file.pieceBytes(stripe)) {
+          throw new MalformedException(file.fragmentName() + " is too short");
+        }
+        piece = Files.read(fragment, file.pieceOffset(stripe), file.pieceBytes(stripe));
+        if (!Coder.isSound(file, stripe, host.self().number(), piece)) {
+          if (fragment.size() == file.fragmentBytes()) {
+            fragment.write(file.fragmentBytes(), ByteBuffer.allocate(1));
+          }
+          throw new MalformedException(file.fragmentName() + " fails its digest");
+        }
       }
-      return piece;
     }
+    return piece;
   }
 
   /** Tells whether the catalogue's file still has its bytes. */
@@ -186,7 +216,7 @@ final class ShelfFiles {
     run(
         () -> inspect(List.of(nameOf(catalogue))),
         found -> end(() -> sound.accept(!found.catalogues.isEmpty())),
-        () -> sound.accept(false));
+        _ -> sound.accept(false));
   }
 
   void delete(Collection<String> names, boolean withDraft) {
@@ -200,27 +230,27 @@ final class ShelfFiles {
           return names;
         },
         _ -> end(() -> {}),
-        () -> {});
+        _ -> {});
   }
 
   /**
    * @param then must lead to {@link #end}
    */
-  private <T> void run(Supplier<T> slow, Consumer<T> then, Runnable failed) {
+  private <T> void run(Supplier<T> slow, Consumer<T> then, Consumer<RuntimeException> failed) {
     jobs.add(() -> work(slow, then, failed));
     if (jobs.size() == 1) {
       jobs.element().run();
     }
   }
 
-  private <T> void work(Supplier<T> slow, Consumer<T> then, Runnable failed) {
+  private <T> void work(Supplier<T> slow, Consumer<T> then, Consumer<RuntimeException> failed) {
     Files.inBackground(
         host,
         slow,
         then,
         failure -> {
           LOG.warn("{} has trouble in {}: {}", host.self(), folder, failure.getMessage());
-          end(failed);
+          end(() -> failed.accept(failure));
         });
   }
 

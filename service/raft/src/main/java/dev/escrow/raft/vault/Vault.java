@@ -36,9 +36,6 @@ public final class Vault {
 
   private static final Logger LOG = LoggerFactory.getLogger(Vault.class);
 
-  /** Five pieces a second go through 10 GB in a day, even with a small k's short stripes. */
-  private static final int CHECK_EVERY_TICKS = 8;
-
   /** What the vault needs of its node. */
   public interface Surroundings {
     /** By the log that this node has applied. */
@@ -58,7 +55,8 @@ public final class Vault {
   }
 
   /**
-   * @param isWhole rule 4: whether this run has had its fragments of every part's latest seal
+   * @param isWhole rule 4: whether this run has had its fragments of every part's latest seal,
+   *     since it last found a flaw in any
    * @param sealed the parts that have a seal, one bit each
    * @param lacking those of them of which this node lacks fragments now
    * @param lackingNanos how long it has lacked some without a break
@@ -84,6 +82,7 @@ public final class Vault {
   private long sentBytes;
   private long ticks;
   private long lackingTicks;
+  private long knownFlaws;
 
   /**
    * @param reserveBytes fragments leave this much of the disk free
@@ -91,7 +90,7 @@ public final class Vault {
   public Vault(Host host, int parts, long reserveBytes, Surroundings node) {
     this.host = host;
     this.node = node;
-    bays = IntStream.range(0, parts).mapToObj(part -> new Bay(part, reserveBytes)).toList();
+    bays = IntStream.range(0, parts).mapToObj(part -> new Bay(part, parts, reserveBytes)).toList();
   }
 
   public void start() {
@@ -110,10 +109,17 @@ public final class Vault {
     }
     stock = new Stock(tags, spreads);
     lackingTicks = bays.stream().anyMatch(Bay::lacksSeal) ? lackingTicks + 1 : 0;
-    isWhole |= node.isCurrent() && lackingTicks == 0;
-    if (++ticks % CHECK_EVERY_TICKS == 0) {
-      bays.get((int) (ticks / CHECK_EVERY_TICKS % bays.size())).shelf.checkNext();
-    }
+    isWhole = (isWhole && damagedFiles() == knownFlaws) || (node.isCurrent() && lackingTicks == 0);
+    knownFlaws = damagedFiles();
+    bays.get((int) (++ticks % bays.size())).shelf.checkNext();
+  }
+
+  private long damagedFiles() {
+    return bays.stream().mapToLong(bay -> bay.shelf.damagedFiles()).sum();
+  }
+
+  private void hurryPatrols() {
+    bays.forEach(bay -> bay.patrol.hurry());
   }
 
   public Stock stock() {
@@ -138,7 +144,7 @@ public final class Vault {
         bays.stream().mapToLong(bay -> bay.shelf.heldBytes()).sum(),
         sentBytes,
         bays.stream().mapToLong(bay -> bay.rebuilding.rebuiltBytes()).sum(),
-        bays.stream().mapToLong(bay -> bay.shelf.damagedFiles()).sum());
+        damagedFiles());
   }
 
   /** Answers a part that copies its sealed checkpoint. */
@@ -169,13 +175,15 @@ public final class Vault {
   /** All that concerns one part. */
   private final class Bay {
     final int part;
+    final Patrol patrol;
     final Shelf shelf;
     final Rebuilding rebuilding;
     @Nullable Spread spread;
 
-    Bay(int part, long reserveBytes) {
+    Bay(int part, int parts, long reserveBytes) {
       this.part = part;
-      shelf = new Shelf(host, part, reserveBytes, this::send);
+      patrol = new Patrol(parts, host.loop().random());
+      shelf = new Shelf(host, part, reserveBytes, this::send, patrol, Vault.this::hurryPatrols);
       rebuilding = new Rebuilding(host, part, this::send, node::holders);
     }
 

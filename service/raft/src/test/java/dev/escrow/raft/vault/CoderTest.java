@@ -2,6 +2,7 @@ package dev.escrow.raft.vault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.hadoop.io.erasurecode.rawcoder.CoderUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,19 @@ class CoderTest {
 
   private static Coding codingOf(byte[] bytes, int k) {
     return new Coding(Digest.of(bytes), bytes.length, k);
+  }
+
+  /** The library replaces that array without a second look at its size, so threads could race. */
+  @Test
+  void theLibrarysSharedZerosNeedNeverGrowOnceThereIsACoder() throws ReflectiveOperationException {
+    var _ = new Coder();
+    Field zeros = CoderUtil.class.getDeclaredField("emptyChunk");
+    zeros.setAccessible(true);
+
+    for (int k = 1; k <= Coding.MAX_K; k++) {
+      int longest = new Coding(Digest.of(new byte[0]), 1 << 30, k).pieceBytes(0) - Digest.BYTES;
+      assertThat(((byte[]) zeros.get(null)).length).isGreaterThanOrEqualTo(longest);
+    }
   }
 
   @ParameterizedTest
