@@ -10,6 +10,8 @@ import dev.escrow.node.config.Cluster;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.config.StandIns;
 import dev.escrow.node.config.Teams;
+import dev.escrow.node.feed.FeedRoom;
+import dev.escrow.node.leader.FileSettings;
 import dev.escrow.node.parts.Deputy;
 import dev.escrow.node.parts.Errands;
 import dev.escrow.node.parts.Herald;
@@ -18,6 +20,7 @@ import dev.escrow.node.parts.PartOrders;
 import dev.escrow.node.parts.PassedOrders;
 import dev.escrow.node.parts.Passer;
 import dev.escrow.node.parts.Passing;
+import dev.escrow.node.parts.Porter;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
 import dev.escrow.node.request.SiteMoment;
@@ -31,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -53,6 +57,8 @@ final class Division implements Contacts {
   private final Errands errands;
   private final Deputy deputy;
   private final Herald herald;
+  private final Porter porter;
+  private final AtomicReferenceArray<FeedRoom.Use> feedUses;
   private final FarNodes farNodes = new FarNodes();
   private volatile Cluster cluster;
   private List<RunningPart> sharingMemory = List.of();
@@ -93,6 +99,10 @@ final class Division implements Contacts {
     String siteName = cluster.topology().sites().get(host.self().site());
     deputy = new Deputy(site, siteName, part -> places.get(part).answering());
     herald = new Herald(site, networks, shared, () -> this.cluster, standIns);
+    porter = new Porter(site, networks, shared, () -> this.cluster, this::refuses);
+    networks.onAbsentPart(porter::receive);
+    feedUses =
+        new AtomicReferenceArray<>(eachPart(_ -> FeedRoom.Use.NONE).toArray(FeedRoom.Use[]::new));
   }
 
   private <T> List<T> eachPart(IntFunction<T> make) {
@@ -142,6 +152,22 @@ final class Division implements Contacts {
     host.loop().schedule(FOLLOW_LOG_NANOS, this::followTheLog);
     places.forEach(Place::followTheLog);
     shareMemory();
+    IntStream.range(0, places.size()).forEach(this::shareDisk);
+    porter.tick();
+  }
+
+  private void shareDisk(int part) {
+    RunningPart running = place(part).running();
+    if (running == null) {
+      feedUses.set(part, FeedRoom.Use.NONE);
+      return;
+    }
+    FeedRoom.Use others =
+        IntStream.range(0, places.size())
+            .filter(other -> other != part)
+            .mapToObj(feedUses::get)
+            .reduce(FeedRoom.Use.NONE, FeedRoom.Use::plus);
+    running.run(node -> feedUses.set(part, node.shareDisk(others)));
   }
 
   /** A part begins with the share that it would have if this node ran them all. */
@@ -156,6 +182,7 @@ final class Division implements Contacts {
 
   void reconfigure(Cluster changed) {
     cluster = changed;
+    shared.setSettings(FileSettings.of(changed).encode());
     Node.wantMembers(shared.log(), cluster, host.self().site());
   }
 

@@ -52,6 +52,7 @@ final class LedgerMachine implements StateMachine {
   private Ledger ledger;
   private IntConsumer onVersion = _ -> {};
   private int announcedVersion;
+  private FeedRoom.Use otherFeeds = FeedRoom.Use.NONE;
 
   /**
    * How much of the feed the latest checkpoint no longer holds. The rest takes room on the disk.
@@ -181,10 +182,12 @@ final class LedgerMachine implements StateMachine {
   public byte[] summary() {
     long retentionSeconds = node.cluster().topology().retentionSeconds();
     FeedRoom room = feedRoom();
+    boolean isCountedBySite =
+        node.cluster().parts() > 1 && ledger.activeVersion() >= ProtocolVersion.FOURTH;
     return new ReplicaSummary(
             ledger.digest(),
             retentionSeconds,
-            room.keptBytes(),
+            isCountedBySite ? room.fittingBytes() : room.keptBytes(),
             ProtocolVersion.NEWEST,
             room.isCrowded())
         .encode();
@@ -192,11 +195,22 @@ final class LedgerMachine implements StateMachine {
 
   /** A node that is catching up cannot tell its room, since what it copies is not yet its feed. */
   FeedRoom feedRoom() {
-    long onDiskBytes = ledger.site.feed.appendedBytes() - freedFeedBytes;
     long roomBytes =
-        node.log().ready() ? onDiskBytes + node.log().bytesUntilLow() : Entry.WHOLE_FEED;
+        node.log().ready() ? feedUse().bytes() + node.log().bytesUntilLow() : Entry.WHOLE_FEED;
     return new FeedRoom(
-        ledger.site.feed, roomBytes, node.log().marginBytes(), node.cluster().feedBytesOfAPart());
+        ledger.site.feed,
+        roomBytes,
+        node.log().marginBytes(),
+        node.cluster().feedBytesOfAPart(),
+        otherFeeds);
+  }
+
+  FeedRoom.Use feedUse() {
+    return FeedRoom.Use.of(ledger.site.feed, ledger.site.feed.appendedBytes() - freedFeedBytes);
+  }
+
+  void setOtherFeeds(FeedRoom.Use use) {
+    otherFeeds = use;
   }
 
   @Override

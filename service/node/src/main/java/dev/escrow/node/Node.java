@@ -272,6 +272,12 @@ public final class Node {
     return machine.feedRoom();
   }
 
+  /** Takes what the process's other parts' feeds take of its disk, and returns the same of this. */
+  FeedRoom.Use shareDisk(FeedRoom.Use others) {
+    machine.setOtherFeeds(others);
+    return machine.feedUse();
+  }
+
   private long logSyncNanos() {
     return log.syncNanos();
   }

@@ -38,9 +38,6 @@ import org.slf4j.LoggerFactory;
 final class PacketRouter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PacketRouter.class);
 
-  /** It is far more than any site sends, and leaves room for a {@link Parcel}'s wrapping. */
-  private static final int MAX_PACKET_BYTES = Network.MAX_MESSAGE_BYTES - 64;
-
   private static final long REPEAT_NOTICES_NANOS = Millis.toNanos(100);
 
   private final Node node;
@@ -285,7 +282,7 @@ final class PacketRouter {
       receiveFromOwnSite(from.number(), envelope.kind(), in);
       return;
     }
-    if (packet.length > MAX_PACKET_BYTES) {
+    if (packet.length > Parcel.MOST_BYTES) {
       throw new MalformedException("a packet that is too long to be passed on");
     }
     boolean relayed = envelope.kind() == Envelope.Kind.RELAYED && envelope.to() == site;

@@ -220,7 +220,8 @@ final class Reception {
       } else {
         if (!replica.runs().supersedes(from, response.run())) {
           boolean backs = response.counts() && response.caughtUp();
-          machine.heardFollower(from, backs, response.summary(), response.machine());
+          machine.heardFollower(
+              from, backs, response.summary(), response.machine(), response.space());
         }
         leadership.hear(from, response);
       }

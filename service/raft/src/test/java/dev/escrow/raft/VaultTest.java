@@ -478,6 +478,25 @@ class VaultTest {
     assertThat(millis).isLessThan(200 * 100 / 3);
   }
 
+  /** With that node the team is just a majority, so the floor would rest on its copy. */
+  @Test
+  void aNodeWhoseDiskHangsHoldsUpNeitherTheFloorNorASpread() {
+    Site site = unfounded(30, 11);
+    site.teamNodes = 6;
+    awaitTrimming(site.found());
+    site.disk(site.leader() == 1 ? 2 : 1).slowDown(3_600_000_000_000L);
+    site.runMillis(1_000);
+    awaitTrimming(awaitTrimming(site));
+  }
+
+  @Test
+  void anotherKeeperTakesOverFromOneWhoseDiskHangs() {
+    Site site = trimmed(31, 12);
+    site.disk(keeper(site, 0)).slowDown(3_600_000_000_000L);
+    site.runMillis(1_000);
+    awaitTrimming(awaitTrimming(site));
+  }
+
   @Test
   void anotherKeeperTakesOver() {
     Site site = trimmed(17, 9);

@@ -101,12 +101,15 @@ public record Cluster(
     return teams(node.site()).runs(node.number(), part);
   }
 
-  /** The site's members that run the part, in order, and before them any of those stand-ins. */
+  /**
+   * The site's members that run the part, in order, and before them those stand-ins. These may be
+   * retired nodes, which run their parts until they have left.
+   */
   public List<Integer> team(int site, int part, long standIns) {
     long regulars = teams(site).team(part) & ~standIns;
     List<Integer> nodes = members.get(site);
     return Stream.concat(
-            nodes.stream().filter(node -> (standIns >>> node & 1) != 0),
+            listed(site).stream().filter(node -> (standIns >>> node & 1) != 0),
             nodes.stream().filter(node -> (regulars >>> node & 1) != 0))
         .toList();
   }

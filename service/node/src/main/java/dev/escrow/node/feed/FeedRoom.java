@@ -13,18 +13,43 @@ import java.util.Map;
  *
  * @param roomBytes what the feed takes now, and what else the disk can take before it is low
  * @param wantedBytes the cluster file's {@code feed_bytes}
+ * @param others what the node's other parts take of the same disk
  */
-public record FeedRoom(EventFeed feed, long roomBytes, long marginBytes, long wantedBytes) {
+public record FeedRoom(
+    EventFeed feed, long roomBytes, long marginBytes, long wantedBytes, Use others) {
+  /** What some feeds take of a disk, and how much of that cannot give way. */
+  public record Use(long bytes, long unarchivedBytes) {
+    public static final Use NONE = new Use(0, 0);
+
+    public static Use of(EventFeed feed, long bytes) {
+      return new Use(bytes, feed.bytesAfter(feed.archivers.leastAcknowledged()));
+    }
+
+    public Use plus(Use other) {
+      return new Use(bytes + other.bytes, unarchivedBytes + other.unarchivedBytes);
+    }
+  }
+
   /**
    * The feed gives way a margin before its site would turn callers away. If there is little room,
    * it takes half.
    */
-  public long keptBytes() {
-    return Math.clamp(Math.max(roomBytes - marginBytes, roomBytes / 2), 0, wantedBytes);
+  public long fittingBytes() {
+    return Math.max(0, Math.max(roomBytes - marginBytes, roomBytes / 2));
   }
 
+  public long keptBytes() {
+    return Math.min(fittingBytes(), wantedBytes);
+  }
+
+  /** The parts share that half by what each has now, so a lone busy one may take all of it. */
   private long mostUnarchivedBytes() {
-    return Math.max(0, roomBytes / 2);
+    long half = Math.max(0, roomBytes / 2 + others.bytes / 2);
+    if (others.unarchivedBytes == 0) {
+      return half;
+    }
+    double own = (double) feed.bytesAfter(feed.archivers.leastAcknowledged());
+    return (long) ((double) half * own / (own + (double) others.unarchivedBytes));
   }
 
   public boolean isCrowded() {

@@ -53,7 +53,7 @@ final class LeaderFitness {
     if (nowNanos - electedNanos >= LEAST_TERM_NANOS
         && nowNanos - resumedNanos >= AFTER_STALL_NANOS
         && !log.paused()
-        && log.progress().voters().size() > 1) {
+        && !log.followersInTouch().isEmpty()) {
       handOver("this node's lookups of request IDs are slow");
     }
   }

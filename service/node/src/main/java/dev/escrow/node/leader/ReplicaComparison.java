@@ -3,6 +3,7 @@ package dev.escrow.node.leader;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.Digest;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
 import dev.escrow.raft.model.DiskSpace;
@@ -10,6 +11,7 @@ import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +29,49 @@ import org.jspecify.annotations.Nullable;
  *   <li>Once unarchived events crowd a member's disk, the site takes new writes only if a majority
  *       is known to have room.
  * </ul>
+ *
+ * <p>A part's members are only its team, most of which may be down. So it goes by the files of the
+ * whole site, and by the digests and disks of the teammates that are at work.
  */
 public final class ReplicaComparison {
   private static final long PERIOD_NANOS = Millis.toNanos(250);
+
+  /** A team's last node would otherwise agree with itself, and halt the others as they return. */
+  private static final int FEWEST_JUDGES = 3;
+
+  /** What some nodes have said, and how many could have. */
+  private record Votes<T>(List<T> values, int voters) {
+    static <T> Votes<T> decode(List<byte[]> byNode, Function<byte[], Optional<T>> decoder) {
+      return new Votes<>(
+          byNode.stream().map(decoder).flatMap(Optional::stream).toList(), byNode.size());
+    }
+
+    Optional<T> ofMajority() {
+      return values.stream()
+          .distinct()
+          .filter(value -> Collections.frequency(values, value) > voters / 2)
+          .findFirst();
+    }
+
+    <U> Votes<U> map(Function<T, U> figure) {
+      return new Votes<>(values.stream().map(figure).toList(), voters);
+    }
+
+    long keptByMajority(Function<T, Long> feedBytes) {
+      return values.stream()
+          .map(feedBytes)
+          .sorted()
+          .skip(Math.max(0, voters - 1) / 2)
+          .findFirst()
+          .orElse(Entry.WHOLE_FEED);
+    }
+  }
 
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Topology file;
 
-  private int members;
-  private List<ReplicaSummary> summaries = List.of();
+  private Votes<Long> retentionFigures = new Votes<>(List.of(), 0);
   private long comparedNanos;
 
   private long retentionSeconds;
@@ -56,10 +91,12 @@ public final class ReplicaComparison {
     this.ledger = ledger;
     this.file = file;
     readSummaries(nowNanos);
-    List<Long> figures = retentionFigures();
-    long fallback =
-        ledger.hasEntries() ? ledger.topology().retentionSeconds() : Collections.max(figures);
-    retentionSeconds = ofMajority(figures).orElse(fallback);
+    if (ledger.hasEntries()) {
+      retentionSeconds = retentionFigures.ofMajority().orElse(ledger.topology().retentionSeconds());
+    } else {
+      retentionSeconds =
+          retentionFigures.ofMajority().orElse(Collections.max(retentionFigures.values));
+    }
   }
 
   void tick(long nowNanos) {
@@ -71,19 +108,24 @@ public final class ReplicaComparison {
   }
 
   private void readSummaries(long nowNanos) {
-    List<byte[]> byMember = log.summaries();
-    members = byMember.size();
-    summaries = byMember.stream().map(ReplicaSummary::decode).flatMap(Optional::stream).toList();
     comparedNanos = nowNanos;
-    feedBytes =
-        summaries.stream()
-            .map(ReplicaSummary::feedBytes)
-            .sorted()
-            .skip((members - 1) / 2)
-            .findFirst()
-            .orElse(Entry.WHOLE_FEED);
-    long crowded = summaries.stream().filter(ReplicaSummary::feedCrowdsDisk).count();
-    feedCrowdsDisks = crowded > 0 && summaries.size() - crowded <= members / 2;
+    Optional<List<byte[]>> census =
+        ledger.hasEntries() && ledger.activeVersion() >= ProtocolVersion.FOURTH
+            ? log.settingsOfSite()
+            : Optional.empty();
+    Votes<ReplicaSummary> disks =
+        Votes.decode(
+            census.isEmpty() ? log.summaries() : log.summariesAtWork(), ReplicaSummary::decode);
+    feedBytes = disks.keptByMajority(ReplicaSummary::feedBytes);
+    long crowded = disks.values.stream().filter(ReplicaSummary::feedCrowdsDisk).count();
+    feedCrowdsDisks = crowded > 0 && disks.values.size() - crowded <= disks.voters / 2;
+    if (census.isEmpty()) {
+      retentionFigures = disks.map(ReplicaSummary::retentionSeconds);
+    } else {
+      Votes<FileSettings> files = Votes.decode(census.get(), FileSettings::decode);
+      retentionFigures = files.map(FileSettings::retentionSeconds);
+      feedBytes = Math.min(feedBytes, files.keptByMajority(FileSettings::feedBytes));
+    }
   }
 
   /** The level by which the site takes in work. */
@@ -97,12 +139,8 @@ public final class ReplicaComparison {
     return feedBytes;
   }
 
-  private List<Long> retentionFigures() {
-    return summaries.stream().map(ReplicaSummary::retentionSeconds).toList();
-  }
-
   private void compareRetention() {
-    long agreed = ofMajority(retentionFigures()).orElse(retentionSeconds);
+    long agreed = retentionFigures.ofMajority().orElse(retentionSeconds);
     if (agreed != retentionSeconds) {
       retentionSeconds = agreed;
       retentionChanged = true;
@@ -111,20 +149,15 @@ public final class ReplicaComparison {
 
   private void compareDigests() {
     long round = ledger.digest().round();
+    Votes<ReplicaSummary> atWork = Votes.decode(log.summariesAtWork(), ReplicaSummary::decode);
     List<Digest> digests =
-        summaries.stream()
+        atWork.values.stream()
             .map(ReplicaSummary::digest)
             .filter(digest -> digest.round() == round && round > proposedRound)
             .toList();
-    agreedDigest = ofMajority(digests).orElse(null);
+    int judges = Math.max(atWork.voters, Math.min(FEWEST_JUDGES, log.members().size()));
+    agreedDigest = new Votes<>(digests, judges).ofMajority().orElse(null);
     digestsDiffer = digests.stream().distinct().count() > 1;
-  }
-
-  private <T> Optional<T> ofMajority(List<T> values) {
-    return values.stream()
-        .distinct()
-        .filter(value -> Collections.frequency(values, value) > members / 2)
-        .findFirst();
   }
 
   /** While all digests are equal, the agreed one waits for an entry that is needed anyway. */

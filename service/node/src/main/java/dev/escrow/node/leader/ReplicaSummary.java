@@ -11,7 +11,8 @@ import java.util.Optional;
  * What each node tells its leader, so that the leader can find out what a majority has.
  *
  * @param retentionSeconds according to the node's own cluster file
- * @param feedBytes how much of the feed that file and the node's disk allow
+ * @param feedBytes how much of the feed that file and the node's disk allow. From version 14 on, a
+ *     part's is by the disk alone, and the file's figure is among the {@link FileSettings}
  * @param newestVersion the newest {@link ProtocolVersion} that it knows. It is left out if it is
  *     the first
  * @param feedCrowdsDisk whether unarchived events take all the room that they may. It is left out

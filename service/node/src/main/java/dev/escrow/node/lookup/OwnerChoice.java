@@ -160,7 +160,8 @@ final class OwnerChoice {
    */
   int lastResort(int slice, List<Integer> inTouch, long nowNanos) {
     int standIn = standInBySlice[slice];
-    if (standIn != NOBODY && !isGone(standIn, inTouch, nowNanos)) {
+    // This node never seems gone to itself, so it looks for another each time.
+    if (standIn != NOBODY && standIn != self && !isGone(standIn, inTouch, nowNanos)) {
       return standIn;
     }
     standInBySlice[slice] = NOBODY;
@@ -169,7 +170,7 @@ final class OwnerChoice {
     if (!freeBySlice.get(slice).isEmpty()) {
       return firstButSelf(freeBySlice.get(slice));
     }
-    // A majority has more nodes than there are slices, so some slice can spare one.
+    // A team may have fewer nodes left than there are slices. This one then serves the rest.
     standInBySlice[slice] =
         firstButSelf(freeBySlice.stream().max(comparingInt(List::size)).orElseThrow());
     return standInBySlice[slice];

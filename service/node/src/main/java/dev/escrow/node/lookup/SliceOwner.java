@@ -15,13 +15,15 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one slice's filters in this node's store, and answers questions about that slice.
  *
  * <p>The slice is the one that {@link Ownership} gives the node, unless the leader keeps insisting
  * on another, all of whose owners are gone. The node then <i>stands in</i> for them, and gives up
- * its own slice meanwhile, so that it needs no more memory.
+ * its own slice meanwhile, so that it needs no more memory. One that is needed for two slices at
+ * once, as a team's last node is, keeps the filters of all, as thin as its memory makes them.
  *
  * <p>Without a slice's filters it answers only a trickle. More would slow their loading, and could
  * silence a node that the site's majority needs.
@@ -46,6 +48,12 @@ final class SliceOwner {
 
   private static final long BURST_NANOS = 2_048 * NANOS_PER_READ;
 
+  private record Insistence(long firstNanos, long lastNanos) {
+    boolean hasLasted() {
+      return lastNanos - firstNanos >= STAND_IN_AFTER_NANOS;
+    }
+  }
+
   private final Loop loop;
   private final Store store;
   private final LongSupplier entries;
@@ -53,9 +61,11 @@ final class SliceOwner {
   /** When each open lookup began, by its question's number, with the oldest first. */
   private final SequencedMap<Long, Long> open = new LinkedHashMap<>();
 
-  private Slice insistedOn = Slice.WHOLE;
-  private long firstInsistedNanos;
-  private long lastInsistedNanos;
+  /** The slices on which the leader has lately insisted, with the latest last. */
+  private final SequencedMap<Slice, Insistence> insisted = new LinkedHashMap<>();
+
+  /** What it keeps in place of its own slice. */
+  private @Nullable Slice standsInFor;
 
   /** When the reads that it has made for the trickle will have been paid for. */
   private long trickledUntilNanos;
@@ -67,17 +77,35 @@ final class SliceOwner {
     this.loop = loop;
     this.store = store;
     this.entries = entries;
-    firstInsistedNanos = loop.nanos();
-    lastInsistedNanos = firstInsistedNanos;
-    trickledUntilNanos = firstInsistedNanos;
+    trickledUntilNanos = loop.nanos();
   }
 
   /** Has the store keep the filters of this slice, or of the one that the node stands in for. */
   void own(Slice assigned) {
-    boolean standsIn =
-        lastInsistedNanos - firstInsistedNanos >= STAND_IN_AFTER_NANOS
-            && loop.nanos() - lastInsistedNanos < STAND_DOWN_AFTER_NANOS;
-    store.keepFiltersOf(standsIn ? insistedOn : assigned);
+    if (!insisted.isEmpty()) {
+      reviewInsistence();
+    }
+    store.keepFiltersOf(standsInFor == null ? assigned : standsInFor);
+  }
+
+  /** Once it has all filters it is no longer pressed for its own, so it keeps all until none is. */
+  private void reviewInsistence() {
+    long now = loop.nanos();
+    insisted.values().removeIf(it -> now - it.lastNanos >= STAND_DOWN_AFTER_NANOS);
+    if (insisted.isEmpty()) {
+      standsInFor = null;
+      return;
+    }
+    Insistence latest = insisted.lastEntry().getValue();
+    if (latest.hasLasted() && !Slice.WHOLE.equals(standsInFor)) {
+      long rivals =
+          insisted.values().stream()
+              .filter(
+                  it -> it.hasLasted() && it.lastNanos - latest.firstNanos >= STAND_IN_AFTER_NANOS)
+              .filter(it -> latest.lastNanos - it.lastNanos < STAND_IN_AFTER_NANOS)
+              .count();
+      standsInFor = rivals > 1 ? Slice.WHOLE : insisted.lastEntry().getKey();
+    }
   }
 
   /** It may reply at once. */
@@ -106,15 +134,13 @@ final class SliceOwner {
   }
 
   private void noteInsistence(Slice slice, long nowNanos) {
-    if (!slice.equals(insistedOn) || nowNanos - lastInsistedNanos >= STAND_DOWN_AFTER_NANOS) {
-      insistedOn = slice;
-      firstInsistedNanos = nowNanos;
-    }
-    lastInsistedNanos = nowNanos;
+    Insistence last = insisted.get(slice);
+    insisted.putLast(slice, new Insistence(last == null ? nowNanos : last.firstNanos, nowNanos));
   }
 
   private boolean takesOn(Question question, long nowNanos) {
-    boolean keepsTheSlice = question.slice().equals(store.slice());
+    boolean keepsTheSlice =
+        question.slice().equals(store.slice()) || store.slice().equals(Slice.WHOLE);
     if (keepsTheSlice && !store.isCold()) {
       return question.insistent()
           || open.isEmpty()

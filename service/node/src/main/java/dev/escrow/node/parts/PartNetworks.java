@@ -23,11 +23,18 @@ import org.jspecify.annotations.Nullable;
  * the host's loop, and each share's receivers run on that share's.
  */
 public final class PartNetworks {
+  /** Takes the messages of the parts that this process does not run. */
+  public interface Doorstep {
+    void receive(int part, NodeId from, Channel channel, byte[] message);
+  }
+
   private final Host host;
   private final int parts;
 
   /** By part, and last the site's. */
   private final @Nullable Share[] shares;
+
+  private Doorstep doorstep = (_, _, _, _) -> {};
 
   /** On the host's loop, like all of this class's own methods. */
   public PartNetworks(Host host, int parts) {
@@ -43,6 +50,10 @@ public final class PartNetworks {
                 Arrays.stream(shares)
                     .filter(Objects::nonNull)
                     .forEach(share -> share.onOwnLoop(() -> share.noteExit(peer))));
+  }
+
+  public void onAbsentPart(Doorstep next) {
+    doorstep = next;
   }
 
   public Network ofSite() {
@@ -96,10 +107,15 @@ public final class PartNetworks {
 
   private void receive(NodeId from, Channel channel, byte[] tagged) {
     int part = partOf(tagged, parts); // A pulse is empty, and is the site's.
-    Share share = part < 0 || part > parts ? null : shares[part];
+    if (part < 0 || part > parts) {
+      return;
+    }
+    byte[] message = Arrays.copyOf(tagged, Math.max(0, tagged.length - Cluster.PART_TAG_BYTES));
+    Share share = shares[part];
     if (share != null) {
-      byte[] message = Arrays.copyOf(tagged, Math.max(0, tagged.length - Cluster.PART_TAG_BYTES));
       share.onOwnLoop(() -> share.deliver(from, channel, message));
+    } else if (part < parts) {
+      doorstep.receive(part, from, channel, message);
     }
   }
 

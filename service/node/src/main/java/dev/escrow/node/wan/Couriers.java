@@ -75,8 +75,7 @@ public final class Couriers {
   }
 
   int anyEntrance(int site) {
-    List<Integer> nodes = entrances(site);
-    return nodes.get(random.nextInt(nodes.size()));
+    return anyOf(entrances(site));
   }
 
   /** So many that one is up if a majority is, and no fewer than {@code least} if there are such. */
@@ -95,9 +94,41 @@ public final class Couriers {
     long departed = departedFrom.applyAsLong(site);
     long team = file.teams(site).team(part) | standIns.at(site);
     return file.listed(site).stream()
-        .filter(node -> (team >>> node & 1) != 0)
-        .filter(node -> (departed >>> node & 1) == 0 || !file.hasRetired(new NodeId(site, node)))
+        .filter(
+            node ->
+                file.hasRetired(new NodeId(site, node))
+                    ? (departed >>> node & 1) == 0
+                    : (team >>> node & 1) != 0)
         .toList();
+  }
+
+  /**
+   * A path to that site through a node at either end, or at both, that is not in the part's team.
+   * There is none if every node is.
+   */
+  Optional<Path> anyPathByOutsiders(int site) {
+    List<Integer> near = outsiders(host.self().site());
+    List<Integer> far = outsiders(site);
+    if (near.isEmpty() && far.isEmpty()) {
+      return Optional.empty();
+    }
+    boolean leavesAside = !near.isEmpty() && (far.isEmpty() || random.nextInt(3) > 0);
+    boolean entersAside = !far.isEmpty() && (!leavesAside || random.nextBoolean());
+    return Optional.of(
+        new Path(
+            leavesAside ? anyOf(near) : Path.LEADER, entersAside ? anyOf(far) : anyEntrance(site)));
+  }
+
+  private List<Integer> outsiders(int site) {
+    Cluster file = cluster.get();
+    long team = file.teams(site).team(part);
+    return team == -1
+        ? List.of()
+        : file.members().get(site).stream().filter(node -> (team >>> node & 1) == 0).toList();
+  }
+
+  private int anyOf(List<Integer> nodes) {
+    return nodes.get(random.nextInt(nodes.size()));
   }
 
   /** This node or any of those others of its site. */

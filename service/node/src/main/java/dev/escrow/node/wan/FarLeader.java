@@ -313,6 +313,7 @@ public final class FarLeader {
     // Either site may have changed its leader, and any node may be down or have lost its route.
     if ((!heard || !isKnown()) && channel.isDatagram()) {
       sendAside(new Path(anyExit(), couriers.anyEntrance(site)), channel, packet);
+      couriers.anyPathByOutsiders(site).ifPresent(path -> sendAside(path, channel, packet));
     } else if ((!heard || !isKnown()) && !introduces) {
       sendAside(nextPathOfConnections(gateways, nowNanos), channel, packet);
     }

@@ -2,6 +2,7 @@ package dev.escrow.node.wire;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.wire.Packet.Envelope;
@@ -18,6 +19,9 @@ public // Parcels are never compared.
 record Parcel(int farNode, Channel channel, byte[] message) {
   /** The most that a datagram grows by in a parcel. */
   public static final int WRAPPING_BYTES = 8;
+
+  /** It is far more than any site sends, and leaves room for the wrapping. */
+  public static final int MOST_BYTES = Network.MAX_MESSAGE_BYTES - 64;
 
   private static final List<Channel> CHANNELS =
       List.of(Channel.SITES, Channel.EXPRESS, Channel.BEACON);

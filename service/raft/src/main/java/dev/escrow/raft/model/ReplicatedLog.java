@@ -77,6 +77,20 @@ public interface ReplicatedLog {
    */
   List<byte[]> summaries();
 
+  /** The same, less the members that a log which can do without most of them is doing without. */
+  default List<byte[]> summariesAtWork() {
+    return summaries();
+  }
+
+  /**
+   * Where some of the site's nodes are not among the {@link #members}: the settings of each of the
+   * site's nodes, or no bytes if it has not told them. The list is empty at first. Only a node that
+   * {@link #leads} may ask, and only once version 14 is active, since asking sends a message.
+   */
+  default Optional<List<byte[]>> settingsOfSite() {
+    return Optional.empty();
+  }
+
   /**
    * The newest version that all of the site's nodes know, where some are not among the {@link
    * #members}. It is 0 until each has said so. Only a node that {@link #leads} may ask.

@@ -97,7 +97,8 @@ public interface StateMachine {
    *
    * @param backs whether the node counts towards a majority, and has caught up since it started
    */
-  default void heardFollower(int node, boolean backs, byte[] summary, MachineReport machine) {}
+  default void heardFollower(
+      int node, boolean backs, byte[] summary, MachineReport machine, DiskSpace space) {}
 
   /**
    * Where in the log the state lies that {@link #checkpoint} would save, if that is not the present

@@ -42,7 +42,7 @@ final class Curator {
   private static final int FAILURES_PER_KEEPER = 2;
 
   /**
-   * @param live the members and newcomers that are not silent, one bit each
+   * @param live the members and newcomers that are {@linkplain Roll#isAtWork at work}, one bit each
    * @param team those, silent or not, whose copies of the part count
    * @param staying those of them that are not about to give the part up
    * @param floor the highest in the log

@@ -79,7 +79,7 @@ final class Floors {
       var site =
           new Curator.Site(
               replica.membership(),
-              all.where(node -> !roll.isSilent(node, nowNanos)).bits(),
+              all.where(node -> roll.isAtWork(node, nowNanos)).bits(),
               team.bits(),
               // Rule 19 already keeps those that are leaving the site.
               team.where(node -> teams.stays(node, part) || !goal.contains(node)).bits(),

@@ -63,6 +63,20 @@ sealed interface Note {
 
   record Poll(int part, long number, List<NodeId> askers) implements OfPart {}
 
+  /**
+   * From a primary whose part has activated version 14. It and the next three are sent no sooner.
+   */
+  record WantCensus(int part) implements OfPart {}
+
+  /** From a sequencer that has been asked for a census, to every member. */
+  record WantSettings() implements Note {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Settings(byte[] bytes) implements Note {}
+
+  /** See {@link dev.escrow.raft.model.ReplicatedLog#settingsOfSite}. */
+  record Census(int part, List<byte[]> settings) implements OfPart {}
+
   record Testimony(int part, long epoch, long number, Sightings sightings) implements OfPart {}
 
   /**

@@ -15,14 +15,18 @@ import dev.escrow.raft.shared.Note.Advice;
 import dev.escrow.raft.shared.Note.Beat;
 import dev.escrow.raft.shared.Note.Bequest;
 import dev.escrow.raft.shared.Note.Bulletin;
+import dev.escrow.raft.shared.Note.Census;
 import dev.escrow.raft.shared.Note.Offer;
 import dev.escrow.raft.shared.Note.Poll;
 import dev.escrow.raft.shared.Note.Receipt;
 import dev.escrow.raft.shared.Note.Release;
 import dev.escrow.raft.shared.Note.Report;
 import dev.escrow.raft.shared.Note.Resignation;
+import dev.escrow.raft.shared.Note.Settings;
 import dev.escrow.raft.shared.Note.Stood;
 import dev.escrow.raft.shared.Note.Testimony;
+import dev.escrow.raft.shared.Note.WantCensus;
+import dev.escrow.raft.shared.Note.WantSettings;
 import dev.escrow.raft.shared.Note.Word;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -83,6 +87,10 @@ final class Notes {
       case Receipt it -> out.tag(7).count(it.epoch()).word(it.primaryNanos());
       case Bequest it -> out.tag(8).count(it.epoch());
       case Stood it -> out.tag(9).count(it.epoch());
+      case WantCensus it -> out.tag(10).count(it.part());
+      case WantSettings _ -> out.tag(11);
+      case Settings it -> out.tag(12).blob(it.bytes());
+      case Census it -> out.tag(13).count(it.part()).all(it.settings(), out::blob);
     }
     return out.take();
   }
@@ -141,6 +149,10 @@ final class Notes {
       case 7 -> new Receipt(in.count(), in.word());
       case 8 -> new Bequest(in.count());
       case 9 -> new Stood(in.count());
+      case 10 -> new WantCensus(in.below(parts));
+      case 11 -> new WantSettings();
+      case 12 -> new Settings(in.blob());
+      case 13 -> new Census(in.below(parts), in.all(in::blob));
       default -> throw new MalformedException("unknown kind of note");
     };
   }

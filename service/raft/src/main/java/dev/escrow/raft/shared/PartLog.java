@@ -526,10 +526,24 @@ public final class PartLog implements ReplicatedLog {
   /** A primary may not have heard from a majority of its team. */
   @Override
   public List<byte[]> summaries() {
+    return summariesOf(members);
+  }
+
+  @Override
+  public List<byte[]> summariesAtWork() {
+    return summariesOf(Members.of(followersInTouch()));
+  }
+
+  private List<byte[]> summariesOf(Members nodes) {
     Primacy own = requireNonNull(primacy);
-    return members.with(self()).nodes().stream()
+    return nodes.with(self()).nodes().stream()
         .map(node -> node == self() ? machine.summary() : own.summaryOf(node))
         .toList();
+  }
+
+  @Override
+  public Optional<List<byte[]>> settingsOfSite() {
+    return Optional.of(requireNonNull(primacy).renewCensus());
   }
 
   @Override
@@ -747,6 +761,8 @@ public final class PartLog implements ReplicatedLog {
       }
       if (note instanceof Poll poll) {
         site.send(new Testimony(part, epoch(), poll.number(), Sightings.of(others, poll.askers())));
+      } else if (note instanceof Note.Census census) {
+        primacy.hear(census);
       } else if (note instanceof Word word && word.epoch() == epoch()) {
         heed(primacy, word);
       }

@@ -46,6 +46,7 @@ final class Primacy {
   private Release release = Release.NONE;
   private Advice advice = new Advice(false, DiskSpace.AMPLE, -1, NOBODY, false, 0);
   private Optional<Cadence> cadence = Optional.empty();
+  private List<byte[]> census = List.of();
   private long term;
   private long taken;
   private long pingedNanos;
@@ -181,6 +182,16 @@ final class Primacy {
 
   void hear(int backup, Report report) {
     summaries.put(backup, report.summary());
+  }
+
+  void hear(Note.Census latest) {
+    census = latest.settings();
+  }
+
+  /** Returns the last one, and asks for the next. */
+  List<byte[]> renewCensus() {
+    site.send(new Note.WantCensus(part));
+    return census;
   }
 
   byte[] summaryOf(int backup) {

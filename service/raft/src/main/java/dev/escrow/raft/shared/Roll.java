@@ -2,12 +2,14 @@ package dev.escrow.raft.shared;
 
 import static dev.escrow.raft.RaftLog.TICK_NANOS;
 
+import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.MachineReport.Condition;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.shared.Summary.Holding;
 import dev.escrow.raft.vault.Deed.Seal;
 import dev.escrow.raft.vault.Stock;
 import java.util.Arrays;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -21,6 +23,9 @@ final class Roll {
   private static final long IN_TOUCH_NANOS = 10 * TICK_NANOS;
   private static final long STEADY_NANOS = 200 * TICK_NANOS;
 
+  /** A slow disk, or the copy of the log's checkpoint, takes less than this. */
+  private static final long STUCK_NANOS = 200 * TICK_NANOS;
+
   private static final class Member {
     byte[] bytes = {};
     Summary summary = Summary.NONE;
@@ -30,6 +35,11 @@ final class Roll {
     OptionalLong returnedNanos = OptionalLong.empty();
     long round = -1;
     boolean isStarting;
+    byte[] settings = {};
+    DiskSpace space = DiskSpace.AMPLE;
+    long syncedIndex;
+    long keptUpNanos;
+    boolean isStuck;
   }
 
   final long term;
@@ -42,6 +52,7 @@ final class Roll {
     this.parts = parts;
     begunNanos = nowNanos;
     Arrays.setAll(members, _ -> new Member());
+    Arrays.stream(members).forEach(member -> member.keptUpNanos = nowNanos);
   }
 
   /**
@@ -60,6 +71,7 @@ final class Roll {
     }
     if (isSilent(node, nowNanos)) {
       member.returnedNanos = OptionalLong.of(nowNanos);
+      member.keptUpNanos = nowNanos;
     }
     member.condition = condition;
     member.isHeard = true;
@@ -80,6 +92,46 @@ final class Roll {
 
   boolean isStarting(int node) {
     return members[node].isStarting;
+  }
+
+  void noteSettings(int node, byte[] settings) {
+    members[node].settings = settings;
+  }
+
+  List<byte[]> settingsOf(Members nodes) {
+    return nodes.nodes().stream().map(node -> members[node].settings).toList();
+  }
+
+  void noteSpace(int node, DiskSpace space) {
+    members[node].space = space;
+  }
+
+  DiskSpace space(int node) {
+    return members[node].space;
+  }
+
+  /** The best level that most of those nodes have. */
+  DiskSpace spaceOfAMajority(Members nodes) {
+    return nodes.size() == 0
+        ? DiskSpace.AMPLE
+        : DiskSpace.ALL[(int) -ofAMajority(nodes, node -> -space(node).ordinal())];
+  }
+
+  void noteSynced(int node, long syncedIndex, long committedIndex, long nowNanos) {
+    Member member = members[node];
+    if (syncedIndex >= committedIndex || syncedIndex != member.syncedIndex) {
+      member.keptUpNanos = nowNanos;
+    }
+    member.syncedIndex = syncedIndex;
+    member.isStuck = nowNanos - member.keptUpNanos >= STUCK_NANOS;
+  }
+
+  /**
+   * Whether the node is heard and takes entries. One whose disk is full or hangs still reports, but
+   * stays behind what the others have committed.
+   */
+  boolean isAtWork(int node, long nowNanos) {
+    return !isSilent(node, nowNanos) && !members[node].isStuck;
   }
 
   void exited(int node) {

@@ -16,12 +16,16 @@ import dev.escrow.raft.shared.Appointments.Volunteer;
 import dev.escrow.raft.shared.Item.Appoint;
 import dev.escrow.raft.shared.Item.Team;
 import dev.escrow.raft.shared.Note.Bulletin;
+import dev.escrow.raft.shared.Note.Census;
 import dev.escrow.raft.shared.Note.Offer;
 import dev.escrow.raft.shared.Note.Poll;
 import dev.escrow.raft.shared.Note.Resignation;
 import dev.escrow.raft.shared.Note.Testimony;
+import dev.escrow.raft.shared.Note.WantCensus;
+import dev.escrow.raft.shared.Note.WantSettings;
 import dev.escrow.raft.shared.Note.Word;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -49,6 +53,7 @@ final class Sequencer {
   private static final int IMPROVE_EVERY_TICKS = 80;
 
   private static final int STAFF_EVERY_TICKS = 4;
+  private static final int CENSUS_EVERY_TICKS = 40;
 
   private final Host host;
   private final ReplicatedLog log;
@@ -62,6 +67,10 @@ final class Sequencer {
   private final List<Tenure> tenures = new ArrayList<>();
   private final long[] fronts;
   private final long[] inTouch;
+
+  /** By part. Its records need a majority of the site's disks, and its state those of its team. */
+  private final DiskSpace[] spaces;
+
   private final List<Staffing> staffings = new ArrayList<>();
   private Teams teams;
 
@@ -73,7 +82,7 @@ final class Sequencer {
   private long ticks;
   private long tickedNanos;
   private long nextImprovementTick;
-  private DiskSpace space;
+  private long nextCensusTick;
   private int knownVersion;
   private boolean isSettling;
   private boolean hasEnded;
@@ -98,8 +107,9 @@ final class Sequencer {
     proposals = new Proposals(host.loop(), log, metronome);
     floors = new Floors(replica, folded, roll, proposals, teams);
     tickedNanos = now();
-    space = log.majoritySpace();
     fronts = new long[teams.byPart().size()];
+    spaces = new DiskSpace[fronts.length];
+    Arrays.fill(spaces, log.majoritySpace());
     inTouch = new long[fronts.length];
     for (int part = 0; part < fronts.length; part++) {
       tenures.add(new Tenure(folded.fold().part(part), replica.committed(), now()));
@@ -155,8 +165,18 @@ final class Sequencer {
         appointWhereDue();
       }
       case Testimony testimony when inquiry != null -> inquiry.hear(testimony);
-      case Resignation _, Testimony _, Word _, Poll _ -> {}
+      case WantCensus _ -> takeCensus(from, note.part());
+      case Resignation _, Testimony _, Word _, Poll _, Census _ -> {}
     }
+  }
+
+  /** Every part is told the same, and the members are asked again once a second. */
+  private void takeCensus(int primary, int part) {
+    if (ticks >= nextCensusTick) {
+      nextCensusTick = ticks + CENSUS_EVERY_TICKS;
+      replica.members().nodes().forEach(node -> network.send(node, new WantSettings()));
+    }
+    network.send(primary, new Census(part, roll.settingsOf(replica.members())));
   }
 
   void heardProcess(int node) {
@@ -211,7 +231,13 @@ final class Sequencer {
         Cadence cadence = metronome.cadenceOf(tenure.part);
         Word word =
             tenure.takeWord(
-                term(), log.paused(), space, knownVersion, inTouch[tenure.part], cadence, now);
+                term(),
+                log.paused(),
+                spaces[tenure.part],
+                knownVersion,
+                inTouch[tenure.part],
+                cadence,
+                now);
         network.send(tenure.primary(), word);
       }
     }
@@ -226,7 +252,7 @@ final class Sequencer {
     // While this node is held up, or hears no majority, a primary's silence says nothing.
     long deafNanos = now - tickedNanos - (log.backed() ? 2 * TICK_NANOS : 0);
     tickedNanos = now;
-    space = log.majoritySpace();
+    reviewDisks(now);
     knownVersion = roll.versionKnownTo(replica.members());
     metronome.tick(replica.members().size(), idlePercent(), now);
     Casting casting = casting();
@@ -251,6 +277,22 @@ final class Sequencer {
     ticks++;
     floors.tick(isTight(), this::dutiesOf, now);
     settle();
+  }
+
+  private void reviewDisks(long now) {
+    ReplicatedLog.Progress progress = log.progress();
+    long committedIndex = replica.committed().index();
+    roll.noteSpace(host.self().number(), progress.ownSpace());
+    progress
+        .lagByMember()
+        .forEach(
+            (node, lag) -> roll.noteSynced(node, replica.lastIndex() - lag, committedIndex, now));
+    Members atWork = replica.members().where(node -> roll.isAtWork(node, now));
+    for (int part = 0; part < spaces.length; part++) {
+      DiskSpace ofTeam = roll.spaceOfAMajority(teams.among(atWork, part));
+      spaces[part] =
+          progress.majoritySpace().isBetterThan(ofTeam) ? ofTeam : progress.majoritySpace();
+    }
   }
 
   /** One team changes at a time, so that the next one's stand-ins are chosen by the new loads. */
@@ -342,7 +384,8 @@ final class Sequencer {
 
   /** Whether the log should be trimmed as often as it can be, lest callers be turned away. */
   private boolean isTight() {
-    return space != DiskSpace.AMPLE || log.bytesUntilLow() < log.marginBytes();
+    return Arrays.stream(spaces).anyMatch(space -> space != DiskSpace.AMPLE)
+        || log.bytesUntilLow() < log.marginBytes();
   }
 
   /** Leading weighs as much as being a front twice over. */

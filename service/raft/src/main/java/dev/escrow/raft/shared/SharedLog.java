@@ -13,6 +13,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.host.NodeId;
 import dev.escrow.raft.RaftLog;
 import dev.escrow.raft.RaftLog.Workings;
+import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.Lineage;
 import dev.escrow.raft.model.MachineReport;
 import dev.escrow.raft.model.MachineReport.Condition;
@@ -94,6 +95,8 @@ public final class SharedLog {
   private @Nullable Roll roll;
   private @Nullable Sequencer sequencer;
   private byte[] summary = Summary.NONE.encode();
+  private byte[] ownSettings = {};
+  private boolean hasBeenCounted;
   private long ticks;
   private int handOvers;
   private long abstainsUntilTick;
@@ -196,6 +199,11 @@ public final class SharedLog {
     return true;
   }
 
+  /** Says what this node's share of {@link PartLog#settingsOfSite} is from now on. */
+  public void setSettings(byte[] bytes) {
+    ownSettings = bytes;
+  }
+
   /** The nodes that run the part, one bit each, by as much of the log as this node has applied. */
   public long team(int part) {
     return teams.byPart().get(part).nodes();
@@ -238,6 +246,14 @@ public final class SharedLog {
   /** How long ago this node last heard from a sequencer that had its majority. */
   public long silenceNanos() {
     return vacancies.siteSilenceNanos(host.loop().nanos());
+  }
+
+  /**
+   * Whether this node would speak for its site in an election. It must have caught up, the site
+   * must not have stopped, and a census must have shown that version 14 is active.
+   */
+  public boolean mayKeepVigil() {
+    return hasBeenCounted && log.ready() && !folded.fold().facts().stopped();
   }
 
   /** One of the newest records in this node's log, of any part, committed or not. */
@@ -459,9 +475,15 @@ public final class SharedLog {
       }
       if (note instanceof Bulletin bulletin && bulletin.term() >= log.term()) {
         bulletins.hear(bulletin);
+      } else if (note instanceof Note.WantSettings) {
+        hasBeenCounted = true;
+        network.send(from, new Note.Settings(ownSettings));
+      } else if (note instanceof Note.Settings(byte[] bytes)) {
+        rollOfThisTerm().noteSettings(from, bytes);
       } else if (note instanceof Note.OfPart ofPart) {
         Feed feed = feeds.get(ofPart.part());
-        boolean isForPrimary = note instanceof Word || note instanceof Poll;
+        boolean isForPrimary =
+            note instanceof Word || note instanceof Poll || note instanceof Note.Census;
         if (isForPrimary && feed != null) {
           feed.post(part -> part.receive(ofPart));
         } else if (!isForPrimary && sequencer != null) {
@@ -558,7 +580,8 @@ public final class SharedLog {
     }
 
     @Override
-    public void heardFollower(int node, boolean backs, byte[] bytes, MachineReport machine) {
+    public void heardFollower(
+        int node, boolean backs, byte[] bytes, MachineReport machine, DiskSpace space) {
       Roll heard = rollOfThisTerm();
       boolean isNewRound;
       try {
@@ -567,6 +590,7 @@ public final class SharedLog {
         long round = heard.roundAt(in.word());
         heard.hear(node, in.blob(), machine.condition(), host.loop().nanos());
         heard.noteStarting(node, !backs);
+        heard.noteSpace(node, space);
         isNewRound =
             backs
                 && term == heard.term

@@ -55,19 +55,19 @@ final class Staffing {
       long nowNanos) {
     Team team = teams.byPart().get(part);
     long goal = membership.goal().bits();
-    long heard = heardAmong(membership.members(), nowNanos);
+    long atWork = atWorkAmong(membership.members(), nowNanos);
     // A node that has yet to catch up with the site's log may be long in coming to its parts.
-    long up = Members.ofBits(heard).where(node -> !roll.isStarting(node)).bits();
+    long up = Members.ofBits(atWork).where(node -> !roll.isStarting(node)).bits();
     long regulars = Teams.regular(part, plan, membership.goal()).nodes();
     long working = workingAmong(regulars, nowNanos);
 
     boolean isSound =
-        working == (regulars & heard) && 2 * Long.bitCount(working) > Long.bitCount(regulars);
+        working == (regulars & atWork) && 2 * Long.bitCount(working) > Long.bitCount(regulars);
     soundTicks = isSound ? Math.min(soundTicks + ticks, SOUND_TICKS) : 0;
     long staying = regulars | (soundTicks == SOUND_TICKS ? 0 : team.staying() & goal);
 
     int missing = FEWEST_WORKING - Long.bitCount(staying & up);
-    lostTicks = (team.nodes() & heard) == 0 ? Math.min(lostTicks + ticks, LOST_TICKS) : 0;
+    lostTicks = (team.nodes() & atWork) == 0 ? Math.min(lostTicks + ticks, LOST_TICKS) : 0;
     thinTicks = missing > 0 ? Math.min(thinTicks + ticks, THIN_TICKS) : 0;
     if (missing > 0 && (lostTicks == LOST_TICKS || thinTicks == THIN_TICKS)) {
       staying |= standIns(teams, goal & up & ~staying, duties, missing);
@@ -81,7 +81,7 @@ final class Staffing {
 
   /** Whether enough of those that stay could lead the part, so that it may lose another node. */
   boolean isManned(Teams teams, Membership membership, long nowNanos) {
-    long staying = teams.byPart().get(part).staying() & heardAmong(membership.members(), nowNanos);
+    long staying = teams.byPart().get(part).staying() & atWorkAmong(membership.members(), nowNanos);
     int needed = Math.min(FEWEST_WORKING, Long.bitCount(staying) / 2 + 1);
     return Long.bitCount(workingAmong(staying, nowNanos)) >= needed;
   }
@@ -91,7 +91,8 @@ final class Staffing {
     return Members.of(
             Members.ofBits(candidates).nodes().stream()
                 .sorted(
-                    Comparator.comparing((Integer node) -> !teams.runs(node, part))
+                    Comparator.comparing(roll::space)
+                        .thenComparing(node -> !teams.runs(node, part))
                         .thenComparingInt(duties::applyAsInt)
                         .thenComparing(roll::condition)
                         .thenComparingInt(node -> Math.max(1, teams.load(node)))
@@ -102,8 +103,8 @@ final class Staffing {
         .bits();
   }
 
-  private long heardAmong(Members nodes, long nowNanos) {
-    return nodes.where(node -> !roll.isSilent(node, nowNanos)).bits();
+  private long atWorkAmong(Members nodes, long nowNanos) {
+    return nodes.where(node -> roll.isAtWork(node, nowNanos)).bits();
   }
 
   private long workingAmong(long nodes, long nowNanos) {

@@ -64,6 +64,8 @@ class NotesTest {
         new Bulletin(
             4, -1, true, 800, false, List.of(new Beat(0, 0, 0, 0), new Beat(3, -9, 20, -1))),
         new Receipt(3, -9),
+        new Note.WantCensus(1),
+        new Note.WantSettings(),
         new Bequest(3),
         new Stood(3));
   }
