@@ -9,6 +9,7 @@ import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.IndexReport.Match;
 import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.dedup.Legacy;
 import dev.escrow.ledger.dedup.OpenAsk;
 import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.RecountInput;
@@ -97,6 +98,16 @@ final class IndexPort implements IndexInput, Comparisons.Listener {
     recount.onPage(
         slot,
         new RecountPage(page.configuration(), duplicates, page.sums(), page.finishedRanges()));
+  }
+
+  @Override
+  public void onLegacy(int slot, Legacy legacy) {
+    ids.inherit(slot, legacy);
+  }
+
+  @Override
+  public Coverage inherited(int slot) {
+    return ids.inherited(slot);
   }
 
   @Override

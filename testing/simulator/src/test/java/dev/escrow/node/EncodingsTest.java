@@ -10,6 +10,7 @@ import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.dedup.Coverage;
+import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.RecoveryPage;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.ChargeRecord;
@@ -150,7 +151,7 @@ class EncodingsTest {
       messages.stream()
           .filter(Objects::nonNull)
           .map(Object::getClass)
-          .filter(kind -> Set.of("FetchAll", "Compares").contains(kind.getSimpleName()))
+          .filter(kind -> Set.of("FetchAll", "Compares", "Bequeath").contains(kind.getSimpleName()))
           .forEach(seen::add);
       hasNewRequest = false;
       describe(isOfVersion12(owner, bytes, messages) ? List.of() : untilANewKind(messages));
@@ -223,6 +224,9 @@ class EncodingsTest {
       if (hasANewKind(part)) {
         return true;
       }
+    }
+    if (value != null && Set.of("Bequeath", "Legacy").contains(value.getClass().getSimpleName())) {
+      return version < 14;
     }
     if (value == Answer.No.STEWARD_BUSY
         || (value != null && value.getClass().getSimpleName().equals("Compares"))) {
@@ -333,6 +337,9 @@ class EncodingsTest {
 
   private void describeField(Record record, String name, @Nullable Object value)
       throws ReflectiveOperationException {
+    if (record instanceof IndexReport && name.equals("legacy") && value == null) {
+      return; // Version 14 has added it.
+    }
     if (version < 12) {
       describeFieldBefore12(record, name, value);
     } else {

@@ -87,7 +87,7 @@ class LastCopiesTest {
 
   @Test
   void nodesThatAreDownWithTheOnlyCopiesStayMembersUntilTheyHaveHandedThemOver() {
-    loseOrd(9, true);
+    loseOrd(9, false);
     List<Integer> owners = List.of(0, 3, 6);
     List<Integer> rest = List.of(1, 2, 4, 5, 7, 8);
     owners.forEach(node -> rig.machine(IAD, node).kill());
@@ -103,10 +103,17 @@ class LastCopiesTest {
     knowsEveryJob();
   }
 
-  @ParameterizedTest(name = "fenced first: {0}")
-  @ValueSource(booleans = {true, false})
-  void aRecoveryThatLacksRecordsWaitsWithAnAlarmUntilADiskIsBack(boolean fencedFirst) {
-    loseOrd(9, fencedFirst);
+  @Test
+  void afterAFenceEveryOwnerOfASliceMayLoseItsDiskAtOnce() {
+    loseOrd(9, true);
+    emptyASliceAtOnce();
+
+    knowsEveryJob();
+  }
+
+  @Test
+  void aRecoveryThatLacksRecordsWaitsWithAnAlarmUntilADiskIsBack() {
+    loseOrd(9, false);
     List<Machine> owners = IntStream.of(0, 3, 6).mapToObj(n -> rig.machine(IAD, n)).toList();
     owners.forEach(Machine::kill);
     var disk = owners.getFirst().disk().snapshot();
@@ -187,15 +194,21 @@ class LastCopiesTest {
     KnownBug.showsIf(answers.contains("unavailable"), "refusals wait");
   }
 
+  /** That must happen before the fence, which has the IDs written into the log. */
   private void loseEveryCopyOfASlice() {
-    loseOrd(9, true);
+    loseOrd(9, false);
+    emptyASliceAtOnce();
+    fenceOrd();
+    assertThat(alarms()).contains(LACKS);
+  }
+
+  private void emptyASliceAtOnce() {
     for (int node : List.of(0, 3, 6)) {
       rig.machine(IAD, node).kill();
       rig.machine(IAD, node).disk().wipe();
       rig.machine(IAD, node).start();
     }
     rig.pass(15_000);
-    assertThat(alarms()).contains(LACKS);
   }
 
   private void loseOrd(int nodes, boolean fence) {

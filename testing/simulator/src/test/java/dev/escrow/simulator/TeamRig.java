@@ -68,7 +68,7 @@ final class TeamRig {
   /** So many regulars, beginning with the primary. */
   List<Integer> primaryAndOthers(int count) {
     List<Integer> nodes = new ArrayList<>(regulars());
-    nodes.remove((Integer) primary());
+    nodes.removeAll(List.of(primary()));
     nodes.addFirst(primary());
     return nodes.subList(0, count);
   }

@@ -7,12 +7,14 @@ import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexReport;
 import dev.escrow.ledger.dedup.IndexReport.AskMatch;
 import dev.escrow.ledger.dedup.IndexReport.Match;
+import dev.escrow.ledger.dedup.Legacy;
 import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.dedup.RecountPage;
 import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Position;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.proto.ComparisonsProto;
 import dev.escrow.ledger.state.Component;
 import java.util.ArrayList;
@@ -34,6 +36,8 @@ public final class Comparisons implements Component {
     void onAskMatch(int slot, AskMatch match);
 
     void onRecount(int slot, RecountPage page);
+
+    void onLegacy(int slot, Legacy legacy);
 
     /** Follows the matches of a report that has advanced some of the slot's watermarks. */
     void onCompared(int slot);
@@ -84,6 +88,9 @@ public final class Comparisons implements Component {
     Watermarks[] logged = bySlotAndRange[slot];
     if (report.stored() != null) {
       stored[slot] = stored[slot].max(report.stored());
+    }
+    if (report.legacy() != null && site.upgrade.active() >= ProtocolVersion.FOURTH) {
+      listener.onLegacy(slot, report.legacy());
     }
     site.generations.observeInIndex(report.generation(), report.tick());
     for (Match match : report.matches()) {

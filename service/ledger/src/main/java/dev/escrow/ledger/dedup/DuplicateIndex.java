@@ -621,11 +621,8 @@ public final class DuplicateIndex {
     if (!request.configuration().equals(recovery.configuration())) {
       return false;
     }
-    Coverage coverage = wholeCoverage();
-    Positions floors =
-        Positions.byPayer(
-            payer ->
-                (request.payers() >> payer & 1) != 0 ? request.held().of(payer) : Long.MAX_VALUE);
+    Coverage coverage = wholeCoverage().max(input.inherited(slot));
+    Positions floors = request.floors();
     Consumer<IndexStorage.Page> answer =
         page -> done.accept(new RecoveryPage(request, coverage, page.records(), page.next()));
     if (request.from() < 0) {
@@ -643,6 +640,17 @@ public final class DuplicateIndex {
                       : withReplayed(page.records(), request.ranges(), floors, 0, records)));
     }
     return true;
+  }
+
+  /** Reads a page of only what the storage has, for the log, which has the rest already. */
+  public void bequeath(RecoveryRequest request, int records, Consumer<RecoveryPage> done) {
+    Coverage coverage = wholeCoverage();
+    storage.scan(
+        request.ranges(),
+        request.floors(),
+        Math.max(0, request.from()),
+        records,
+        page -> done.accept(new RecoveryPage(request, coverage, page.records(), page.next())));
   }
 
   /** The charges that this site has replayed follow the stored ones, at negative points. */

@@ -21,6 +21,11 @@ public interface IndexInput {
    */
   IndexStorage.Page replayedCharges(int slot, Positions floors, long from, int records);
 
+  /** How far the {@link #replayedCharges} have every record, through each {@link Legacy}. */
+  default Coverage inherited(int slot) {
+    return Coverage.NONE;
+  }
+
   /** The watermarks that the log last took for the range. */
   Watermarks logged(int slot, int range);
 

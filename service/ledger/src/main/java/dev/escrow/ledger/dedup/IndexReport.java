@@ -27,12 +27,16 @@ public record IndexReport(
     List<Match> matches,
     List<AskMatch> askMatches,
     @Nullable RecountPage recount,
-    @Nullable Coverage stored) {
+    @Nullable Coverage stored,
+    @Nullable Legacy legacy) {
   /** The most of each kind in one report, which keeps it under 80 KB. */
   public static final int MAX_MATCHES = 256;
 
   /** A report {@link #ofStored} is written with its slot raised by this, beyond any other's. */
   private static final int STORED_SLOTS = Topology.MAX_SITES;
+
+  /** The same for one {@link #ofLegacy}. */
+  private static final int LEGACY_SLOTS = 2 * Topology.MAX_SITES;
 
   public IndexReport(
       int slot,
@@ -42,7 +46,7 @@ public record IndexReport(
       Watermarks watermarks,
       List<Match> matches,
       List<AskMatch> askMatches) {
-    this(slot, ranges, generation, tick, watermarks, matches, askMatches, null, null);
+    this(slot, ranges, generation, tick, watermarks, matches, askMatches, null, null, null);
   }
 
   static IndexReport empty(int slot) {
@@ -51,12 +55,19 @@ public record IndexReport(
 
   IndexReport with(RecountPage page) {
     return new IndexReport(
-        slot, ranges, generation, tick, watermarks, matches, askMatches, page, stored);
+        slot, ranges, generation, tick, watermarks, matches, askMatches, page, stored, legacy);
   }
 
   /** A report that tells of nothing else. */
   public static IndexReport ofStored(int slot, Coverage stored) {
-    return new IndexReport(slot, 0, 0, 0, Watermarks.NONE, List.of(), List.of(), null, stored);
+    return new IndexReport(
+        slot, 0, 0, 0, Watermarks.NONE, List.of(), List.of(), null, stored, null);
+  }
+
+  /** Nor does this. */
+  public static IndexReport ofLegacy(int slot, Legacy legacy) {
+    return new IndexReport(
+        slot, 0, 0, 0, Watermarks.NONE, List.of(), List.of(), null, null, legacy);
   }
 
   /** Two duplicates, in {@link ChargeRecord#ORDER}. */
@@ -108,6 +119,9 @@ public record IndexReport(
   public record AskMatch(long ask, boolean awaitedHere, ChargeRecord charge) {}
 
   public Encoder encode(Encoder out) {
+    if (legacy != null) {
+      return legacy.encode(out.count(LEGACY_SLOTS + slot));
+    }
     if (stored != null) {
       return stored.encode(out.count(STORED_SLOTS + slot));
     }
@@ -119,7 +133,10 @@ public record IndexReport(
   }
 
   public static IndexReport decode(Decoder in) {
-    int slot = in.below(STORED_SLOTS + Topology.MAX_SITES);
+    int slot = in.below(LEGACY_SLOTS + Topology.MAX_SITES);
+    if (slot >= LEGACY_SLOTS) {
+      return ofLegacy(slot - LEGACY_SLOTS, Legacy.decode(in));
+    }
     if (slot >= STORED_SLOTS) {
       return ofStored(slot - STORED_SLOTS, Coverage.decode(in));
     }
@@ -132,6 +149,7 @@ public record IndexReport(
         in.all(() -> Match.decode(in)),
         in.all(() -> new AskMatch(in.count(), in.flag(), ChargeRecord.decode(in))),
         in.flag() ? RecountPage.decode(in) : null,
+        null,
         null);
   }
 }

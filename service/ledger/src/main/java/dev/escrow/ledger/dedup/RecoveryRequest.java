@@ -27,6 +27,12 @@ public record RecoveryRequest(
     return namesPayers() ? namedPayers : configuration.roster().fenced();
   }
 
+  /** The records beyond these are wanted. */
+  Positions floors() {
+    return Positions.byPayer(
+        payer -> (payers() >> payer & 1) != 0 ? held.of(payer) : Long.MAX_VALUE);
+  }
+
   public Encoder encode(Encoder out) {
     configuration.encode(out).count(ranges);
     held.encode(out).anySigned(from);

@@ -2,7 +2,9 @@ package dev.escrow.ledger.ids;
 
 import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.dedup.Legacy;
 import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.proto.ReplayedChargesState;
@@ -17,7 +19,8 @@ import java.util.List;
  *
  * <p>A steward can replay a charge before any other reader has stored it. If the payer is then
  * lost, this list may have the only record of a yes that a surviving site has given. So the indexes
- * read it after a fence, as they read every member's copies.
+ * read it after a fence, as they read every member's copies. It also keeps each {@link Legacy}, as
+ * one item of the spool.
  */
 final class ReplayedCharges {
   /** A page reads at most so many records for each that it may return. */
@@ -36,21 +39,43 @@ final class ReplayedCharges {
 
   private final LedgerStorage.Spool spool;
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private Coverage inherited = Coverage.NONE;
 
   ReplayedCharges(LedgerStorage.Spool spool) {
     this.spool = spool;
   }
 
   void add(ChargeRecord charge, long generation) {
+    add(List.of(charge), generation);
+  }
+
+  private void add(List<ChargeRecord> charges, long generation) {
     if (segments.isEmpty() || segments.getLast().generation < generation) {
       segments.add(new Segment(generation));
     }
-    var out = new Encoder();
-    charge.encode(out);
-    spool.append(out.take());
     Segment segment = segments.getLast();
+    var out = new Encoder();
+    for (ChargeRecord charge : charges) {
+      charge.encode(out);
+      segment.highest = segment.highest.raised(charge.payer(), charge.position());
+    }
+    spool.append(out.take());
     segment.end = spool.end();
-    segment.highest = segment.highest.raised(charge.payer(), charge.position());
+  }
+
+  void inherit(Legacy legacy, long generation) {
+    if (!legacy.records().isEmpty()) {
+      add(
+          legacy.records(),
+          legacy.records().stream()
+              .mapToLong(ChargeRecord::generation)
+              .reduce(generation, Math::max));
+    }
+    inherited = inherited.max(legacy.complete());
+  }
+
+  Coverage inherited() {
+    return inherited;
   }
 
   /** See {@link dev.escrow.ledger.dedup.IndexInput#replayedCharges}. */
@@ -64,13 +89,15 @@ final class ReplayedCharges {
       }
       for (; next < segment.end; next++) {
         byte[] bytes =
-            found.size() < records && readsLeft-- > 0 ? spool.readWithoutWaiting(next) : null;
+            found.size() < records && readsLeft > 0 ? spool.readWithoutWaiting(next) : null;
         if (bytes == null) {
           return new IndexStorage.Page(found, next);
         }
-        ChargeRecord charge = ChargeRecord.decode(new Decoder(bytes));
-        if (!floors.cover(charge)) {
-          found.add(charge);
+        for (var in = new Decoder(bytes); in.hasMore(); readsLeft--) {
+          ChargeRecord charge = ChargeRecord.decode(in);
+          if (!floors.cover(charge)) {
+            found.add(charge);
+          }
         }
       }
     }
@@ -92,10 +119,14 @@ final class ReplayedCharges {
           .setEnd(segment.end)
           .addAllHighest(segment.highest.toList());
     }
+    if (!inherited.equals(Coverage.NONE)) {
+      state.setInherited(inherited.toProto());
+    }
     return state.build();
   }
 
   void load(ReplayedChargesState state) {
+    inherited = Coverage.of(state.getInherited());
     for (ReplayedChargesState.Segment saved : state.getSegmentsList()) {
       var segment = new Segment(saved.getGeneration());
       segment.end = saved.getEnd();

@@ -3,7 +3,9 @@ package dev.escrow.ledger.ids;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.ledger.dedup.IndexStorage;
+import dev.escrow.ledger.dedup.Legacy;
 import dev.escrow.ledger.dedup.Positions;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Charge;
@@ -184,6 +186,15 @@ public final class RequestIds implements Component {
     replayedBySlot
         .get(site.topology.slotOf(charge.account()))
         .add(charge, site.generations.current());
+  }
+
+  /** The same for a site that has been lost already. */
+  public void inherit(int slot, Legacy legacy) {
+    replayedBySlot.get(slot).inherit(legacy, site.generations.current());
+  }
+
+  public Coverage inherited(int slot) {
+    return replayedBySlot.get(slot).inherited();
   }
 
   /** See {@link dev.escrow.ledger.dedup.IndexInput#replayedCharges}. */

@@ -88,6 +88,9 @@ sealed interface IndexMessage {
   /** That node's answer. */
   record Page(RecoveryPage page) implements IndexMessage {}
 
+  /** From a leader, which wants that {@link Page} for its log. Since version 14. */
+  record Bequeath(RecoveryRequest request) implements IndexMessage {}
+
   default byte[] encode() {
     var out = new Encoder();
     switch (this) {
@@ -117,6 +120,7 @@ sealed interface IndexMessage {
       case Survey _ -> out.tag(10);
       case FetchAll _ -> out.tag(20);
       case Compares _ -> out.tag(22);
+      case Bequeath m -> m.request.encode(out.tag(23));
     }
     return out.take();
   }
@@ -146,6 +150,7 @@ sealed interface IndexMessage {
       case 10 -> new Survey();
       case 20 -> new FetchAll();
       case 22 -> new Compares();
+      case 23 -> new Bequeath(RecoveryRequest.decode(in, true));
       default -> throw new MalformedException("an unknown kind of index message");
     };
   }

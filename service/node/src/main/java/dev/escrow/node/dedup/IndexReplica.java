@@ -15,6 +15,7 @@ import dev.escrow.ledger.dedup.StreamBatch;
 import dev.escrow.ledger.dedup.Watermarks;
 import dev.escrow.ledger.model.Position;
 import dev.escrow.ledger.model.Topology;
+import dev.escrow.node.dedup.IndexMessage.Bequeath;
 import dev.escrow.node.dedup.IndexMessage.Compares;
 import dev.escrow.node.dedup.IndexMessage.Custody;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
@@ -191,6 +192,11 @@ final class IndexReplica {
       case FetchAll _ -> fetchAll(site);
       case Sources sources -> recovery.onSources(site, sources, ledger.get());
       case ReadPage(var request) -> recovery.serve(site, letter.author(), request);
+      case Bequeath(var request) when site == self ->
+          index.bequeath(
+              request,
+              Inheritance.PAGE_RECORDS,
+              page -> toSite.accept(Letter.toLeader(slot, node, new Page(page)), self));
       case Page(var page) -> recovery.onPage(site, letter.author(), page);
       default -> throw new MalformedException("an index message that is not for a replica");
     }

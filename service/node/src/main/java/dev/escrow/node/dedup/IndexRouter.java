@@ -21,6 +21,7 @@ import dev.escrow.node.dedup.IndexMessage.Compares;
 import dev.escrow.node.dedup.IndexMessage.Fetch;
 import dev.escrow.node.dedup.IndexMessage.FetchAll;
 import dev.escrow.node.dedup.IndexMessage.ListSources;
+import dev.escrow.node.dedup.IndexMessage.Page;
 import dev.escrow.node.dedup.IndexMessage.Poll;
 import dev.escrow.node.dedup.IndexMessage.Report;
 import dev.escrow.node.dedup.IndexMessage.Sources;
@@ -56,6 +57,9 @@ public final class IndexRouter {
   /** So few records cross a link in its first window, no slower than the question for them. */
   private static final long FEW_RECORDS = 128;
 
+  /** As the author of a report, which would replace another's of the same author. */
+  private static final int INHERITANCE = ReplicatedLog.NOBODY - 1;
+
   private final Host host;
   private final int self;
   private final long term;
@@ -72,6 +76,7 @@ public final class IndexRouter {
   private final StreamSenders senders;
   private final PendingReports reports;
   private final Safekeeping safekeeping;
+  private final Inheritance inheritance;
   private final Sparing sparing;
   private final Backlogs backlogs;
   private final IncomingBatches incoming;
@@ -130,6 +135,7 @@ public final class IndexRouter {
             host.self(), slots, ledger.indexInput(), pipes, recentEnds, backlogs, host.loop());
     reports = new PendingReports(ledger.indexInput());
     safekeeping = new Safekeeping(ledger.indexInput(), choice, now);
+    inheritance = new Inheritance(host, log, ledger, safekeeping, letter -> deliver(self, letter));
     sparing = new Sparing(ledger.indexInput(), host.self().number(), now);
     polledNanos = now - POLL_NANOS;
     chooseReplicas(now);
@@ -152,6 +158,7 @@ public final class IndexRouter {
         offer(ReplicatedLog.NOBODY, stored, nowNanos);
       }
     }
+    inheritance.tick(nowNanos);
     sendStreams();
   }
 
@@ -250,6 +257,7 @@ public final class IndexRouter {
   /** Follows each entry, so that awaited charges leave with the totals that name them. */
   public void applied(List<IndexReport> logged) {
     reports.applied(logged);
+    inheritance.applied(logged);
     sendStreams();
   }
 
@@ -330,6 +338,10 @@ public final class IndexRouter {
       case Status status -> onFarStatus(letter.slot(), author.site(), status);
       case Report(var report) when author.site() == self && report.slot() == letter.slot() ->
           onReport(author.number(), report, now);
+      case Page(var page) when author.site() == self ->
+          inheritance
+              .onPage(letter.slot(), author.number(), page, now)
+              .ifPresent(report -> offer(INHERITANCE, report, now));
       default -> throw new MalformedException("an index message that is not for a leader");
     }
   }
@@ -443,6 +455,7 @@ public final class IndexRouter {
           "this site's retired nodes %s are down and may hold the last copies of another site's request IDs, so they stay members; start them, or bring that site back"
               .formatted(Arrays.toString(Bits.of(down))));
     }
+    inheritance.alarm().ifPresent(alarms::add);
     return alarms;
   }
 }

@@ -8,6 +8,8 @@ import dev.escrow.ledger.dedup.Ranges;
 import dev.escrow.node.dedup.IndexLayout.Share;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -17,10 +19,11 @@ import java.util.stream.Stream;
  *
  * <p>A slice's replicas are the first three of its owners in the {@link IndexLayout} that are not
  * <i>away</i>, which a node is once it has been silent, or has left a poll or survey unanswered,
- * for 10 s. If none of those can report a range now, the best node that can is a replica too. So an
- * old replica serves until a new one has caught up. If no node can, and the slice's replicas are
- * all silent, another node starts to rebuild it at once. Members that are about to leave own no
- * slice, so the others take their records over while they are still there.
+ * for 10 s. A slice with fewer borrows other nodes. If none of those can report a range now, the
+ * best node that can is a replica too. So an old replica serves until a new one has caught up. If
+ * no node can, and the slice's replicas are all silent, another node starts to rebuild it at once.
+ * Members that are about to leave own no slice, so the others take their records over while they
+ * are still there.
  */
 final class ReplicaChoice {
   /** A node that restarts within this time is not replaced. */
@@ -118,6 +121,7 @@ final class ReplicaChoice {
         assign(slot, node, share.ranges());
       }
     }
+    evenOut(slot);
     long proven = able & caughtUp[slot];
     keepReporters(slot, proven & ~replicas[slot], proven);
     keepReporters(slot, proven, proven);
@@ -127,6 +131,36 @@ final class ReplicaChoice {
       }
     }
     chooseBackups(slot, proven);
+  }
+
+  /**
+   * Gives each slice that has too few owners left a node that is no replica, or else one of a slice
+   * that has two more.
+   */
+  private void evenOut(int slot) {
+    Comparator<Share> byCopies = Comparator.comparingInt(share -> copies(slot, share));
+    while (true) {
+      Share poorest = Collections.min(layouts[slot].shares(), byCopies);
+      Share richest = Collections.max(layouts[slot].shares(), byCopies);
+      long candidates = present & ~leaving & ~replicas[slot];
+      if (candidates == 0 && copies(slot, richest) > copies(slot, poorest) + 1) {
+        candidates = holders(slot, richest.ranges(), -1L);
+      }
+      if (candidates == 0 || copies(slot, poorest) >= IndexLayout.REPLICAS) {
+        return;
+      }
+      long among = candidates;
+      layouts[slot].ranking().stream()
+          .filter(node -> Bits.has(among, node))
+          .min(
+              comparing(
+                  node -> held[slot][node] != poorest.ranges())) // One that has begun goes on.
+          .ifPresent(node -> assign(slot, node, poorest.ranges()));
+    }
+  }
+
+  private int copies(int slot, Share share) {
+    return Long.bitCount(holders(slot, share.ranges(), -1L));
   }
 
   private void chooseBackups(int slot, long proven) {

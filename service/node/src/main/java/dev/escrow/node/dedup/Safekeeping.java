@@ -64,6 +64,11 @@ final class Safekeeping {
     saved[slot] = saved[slot].max(savedBy(status).only(status.ranges(), ~(1 << input.self())));
   }
 
+  /** What that node has on its disk, or nothing if it is out of touch. */
+  Coverage savedBy(int slot, int node) {
+    return savedBy(statuses[slot][node]);
+  }
+
   private static Coverage savedBy(@Nullable Status status) {
     return status == null || status.custody() == null
         ? Coverage.NONE

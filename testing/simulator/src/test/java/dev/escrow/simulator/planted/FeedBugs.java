@@ -34,7 +34,7 @@ final class FeedBugs {
               "feed-fills-the-disks",
               "The feed keeps its full size on disks that have no room for it",
               "node/feed/FeedRoom",
-              "Math.clamp(Math.max(roomBytes - marginBytes, roomBytes / 2), 0, wantedBytes)",
+              "Math.min(fittingBytes(), wantedBytes)",
               "wantedBytes",
               FEED));
 
