@@ -42,8 +42,9 @@ public sealed interface Operation {
    * Is no operator's work: the regulars of one part's team lose power, and return after so long.
    *
    * @param destroyed whether they return with empty disks
+   * @param spared how many of them run on, so that the team is only thin
    */
-  record LoseTeam(double atS, int site, int part, double forS, boolean destroyed)
+  record LoseTeam(double atS, int site, int part, double forS, boolean destroyed, int spared)
       implements Operation {}
 
   /** Drains a site, and removes it if the retention period lets it close during the run. */

@@ -11,6 +11,7 @@ import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.membership.Retirement.Stage;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Cluster;
+import dev.escrow.node.config.Teams;
 import dev.escrow.node.parts.PartOrders;
 import dev.escrow.node.request.Translator;
 import dev.escrow.simulator.Operation.AddSite;
@@ -128,6 +129,7 @@ final class Operator {
   private void loseTeam(Operation.LoseTeam loss, Procedure steps) {
     List<NodeRef> team =
         scenario.foundingFile().team(loss.site(), loss.part(), 0).stream()
+            .limit(Teams.SIZE - loss.spared())
             .map(node -> new NodeRef(loss.site(), node))
             .toList();
     Fault.Disk disk = loss.destroyed() ? Fault.Disk.EMPTY : Fault.Disk.INTACT;

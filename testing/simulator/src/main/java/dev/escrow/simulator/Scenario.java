@@ -276,8 +276,10 @@ public record Scenario(
   /**
    * The same, with one site so large that a team is a minority of it. One team there is destroyed,
    * and sometimes another loses power. The usual faults lose at most two more of its disks.
+   *
+   * @param spared how many of each such team run on. The others then stay away for longer
    */
-  Scenario losingTeamsOf(int parts) {
+  Scenario losingTeamsOf(int parts, int spared) {
     var dice = new Dice(new SplittableRandom(~workload.seed()).split());
     List<Integer> nodes = new ArrayList<>(workload.nodes());
     List<Integer> small =
@@ -293,9 +295,12 @@ public record Scenario(
     List<Operation> losses = new ArrayList<>();
     for (int count = dice.chance(0.3) ? 2 : 1; losses.size() < count; ) {
       double atS = dice.upTo(workload.durationS() - 1);
-      double forS = Math.min(dice.scale(0.3, 12), workload.durationS() - atS);
+      double forS =
+          Math.min(
+              dice.scale(spared == 0 ? 0.3 : 8, spared == 0 ? 12 : 30), workload.durationS() - atS);
       losses.add(
-          new Operation.LoseTeam(atS, site, dice.between(0, parts - 1), forS, losses.isEmpty()));
+          new Operation.LoseTeam(
+              atS, site, dice.between(0, parts - 1), forS, losses.isEmpty(), spared));
     }
     return dividedInto(parts, nodes, losses);
   }

@@ -37,15 +37,10 @@ enum Sample {
               94_001_786)),
 
   /** Each loses a whole team at a site of about 26 nodes, amid the usual faults and operations. */
-  DIVIDED_TEAMS(
-      8,
-      seed ->
-          usual()
-              .of(
-                  List.of(Family.PLAIN, Family.OPERATIONS, Family.MIXED, Family.OPERATIONS)
-                      .get((int) (seed % 4)))
-              .scenario(seed)
-              .losingTeamsOf(partsOf(seed))),
+  DIVIDED_TEAMS(8, seed -> losingTeams(seed, 0)),
+
+  /** The same, but one to four of the team are left, so that it is thin and may get stand-ins. */
+  DIVIDED_THIN_TEAMS(6, seed -> losingTeams(seed, 1 + (int) (seed / 2 % 4))),
   DIVIDED_OPERATIONS(
       35,
       divided(
@@ -103,6 +98,15 @@ enum Sample {
   private static LongFunction<Scenario> divided(Seeds seeds, Family... families) {
     return seed ->
         seeds.of(families[(int) (seed % families.length)]).withParts(partsOf(seed)).scenario(seed);
+  }
+
+  private static Scenario losingTeams(long seed, int spared) {
+    List<Family> families =
+        List.of(Family.PLAIN, Family.OPERATIONS, Family.MIXED, Family.OPERATIONS);
+    return usual()
+        .of(families.get((int) (seed % 4)))
+        .scenario(seed)
+        .losingTeamsOf(partsOf(seed), spared);
   }
 
   private static int partsOf(long seed) {
