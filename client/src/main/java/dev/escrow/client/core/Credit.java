@@ -7,7 +7,6 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,12 +154,28 @@ final class Credit {
     earn(PER_SECOND * (nowNanos - tickedNanos) / SECONDS.toNanos(1));
     tickedNanos = nowNanos;
     int left = credits < MOST_SAVED ? FORGOTTEN_PER_TICK : Integer.MAX_VALUE;
-    for (Iterator<Account> oldest = accounts.values().iterator(); oldest.hasNext(); left--) {
-      boolean isDue = nowNanos - oldest.next().turnedAwayNanos >= REMEMBERED_NANOS && left > 0;
-      if (!isDue && accounts.size() <= MOST_ACCOUNTS) {
+    for (; !accounts.isEmpty(); left--) {
+      Map.Entry<String, Account> oldest = accounts.entrySet().iterator().next();
+      Account account = oldest.getValue();
+      if (accounts.size() > MOST_ACCOUNTS) {
+        accounts.remove(oldest.getKey());
+        account.waiting.forEach(this::release);
+      } else if (nowNanos - account.turnedAwayNanos >= REMEMBERED_NANOS && left > 0) {
+        forgetOrTry(oldest.getKey(), account);
+      } else {
         return;
       }
-      oldest.remove();
+    }
+  }
+
+  /** An account is kept while any of its attempts wait, since a yes must find them. */
+  private void forgetOrTry(String name, Account account) {
+    accounts.remove(name);
+    account.waiting.removeIf(attempt -> !holds(attempt));
+    if (!account.waiting.isEmpty()) {
+      account.turnedAwayNanos = timers.nanos();
+      accounts.put(name, account);
+      release(account.waiting.removeLast());
     }
   }
 

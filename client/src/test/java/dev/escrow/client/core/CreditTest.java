@@ -83,6 +83,27 @@ class CreditTest {
     assertThat(told).hasSize(101);
   }
 
+  @Test
+  void theFirstYesAfterALongSilenceLetsItsAccountsWaitingCallsGo() {
+    site.decide = call -> INSUFFICIENT;
+    site.runMillis(20_000);
+    var told = new ArrayList<Reply>();
+    site.decide = call -> busy();
+    for (int i = 0; i < 5_000; i++) {
+      retrier.call(Call.redeem("busy", "waits-" + i, 5), site.nanos() + 60_000 * MS, told::add);
+    }
+    site.runMillis(1_500);
+    site.nodes.forEach(FakeSite.FakeNode::pause);
+    site.runMillis(7_000);
+
+    site.decide = call -> YES;
+    site.nodes.forEach(FakeSite.FakeNode::resume);
+    site.runMillis(4_000);
+
+    assertThat(told.size()).isEqualTo(5_000);
+    assertThat(told).containsOnly(YES);
+  }
+
   /** Promise 5. */
   @Test
   void noCallWaitsForCreditOnceTheStewardIsCutOff() {
