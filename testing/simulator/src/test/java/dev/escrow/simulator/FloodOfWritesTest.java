@@ -3,6 +3,7 @@ package dev.escrow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.workload.faults.NodeRef;
 import dev.escrow.world.Hardware;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One token sends a slow site more writes than it can log, over many accounts. */
 class FloodOfWritesTest {
@@ -66,6 +68,33 @@ class FloodOfWritesTest {
     }
 
     assertThat(others).noneMatch(call -> call.answer().equals("overloaded"));
+  }
+
+  /** A token is only modest or not, so the steward's room is not shared between two large ones. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aLargeTenantKeepsItsShareOfTheStewardBesideAFloodOfManyAccounts() {
+    assertThat(turnedAwayBesideAFloodOf(0)).isZero();
+
+    KnownBug.showsIf(turnedAwayBesideAFloodOf(20) > 0, "the other tenant is turned away");
+  }
+
+  private static long turnedAwayBesideAFloodOf(int callsPerMilli) {
+    var far = new Story(1, "iad", "gru");
+    far.buy("iad", far.ownId(), 1).answer();
+    far.cluster.setSyncDelay(far.leader("iad"), 300_000_000L);
+    NodeRef door = far.leader("gru");
+    List<Story.Asked> tenant = new ArrayList<>();
+    for (int milli = 0; milli < 3_000; milli++) {
+      for (int i = 0; i < callsPerMilli; i++) {
+        far.ask(door, Call.redeem("flood-" + (20 * milli + i) % ACCOUNTS, far.ownId(), 1));
+      }
+      if (milli % 10 == 0) {
+        tenant.add(far.ask(door, Call.redeem(Story.ACCOUNT, far.ownId(), 2)));
+      }
+      far.pass(1);
+    }
+    return tenant.stream().filter(call -> call.answer().equals("overloaded")).count();
   }
 
   private NodeRef node(boolean leader) {
