@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** There is one path now. `Site.call_all` tries a list of like calls in rounds, each of which is one request, and `Router` moves the undecided ones to the next site together. A single call is a list of one. The home site's turn counts from the start of the batch. All 1,000 had a yes at the other site after 4.1 s.
 
-The retry budget holds at most 100, so a round retries no more than that. With the usual doubling pause, 1,000 lost calls would have needed ten rounds and over 5 s. A round whose verdicts have paid for more is therefore followed by the next at once.
+A round retries only what the retry budget pays for, so one whose verdicts have paid for more is followed by the next at once. That was not enough. A second tester's 4,000 purchases, whose steward was 90 ms away, met a dead follower, and 2,482 were still undecided after 10 s: the budget held at most 100, so each round trip carried 100. Verdicts may now fill it to 1,000, and each round is a quarter larger than the last. Even then 1,303 failed, for a reason that we had missed: a call tries the nodes in turn, so every third round took the whole budget to the dead one. A node is now counted as tried only if it has decided none of a round.
 
 **What lost.** A thread for each open call is the smallest change, but a batch may have 100,000 calls. It was not built.
 

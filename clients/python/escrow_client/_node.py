@@ -83,10 +83,15 @@ class Request(NamedTuple):
         return self.wait_s + self.slack_s
 
     @property
+    def kind(self) -> str:
+        """Calls of one kind wait for the same things."""
+        op = self.in_batch["op"] if self.in_batch else "alone"
+        return str(op) if op in (*_AWAITING_OTHER_SITES, "alone") else "local"
+
+    @property
     def peers(self) -> object:
         """A batch is answered when its slowest call is, so it has only calls for which this is the same."""
-        op = self.in_batch and self.in_batch["op"]
-        return self.site, op if op in _AWAITING_OTHER_SITES else op is None
+        return self.site, self.kind
 
     def retried(self) -> "Request":
         return self._replace(is_retry=self.method != "GET")

@@ -3,11 +3,12 @@
 import random
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 
 from ._credit import Credit
+from ._merger import MOST_CALLS
 from ._node import Members, Node, Request
 from ._nodes import Nodes
 from ._standings import Standings
@@ -29,6 +30,8 @@ class RetryBudget:
     _PER_CALL = 0.1
     _PER_SECOND = 10.0
     _MOST = 100.0
+    _MOST_EARNED = float(MOST_CALLS)
+    """Verdicts may fill it further, so that a lost batch's rounds grow for as long as the site keeps up."""
     _PER_USEFUL_RETRY = 1.25
     _MOST_USEFUL_RETRIES = 2
 
@@ -39,21 +42,24 @@ class RetryBudget:
 
     def note_call(self) -> None:
         with self._lock:
-            self._retries = min(self._MOST, self._retries + self._PER_CALL)
+            self._add(self._PER_CALL, self._MOST)
 
     def note_decided_after(self, retries: int) -> None:
         earned = min(retries, self._MOST_USEFUL_RETRIES) * self._PER_USEFUL_RETRY
         with self._lock:
-            self._retries = min(self._MOST, self._retries + earned)
+            self._add(earned, self._MOST_EARNED)
 
     def take(self, now: float) -> bool:
         with self._lock:
-            self._retries = min(self._MOST, self._retries + (now - self._counted) * self._PER_SECOND)
+            self._add((now - self._counted) * self._PER_SECOND, self._MOST)
             self._counted = now
             if self._retries < 1:
                 return False
             self._retries -= 1
             return True
+
+    def _add(self, more: float, most: float) -> None:
+        self._retries = max(self._retries, min(most, self._retries + more))
 
 
 @dataclass
@@ -101,7 +107,8 @@ class Site:
         self._nodes = nodes
         self._standings = Standings()
         self._tokens = tokens
-        self._budget = RetryBudget(time.monotonic())
+        self._budgets: dict[str, RetryBudget] = defaultdict(lambda: RetryBudget(time.monotonic()))
+        """By kind, so that calls which wait for a dead site use up no retries of those that need none."""
         self._credit = Credit(time.monotonic())
 
     def call(self, request: Request, deadline: float) -> Members | Problem:
@@ -112,8 +119,9 @@ class Site:
     ) -> list[Members | Problem]:
         """Tries peers in rounds, each of which is one batch. It holds the room during each round."""
         left = trials = [_Trial(request) for request in requests]
+        budget = self._budgets[requests[0].kind]
         for _ in trials:
-            self._budget.note_call()
+            budget.note_call()
         tried: Counter[Node] = Counter()
         pause_s = _FIRST_PAUSE_S
         while left and time.monotonic() < deadline:
@@ -123,8 +131,8 @@ class Site:
                 if (now := time.monotonic()) >= deadline:
                     break
                 for trial in left:
-                    (sent if self._admits(trial, now) else withheld).append(trial)
-                least_pause_s = self._try(sent, tried, deadline) if sent else _FIRST_PAUSE_S
+                    (sent if self._admits(trial, budget, now) else withheld).append(trial)
+                least_pause_s = self._try(sent, budget, tried, deadline) if sent else _FIRST_PAUSE_S
             before, left = left, withheld + [trial for trial in sent if trial.verdict is None]
             has_earned_more = withheld and len(left) < len(before)  # Verdicts pay for the calls that had to wait.
             if least_pause_s and not has_earned_more:
@@ -137,16 +145,15 @@ class Site:
         for node in self._nodes.all():
             node.close()
 
-    def _admits(self, trial: _Trial, now: float) -> bool:
+    def _admits(self, trial: _Trial, budget: RetryBudget, now: float) -> bool:
         trial.needs_credit = self._credit.is_needed(trial.request, now)
-        return self._credit.take() if trial.needs_credit else trial.last is None or self._budget.take(now)
+        return self._credit.take() if trial.needs_credit else trial.last is None or budget.take(now)
 
-    def _try(self, trials: list[_Trial], tried: Counter[Node], deadline: float) -> float:
+    def _try(self, trials: list[_Trial], budget: RetryBudget, tried: Counter[Node], deadline: float) -> float:
         """Makes one attempt at each, and returns the least pause before the next."""
         self._nodes.refresh(deadline, is_retry=any(trial.last is not None for trial in trials))
-        if nodes := self._nodes.all():
-            node = self._standings.pick(nodes, tried)
-            tried[node] += 1
+        node = self._standings.pick(nodes, tried) if (nodes := self._nodes.all()) else None
+        if node:
             answers = self._attempt(node, [trial.request for trial in trials], deadline)
         else:
             answers = [Problem("unavailable", self._nodes.why_none())] * len(trials)
@@ -155,8 +162,10 @@ class Site:
             self._credit.note(trial.request, answer, now)
             trial.retries += trial.last is not None
             if trial.retries and not (isinstance(answer, Problem) and answer.undecided):
-                self._budget.note_decided_after(trial.retries)
+                budget.note_decided_after(trial.retries)
             pause_s = max(pause_s, trial.note(answer, len(nodes)))
+        if node and all(trial.verdict is None for trial in trials):
+            tried[node] += 1  # One that decides some is kept, or every few rounds would go to a dead one.
         return pause_s
 
     def _attempt(

@@ -48,7 +48,7 @@ class Connections(unittest.TestCase):
 
     def test_a_connection_that_the_node_has_closed_costs_no_retry(self) -> None:
         with Client(self.sites) as escrow:
-            budget = escrow._router.sites["iad"]._budget
+            budget = escrow._router.sites["iad"]._budgets["alone"]
             for _ in range(2):
                 call = self.caller.submit(escrow.accounts, "iad")
                 connection = self.take_request()

@@ -92,7 +92,14 @@ class Merging(unittest.TestCase):
     def test_undecided_calls_are_retried_in_batches_as_the_budget_allows(self) -> None:
         self.node.undecided = {f"job-{job}" for job in range(1_000)}
         self.assertEqual(self.batch(1_000), list(range(1_000)))
-        self.assertEqual(self.node.requests, ["batch of 1000"] + ["batch of 100"] * 10)
+        self.assertEqual(self.node.requests, [f"batch of {calls}" for calls in (1000, 100, 125, 156, 195, 244, 180)])
+
+    def test_a_batch_keeps_to_the_node_that_decides_its_calls(self) -> None:
+        other = self.stand_in()
+        self.node.undecided = other.undecided = {f"job-{job}" for job in range(1_000)}
+        self.escrow = Client({"iad": self.node.urls + other.urls}, timeout_s=60)
+        self.assertEqual(self.batch(1_000), list(range(1_000)))
+        self.assertCountEqual([len(self.node.requests), len(other.requests)], [1, 6])
 
     def test_all_of_a_batch_fails_over_when_the_home_sites_turn_ends(self) -> None:
         self.node.undecided = set()

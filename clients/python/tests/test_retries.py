@@ -286,6 +286,14 @@ class Retries(unittest.TestCase):
             for job in range(150):
                 self.assertEqual(outcome(escrow.redeem("acme", f"job-{job}", 1)), "yes")
 
+    def test_purchases_that_stay_undecided_use_up_no_retries_of_redemptions(self) -> None:
+        node = self.node("unavailable")
+        two_retries = mock.patch.multiple(RetryBudget, _PER_SECOND=0, _MOST=2)
+        with two_retries, Client({"iad": node.urls}, timeout_s=4) as escrow:
+            self.assertEqual(outcome(escrow.purchase("acme", "order", 1)), "unavailable")
+            node.answers, node.ids = ["unavailable", "yes"], []
+            self.assertEqual(outcome(escrow.redeem("acme", "job", 1)), "yes")
+
     def test_when_every_call_fails_a_tenth_are_retried_beyond_the_first_hundred(self) -> None:
         budget = RetryBudget(now=0)
         retries = 0

@@ -65,7 +65,7 @@ export class ArchiveClient {
   }
 
   async #get<T>(target: string, parameters: Record<string, string | undefined>): Promise<Result<T>> {
-    const query = new URLSearchParams(Object.entries(parameters).filter((each): each is [string, string] => each[1] !== undefined));
+    const query = new URLSearchParams(Object.entries(parameters).filter((each): each is [string, string] => each[1] != null));
     const request = { method: "GET", path: `${target}?${query.toString()}`, slackMs: this.#timeoutMs } as const;
     const deadline = performance.now() + this.#timeoutMs;
     for (let hasRenewed = false; ; ) {

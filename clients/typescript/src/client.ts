@@ -252,7 +252,7 @@ export class Client {
 
   async #readAt<T extends object>(site: string, path: string, parameters: Record<string, string | number | undefined>, waitS = 1): Promise<Result<T>> {
     if (!this.#router.sites.has(site)) return problem("invalid", `this client was given no nodes of '${site}'`);
-    const query = Object.entries(parameters).flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`));
+    const query = Object.entries(parameters).flatMap(([name, value]) => (value == null ? [] : `${name}=${encodeURIComponent(value)}`));
     // A node whose site has no leader waits two seconds for one, and then answers by itself.
     return this.#call<T>({ method: "GET", path: query.length > 0 ? `${path}?${query.join("&")}` : path, site, lane: "pages", waitS, slackMs: 3_500 - 1000 * waitS });
   }

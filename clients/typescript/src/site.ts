@@ -56,14 +56,16 @@ function isObjection(answer: Problem): boolean {
 
 export class Site {
   readonly #standings = new Standings();
-  readonly #budget = new RetryBudget();
+  /** Calls that wait for a dead site must not use up the retries of those that need none. */
+  readonly #budgets = { local: new RetryBudget(), pages: new RetryBudget(), far: new RetryBudget() };
   readonly #credit = new Credit();
   readonly #room = new Room();
 
   constructor(private readonly nodes: Nodes, private readonly tokens: Tokens) {}
 
   async call(request: Request, deadline: number): Promise<Result<object>> {
-    this.#budget.noteCall();
+    const budget = this.#budgets[request.lane ?? "far"];
+    budget.noteCall();
     let last: Problem | undefined;
     let inDoubt: Problem | undefined; // The answer to an attempt that may have counted.
     let maySeekSecondOpinion = true;
@@ -72,13 +74,13 @@ export class Site {
     const tried = new Set<Node>();
     for (let pauseMs = FIRST_PAUSE_MS; performance.now() < deadline; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       needsCredit = this.#credit.isNeeded(request);
-      if (needsCredit ? this.#credit.take() : !last || this.#budget.take()) {
+      if (needsCredit ? this.#credit.take() : !last || budget.take()) {
         await this.nodes.refresh(deadline, last !== undefined);
         const nodes = this.nodes.all;
         const answer = await this.#attempt(this.#standings.pick(nodes, tried), request, deadline);
         this.#credit.note(request, answer);
         if (last) retries++;
-        if (answer.ok || !answer.undecided) this.#budget.noteDecidedAfter(retries);
+        if (answer.ok || !answer.undecided) budget.noteDecidedAfter(retries);
         if (answer.ok) return answer;
         if (answer.code === "unauthenticated" && maySeekSecondOpinion && nodes.length > 1 && performance.now() < deadline) {
           maySeekSecondOpinion = false; // That node's clock may be wrong, or its keys old.

@@ -212,6 +212,7 @@ test("a value that JSON would turn into null is invalid, and a missing account t
 test("a divided feed starts at 0 as a number or a text, and its oldest is a cursor", async () => {
   const server = createServer((request, response) => {
     const { pathname, searchParams } = new URL(String(request.url), "http://node");
+    assert.ok(!searchParams.has("account"));
     if (pathname === "/v1/status") return void response.end('{"parts": 2}');
     if (!searchParams.has("part")) return void response.writeHead(400).end('{"type": "urn:escrow:problem:invalid", "code": "invalid"}');
     if (searchParams.get("after") === "3") return void response.writeHead(410).end('{"type": "urn:escrow:problem:expired", "code": "expired", "oldest": 70}');
@@ -220,7 +221,7 @@ test("a divided feed starts at 0 as a number or a text, and its oldest is a curs
   await once(server.unref().listen(0, "127.0.0.1"), "listening");
   const escrow = new Client({ sites: { iad: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] } });
   for (const after of [0, "0"]) {
-    const page = await escrow.events("iad", { after });
+    const page = await escrow.events("iad", { after, account: null as unknown as undefined }); // As JavaScript may.
     assert.equal(page.ok && page.next, "0.0");
   }
   for (const [after, oldest] of [["3.5", "70.5"], ["3.3", "70.70"]]) {
@@ -229,5 +230,24 @@ test("a divided feed starts at 0 as a number or a text, and its oldest is a curs
   }
   const altered = await escrow.events("iad", { after: Number("17.40") });
   assert.equal(!altered.ok && altered.code, "invalid");
+  escrow.close();
+});
+
+test("purchases that stay undecided use up no retries of redemptions", async () => {
+  const attempts: string[] = [];
+  const server = createServer((request, response) => {
+    if (request.method === "GET") return void response.end();
+    const id = String(request.headers["idempotency-key"]);
+    const isServed = id.includes("job") && attempts.includes(id);
+    attempts.push(id);
+    response.writeHead(isServed ? 200 : 503).end(isServed ? "{}" : '{"type": "urn:escrow:problem:unavailable", "code": "unavailable"}');
+  });
+  await once(server.unref().listen(0, "127.0.0.1"), "listening");
+  const escrow = new Client({ sites: { iad: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`] } });
+  const purchases = Array.from({ length: 200 }, (_, n) => escrow.purchase("acme", `order-${n}`, 1));
+  while (attempts.length < 300) await once(server, "request");
+  const redemptions = await Promise.all(Array.from({ length: 50 }, (_, n) => escrow.redeem("acme", `job-${n}`, 1)));
+  assert.ok(redemptions.every((result) => result.ok));
+  await Promise.all(purchases);
   escrow.close();
 });
