@@ -8,6 +8,8 @@
 
 **Fix.** An archiver that finds itself in a copy numbers its alerts from the time in milliseconds. It commits that before it takes a new name, since the old name is how it knows. Only over a thousand alerts a second, on average since the last restore, could overtake that.
 
+**The first fix failed the tester's script.** That deletes the archive before it copies the backup there, and the copy got the same inode, so it did not pass for a copy at all. A backup's `archiver-name` now has no inode.
+
 **What is left.** A disk's snapshot that is rolled back keeps its inode, and so does not pass for a copy.
 
-**Test.** `BackupTest.anArchiverThatStartsFromItGivesNoAlertsNumberOutAgain`.
+**Test.** `BackupTest`.

@@ -2,6 +2,7 @@ package dev.escrow.archive;
 
 import dev.escrow.api.Acknowledgement;
 import dev.escrow.server.config.SecretFiles;
+import dev.escrow.server.config.WholeFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,18 @@ final class ArchiverName {
   static boolean isInACopy(Path folder) throws IOException {
     Path file = folder.resolve(FILE);
     return Files.exists(file) && !Files.readAllLines(file).contains(inodeIn(folder));
+  }
+
+  /**
+   * An archiver that starts from the copy then tells which name the sites still wait for. The inode
+   * is left out, since a copy that is put in its deleted original's place may get the same.
+   */
+  static void copy(Path folder, Path copy) throws IOException {
+    Path file = folder.resolve(FILE);
+    if (Files.isReadable(file)) {
+      String name = Files.readString(file).lines().findFirst().orElse("");
+      WholeFiles.writeLines(copy.resolve(FILE), List.of(name, "a backup"));
+    }
   }
 
   synchronized String current() {

@@ -36,11 +36,7 @@ public record Backup(int files, int copiedFiles, long copiedBytes) {
         }
         refuseAnotherArchive(source, copy);
         var draft = new BackupDraft(source.events().folder().root(), copy);
-        // An archiver that starts from the copy then tells which name the sites still wait for.
-        Path name = archive.resolve(ArchiverName.FILE);
-        if (Files.isReadable(name)) {
-          WholeFiles.write(copy.resolve(ArchiverName.FILE), out -> Files.copy(name, out));
-        }
+        ArchiverName.copy(archive, copy);
         return draft.publish();
       }
     }

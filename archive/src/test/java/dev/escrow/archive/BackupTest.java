@@ -166,6 +166,17 @@ class BackupTest {
     }
   }
 
+  @Test
+  void itIsKnownForACopyThoughItGetsItsOriginalsInode() throws IOException {
+    String name = new ArchiverName(folder).current();
+    var _ = Backup.make(folder, copy);
+    Files.write(
+        folder.resolve(ArchiverName.FILE), Files.readAllBytes(copy.resolve(ArchiverName.FILE)));
+
+    assertThat(ArchiverName.isInACopy(folder)).isTrue();
+    assertThat(new ArchiverName(folder).current()).isNotEqualTo(name);
+  }
+
   private static final class NoSites implements Archiver.Directory {
     @Override
     public Map<String, List<String>> sites() {
