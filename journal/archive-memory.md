@@ -20,3 +20,18 @@ The old generation is as large as before, and the young one half as large. New e
 The launcher also gives the C library two arenas, since memory that is freed in one is of no use to another. We did not measure that by itself.
 
 **What still grows.** The writer keeps a tally for each account that has had an event since the last checkpoint, up to 3 million of them. A sweep lists the accounts that have expiring purchases.
+
+**Measured.** `testing/tools/archive-memory` ran once, with 2 million accounts of 64 characters on each of 31 days, and 76 million events. Every answer was right. Builds and other tests shared its four cores, so the times are high and uneven, and the 32 processors were only what the JVM was told.
+
+| Seconds, as on so many processors | 2 | 4 | 32 |
+|---|--:|--:|--:|
+| An export, with 16 million events unswept | 144 | 100 | 131 |
+| The invoices, with that day unmerged | 59 | 44 | 93 |
+| A start | 24 | 16 | 27 |
+| A check of the tables | 6.6 | 2.2 | 3.0 |
+| A search of all balances | 23 | 15 | 28 |
+| That day's sweep beside its merge | 122 | 57 | 93 |
+| The invoices | 27 | 26 | 66 |
+| The most resident memory, MiB | 2,544 | 2,776 | 2,743 |
+
+Storing and merging the month took at most 3,150 MiB.
