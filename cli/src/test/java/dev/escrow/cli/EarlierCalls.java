@@ -6,6 +6,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Parts;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import java.time.Duration;
@@ -23,11 +24,13 @@ final class EarlierCalls {
 
   private final EscrowClient iad;
   private final EscrowClient fra;
+  private final EscrowClient.Feed feed;
   private final List<String> jobs;
   private final List<String> holds;
   private final List<Event> events;
 
-  EarlierCalls(EscrowClient iad, EscrowClient fra) {
+  EarlierCalls(EscrowClient iad, EscrowClient fra, int parts) {
+    feed = fra.feed(Parts.of(ACCOUNT, parts));
     this.iad = iad;
     this.fra = fra;
     jobs = List.of("job", fra.newId());
@@ -63,6 +66,6 @@ final class EarlierCalls {
   }
 
   private List<Event> firstEvents() {
-    return ((FeedReply.Events) fra.events(EventQuery.fromOldest().withAccount(ACCOUNT))).events();
+    return ((FeedReply.Events) feed.events(EventQuery.fromOldest().withAccount(ACCOUNT))).events();
   }
 }

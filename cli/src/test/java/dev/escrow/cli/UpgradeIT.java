@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.Parts;
 import dev.escrow.api.Reply;
 import dev.escrow.bench.cluster.LocalCluster;
 import dev.escrow.bench.cluster.NodeProcess;
@@ -17,6 +18,7 @@ import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Topology;
 import dev.escrow.local.Folders;
 import dev.escrow.local.Layout;
+import dev.escrow.node.SiteMember;
 import dev.escrow.raft.snapshot.CheckpointFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -66,22 +68,30 @@ class UpgradeIT {
     "release-1.0, 650ff4a0, true",
     "release-1.0, 650ff4a0, false",
     "release-protocol-12, ac67605f, true",
-    "release-protocol-12, ac67605f, false"
+    "release-protocol-12, ac67605f, false",
+    "release-1.1, bc1cc325, false"
   })
   void aClusterOfAReleaseRollsToThisBuildUnderLoadAndKeepsEverything(
       String folder, String commit, boolean archiverGoesFirst) throws Exception {
+    rollFrom(folder, commit, archiverGoesFirst, /* parts= */ 1, /* iadNodes= */ 3);
+  }
+
+  void rollFrom(String folder, String commit, boolean archiverGoesFirst, int parts, int iadNodes)
+      throws Exception {
     Path released = THIS.resolve("target").resolve(folder);
     Tools.require(
         Files.exists(released.resolve("built-" + commit)),
         "run testing/tools/build-previous-release");
-    Layout layout = Layout.of(List.of("iad", "fra"), 3);
+    List<String> sites = List.of("iad", "fra");
+    Layout even = Layout.of(sites, 3);
+    var layout = new Layout(sites, List.of(iadNodes, 3), even.rttMillis(), even.demand(), parts);
     try (var cluster =
             LocalCluster.start(dir, layout, Topology.DEFAULT_RETENTION_SECONDS, released);
         var iad = client(cluster, "iad");
         var fra = client(cluster, "fra")) {
       assertThat(iad.purchase("acme", iad.newId(), BOUGHT)).isInstanceOf(Reply.Yes.class);
       assertThat(fra.purchase("acme", fra.newId(), BOUGHT)).isInstanceOf(Reply.Yes.class);
-      var history = new EarlierCalls(iad, fra);
+      var history = new EarlierCalls(iad, fra, parts);
       Http oldArchiver = replaceTheArchiver(released, cluster);
       awaitStatement(oldArchiver, EarlierCalls.LEFT_BEFORE);
       Http archiver = archiverGoesFirst ? replaceTheArchiver(THIS, cluster) : oldArchiver;
@@ -89,7 +99,7 @@ class UpgradeIT {
       try (var atIad = new SteadyCallers(iad, "iad", "acme");
           var atFra = new SteadyCallers(fra, "fra", "acme")) {
         roll(cluster.nodes(), THIS);
-        List<NodeProcess> one = cluster.nodes("iad").subList(0, 1);
+        List<NodeProcess> one = List.of(cluster.nodes("iad").get(Parts.of("acme", parts)));
         awaitCheckpointAfter(newestCheckpoint(one.getFirst()), one.getFirst());
         roll(one, released);
         roll(one, THIS);
@@ -329,7 +339,10 @@ class UpgradeIT {
   }
 
   private static Stream<String> checkpointFiles(NodeProcess node) {
-    return Stream.ofNullable(node.data().resolve("state/checkpoints").toFile().list())
+    // A divided cluster has the busy account's under its part.
+    return Stream.of("", SiteMember.folderOf(Parts.of("acme", 2)))
+        .map(part -> node.data().resolve("state/" + part + "checkpoints"))
+        .flatMap(folder -> Stream.ofNullable(folder.toFile().list()))
         .flatMap(Stream::of);
   }
 
