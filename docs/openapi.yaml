@@ -1300,6 +1300,8 @@ components:
             active: {type: integer, description: The version whose rules and formats the site follows.}
             accepted: {type: integer, description: The version that all of the site's nodes must know.}
             newest: {type: integer, description: The newest version that this node's release knows.}
+        identity: {type: string, description: "A digest of the secret, stewards and parts in this node's cluster file."}
+        retention_s: {type: integer, description: "The figure in this node's cluster file."}
         ready: {type: boolean}
         why_unready: {type: string, description: "The cause, if the node is not ready."}
         leads: {type: boolean}

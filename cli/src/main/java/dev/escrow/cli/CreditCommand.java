@@ -10,9 +10,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +113,7 @@ final class CreditCommand implements Callable<Integer> {
     String asked = status.path("site").asText();
     Operator.Survey survey = operator.losses(status);
     if (candidates != null) {
-      return listUnknown(candidates, survey.lostBooks());
+      return listUnknown(candidates, ownFile(statuses).firstStewardedBy(survey.lostBooks()));
     }
     var losses = survey.losses();
     for (String account : named) {
@@ -127,10 +126,7 @@ final class CreditCommand implements Callable<Integer> {
     }
     if (all && !survey.lostBooks().isEmpty()) {
       // Such a loss includes all spending since the steward last told a survivor of the account.
-      UnaryOperator<String> firstStewards = operator.firstStewards();
-      losses
-          .keySet()
-          .removeIf(account -> survey.lostBooks().contains(firstStewards.apply(account)));
+      losses.keySet().removeIf(ownFile(statuses).firstStewardedBy(survey.lostBooks()));
     }
     boolean credits = all || !named.isEmpty();
     if (credits) {
@@ -140,7 +136,10 @@ final class CreditCommand implements Callable<Integer> {
         archive == null
             ? ArchivedSpending.UNKNOWN
             : ArchivedSpending.read(
-                archive, operator.clusterFile(), Operator.fenced(status), losses.values());
+                archive,
+                ownFile(statuses).withTheNodesRetention(),
+                Operator.fenced(status),
+                losses.values());
     List<Loss> after = losses.values().stream().map(spent::takeOff).toList();
     if (credits) {
       after =
@@ -170,15 +169,18 @@ final class CreditCommand implements Callable<Integer> {
     }
   }
 
-  private int listUnknown(Path file, Set<String> lostBooks) throws IOException {
-    UnaryOperator<String> firstStewards = operator.firstStewards();
+  private OwnFile ownFile(Collection<JsonNode> statuses) {
+    return new OwnFile(operator.clusterFile(), statuses);
+  }
+
+  private int listUnknown(Path file, Predicate<String> hasLostItsBook) throws IOException {
     try (Stream<String> lines = TextFiles.lines(file)) {
       List<String> accounts =
           lines
               .map(String::strip)
               .filter(line -> !line.isEmpty())
               .map(CreditCommand::checked)
-              .filter(account -> lostBooks.contains(firstStewards.apply(account)))
+              .filter(hasLostItsBook)
               .toList();
       output.print(Map.of("accounts", accounts), String.join("\n", accounts));
     }

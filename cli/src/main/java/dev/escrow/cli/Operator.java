@@ -7,10 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.escrow.api.BearerToken;
 import dev.escrow.ledger.model.Loss;
-import dev.escrow.ledger.model.Topology;
 import dev.escrow.local.DemoFile;
-import dev.escrow.node.config.Cluster;
-import dev.escrow.node.request.Translator;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.security.Authority;
 import dev.escrow.server.security.Tls;
@@ -41,7 +38,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +84,9 @@ final class Operator {
   private final Set<URI> untrusted = ConcurrentHashMap.newKeySet();
   private HttpClient client = HttpClient.newHttpClient();
 
+  /** The reason that a node has last given for not deciding a request. */
+  private volatile String lastDelay = "";
+
   /**
    * What some sites say of their accounts, and of who would succeed a steward.
    *
@@ -103,6 +102,15 @@ final class Operator {
     private static final long serialVersionUID = 1;
 
     Undecided(String message) {
+      super(message);
+    }
+  }
+
+  /** A node has understood the request, and calls it invalid. */
+  static final class Refused extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    Refused(String message) {
       super(message);
     }
   }
@@ -318,24 +326,19 @@ final class Operator {
   }
 
   /**
-   * The first stewards whose accounts are suspended, each with the site that has taken them over.
+   * The first stewards whose accounts are suspended, each with the sites that have taken them over.
+   * There are several if a fence met a move that had reached only some parts.
    */
-  Map<String, String> suspended(JsonNode status) throws InterruptedException {
-    Map<String, String> heirs = new TreeMap<>();
+  Map<String, List<String>> suspended(JsonNode status) throws InterruptedException {
+    Map<String, List<String>> heirs = new TreeMap<>();
     for (String member : members(status)) {
       currentPage(member, LOSSES, page -> hasSameFences(page, status))
           .path("suspended")
-          .forEach(firstSteward -> heirs.put(firstSteward.asText(), member));
+          .forEach(
+              firstSteward ->
+                  heirs.computeIfAbsent(firstSteward.asText(), _ -> new ArrayList<>()).add(member));
     }
     return heirs;
-  }
-
-  /** Tells which site was an account's steward before any fence. */
-  UnaryOperator<String> firstStewards() {
-    Cluster cluster = clusterFile().cluster();
-    Topology topology = cluster.topology();
-    var translator = new Translator(cluster);
-    return account -> topology.sites().get(topology.firstStewardOf(translator.account(account)));
   }
 
   /** One segment of a path. Dots are escaped too, so that ".." is not taken for a step up. */
@@ -348,6 +351,7 @@ final class Operator {
   }
 
   JsonNode call(String site, String method, String path, String body) throws InterruptedException {
+    lastDelay = "";
     for (int round = 0; round < ROUNDS; round++) {
       for (URI node : nodes(site)) {
         Optional<JsonNode> answer =
@@ -358,8 +362,9 @@ final class Operator {
       }
       Thread.sleep(Duration.ofSeconds(1));
     }
+    String reason = lastDelay.isEmpty() ? "" : " (" + lastDelay + ")";
     throw new Undecided(
-        "no node of " + site + " decided " + path + "; it is safe to run this again");
+        "no node of " + site + " decided " + path + reason + "; it is safe to run this again");
   }
 
   /**
@@ -489,7 +494,11 @@ final class Operator {
       JsonNode answer = JSON.readTree(response.body());
       return switch (response.statusCode()) {
         case 200 -> Optional.of(answer);
-        case 429, 503 -> Optional.empty();
+        case 429, 503 -> {
+          lastDelay = answer.path("detail").asText();
+          yield Optional.empty();
+        }
+        case 400 -> throw new Refused(answer.path("detail").asText());
         default -> throw new IllegalArgumentException(answer.path("detail").asText());
       };
     } catch (IOException unreachable) {

@@ -1,7 +1,5 @@
 package dev.escrow.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
@@ -10,10 +8,13 @@ import dev.escrow.server.http.InvalidRequestException;
 import dev.escrow.server.http.RequestHeaders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,21 +68,33 @@ final class ReopenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Call> payments = readPayments();
+    Collection<JsonNode> statuses = operator.open().values();
     JsonNode status =
-        operator.open().values().stream()
-            .findFirst()
-            .orElseThrow(() -> new Operator.Undecided("no node is ready"));
-    Map<String, String> heirs = operator.suspended(status);
-    List<Comparison> comparisons = compareAll(payments, heirs);
+        statuses.stream().findFirst().orElseThrow(() -> new Operator.Undecided("no node is ready"));
+    Map<String, List<String>> heirs = operator.suspended(status);
+    var ownFile = new OwnFile(operator.clusterFile(), statuses);
+    Map<String, List<Call>> byHeir = new TreeMap<>();
+    heirs.forEach(
+        (firstSteward, sites) -> {
+          Predicate<String> isSuspended = ownFile.firstStewardedBy(List.of(firstSteward));
+          payments.stream()
+              .filter(payment -> MintedId.parse(payment.id()) == null)
+              .filter(payment -> isSuspended.test(payment.account()))
+              .forEach(byHeir.computeIfAbsent(sites.getFirst(), _ -> new ArrayList<>())::add);
+        });
+    List<Comparison> comparisons = new ArrayList<>();
+    byHeir.forEach((heir, its) -> comparisons.addAll(compareAll(its, heir)));
     List<Comparison> unmatched =
         comparisons.stream().filter(payment -> payment.credited != payment.units).toList();
     try {
       if (!dryRun) {
         for (var heir : heirs.entrySet()) {
-          operator.call(heir.getValue(), "PUT", "/v1/sites/" + heir.getKey() + "/reopen", "");
+          for (String site : heir.getValue()) {
+            operator.call(site, "PUT", "/v1/sites/" + heir.getKey() + "/reopen", "");
+          }
         }
       }
-    } catch (Operator.Undecided e) {
+    } catch (Operator.Undecided | IllegalArgumentException e) {
       // The order may have taken effect, and a second run skips accounts that are open.
       System.err.print(table(unmatched));
       throw e;
@@ -127,18 +140,10 @@ final class ReopenCommand implements Callable<Integer> {
     return payment;
   }
 
-  private List<Comparison> compareAll(List<Call> payments, Map<String, String> heirs) {
-    UnaryOperator<String> firstStewards = operator.firstStewards();
+  /** A site passes a payment on to its account's steward, if that is another heir. */
+  private List<Comparison> compareAll(List<Call> payments, String heir) {
     return payments.stream()
-        .filter(payment -> MintedId.parse(payment.id()) == null)
-        .filter(payment -> heirs.containsKey(firstStewards.apply(payment.account())))
-        .gather(
-            Gatherers.mapConcurrent(
-                PAYMENTS_AT_ONCE,
-                (Call payment) ->
-                    compare(
-                        payment,
-                        requireNonNull(heirs.get(firstStewards.apply(payment.account()))))))
+        .gather(Gatherers.mapConcurrent(PAYMENTS_AT_ONCE, (Call payment) -> compare(payment, heir)))
         .toList();
   }
 
@@ -147,7 +152,7 @@ final class ReopenCommand implements Callable<Integer> {
         "/v1/accounts/%s/blocked-purchases/%s"
             .formatted(Operator.encoded(payment.account()), Operator.encoded(payment.id()));
     try {
-      JsonNode known = operator.call(heir, dryRun ? "GET" : "PUT", path, "");
+      JsonNode known = dryRun ? operator.call(heir, "GET", path, "") : block(heir, path);
       return new Comparison(
           payment.account(),
           payment.id(),
@@ -156,6 +161,15 @@ final class ReopenCommand implements Callable<Integer> {
           known.path("state").asText());
     } catch (InterruptedException e) {
       throw new Operator.Undecided("interrupted; it is safe to run this again");
+    }
+  }
+
+  /** An account in a part that is open needs no block, and takes none. */
+  private JsonNode block(String heir, String path) throws InterruptedException {
+    try {
+      return operator.call(heir, "PUT", path, "");
+    } catch (Operator.Refused _) {
+      return operator.call(heir, "GET", path, "");
     }
   }
 

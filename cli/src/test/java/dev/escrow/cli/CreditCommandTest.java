@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.escrow.server.config.ClusterFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -94,6 +95,16 @@ class CreditCommandTest {
   }
 
   @Test
+  void aFileThatTheNodesDoNotBearOutChoosesNoAccounts() {
+    lostBooks = "[\"fra\"]";
+    fences = ", \"identity\": \"another\"";
+
+    assertThat(run("credit --all --machines-stopped --dir DIR")).isEqualTo(Exit.BAD_INPUT);
+
+    assertThat(credited).isEmpty();
+  }
+
+  @Test
   void anAccountWhoseBookWasLostIsCreditedByName() {
     lostBooks = "[\"fra\"]";
 
@@ -149,12 +160,10 @@ class CreditCommandTest {
   }
 
   private String accountOf(String steward) {
-    var operator = new Operator();
-    operator.dir = dir;
-    var firstStewards = operator.firstStewards();
+    var file = new OwnFile(ClusterFile.read(dir.resolve("cluster.json")), List.of());
     return IntStream.range(0, 100)
         .mapToObj(number -> "account-" + number)
-        .filter(account -> firstStewards.apply(account).equals(steward))
+        .filter(file.firstStewardedBy(List.of(steward)))
         .findFirst()
         .orElseThrow();
   }

@@ -23,6 +23,8 @@ class ReopenCommandTest {
   private final Path dir;
   private final HttpServer node;
   private final List<String> orders = new CopyOnWriteArrayList<>();
+  private volatile String identity = "";
+  private volatile String suspended = "iad";
 
   ReopenCommandTest(@TempDir Path dir) throws IOException {
     this.dir = dir;
@@ -66,18 +68,48 @@ class ReopenCommandTest {
     assertThat(orders).isEmpty();
   }
 
+  @Test
+  void aFileWithAnotherSecretOrOtherStewardsReopensNothing() throws IOException {
+    identity = "\"identity\": \"another\",";
+
+    assertThat(reopen("acme plain 1")).isEqualTo(Exit.BAD_INPUT);
+
+    assertThat(orders).isEmpty();
+  }
+
+  /** A node of an earlier release states no identity. */
+  @Test
+  void norDoesOneInWhichTheLostSiteIsNoSteward() throws IOException {
+    suspended = "fra";
+
+    assertThat(reopen("acme plain 1")).isEqualTo(Exit.BAD_INPUT);
+
+    assertThat(orders).isEmpty();
+  }
+
+  @Test
+  void aPaymentInAPartThatIsOpenDoesNotStopTheCommand() throws IOException {
+    assertThat(reopen("acme in-an-open-part 1")).isZero();
+
+    assertThat(orders).endsWith("/v1/sites/iad/reopen");
+  }
+
   private int reopen(String payments) throws IOException {
     Files.writeString(dir.resolve("payments"), payments);
     return run("reopen --payments DIR/payments --dir DIR");
   }
 
   private void answer(HttpExchange exchange) throws IOException {
-    if (exchange.getRequestMethod().equals("PUT")) {
-      orders.add(exchange.getRequestURI().getPath());
+    String path = exchange.getRequestURI().getPath();
+    boolean isOrder = exchange.getRequestMethod().equals("PUT");
+    if (isOrder) {
+      orders.add(path);
     }
-    String body = "{\"ready\": true, \"reach\": {\"iad\": \"up\"}, \"suspended\": [\"iad\"]}";
+    String body =
+        "{%s \"ready\": true, \"reach\": {\"iad\": \"up\"}, \"suspended\": [\"%s\"]}"
+            .formatted(identity, suspended);
     try (exchange) {
-      exchange.sendResponseHeaders(200, 0);
+      exchange.sendResponseHeaders(isOrder && path.endsWith("in-an-open-part") ? 400 : 200, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
     }
   }

@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -375,6 +376,11 @@ public record ClusterFile(
    */
   public String identityUpTo(int lastSite) {
     return identityOf(agreedUpTo(lastSite), partCount());
+  }
+
+  /** Two files that agree on this give every account the same first steward. */
+  public String identityOfStewards() {
+    return identityUpTo(Collections.max(topology().stewards()));
   }
 
   /** The parts of a peer with that identity, if its file differs from this in nothing else. */

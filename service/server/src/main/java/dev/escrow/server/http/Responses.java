@@ -214,6 +214,8 @@ public final class Responses {
     out.writeNumberField("accepted", view.status().versions().accepted());
     out.writeNumberField("newest", ProtocolVersion.NEWEST);
     out.writeEndObject();
+    out.writeStringField("identity", view.file().identityOfStewards());
+    out.writeNumberField("retention_s", view.file().topology().retentionSeconds());
     out.writeBooleanField("ready", view.ready());
     if (!view.ready()) {
       out.writeStringField("why_unready", view.whyUnready());
