@@ -31,6 +31,12 @@ final class DefaultSite {
         .orElse(sites.getFirst());
   }
 
+  static boolean knowsOfAFence(ClusterOptions cluster) throws IOException {
+    return readyStatus(cluster, List.of(cluster.site()))
+        .filter(status -> status.getFencedCount() > 0)
+        .isPresent();
+  }
+
   private static Optional<StatusResponse> readyStatus(ClusterOptions cluster, List<String> sites)
       throws IOException {
     var first = new CompletableFuture<Optional<StatusResponse>>();

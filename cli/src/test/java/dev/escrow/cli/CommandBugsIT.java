@@ -36,6 +36,21 @@ class CommandBugsIT {
     }
   }
 
+  @Test
+  void itDoesNotCallItsIdUsedUpWhileSomeMemberHasNotHeardOfThat() throws Exception {
+    String account = demo.accountWith(5);
+    assertThat(demo.client("iad").redeem(account, "job", 5)).isInstanceOf(Reply.Yes.class);
+    awaitCompleteBalance(account);
+    String atIad = "--at=iad=" + String.join(",", demo.grpc("iad"));
+
+    Run run =
+        Run.escrow(
+            "withdraw", account, "5", "--up-to", "--id=back", atIad, "--token=" + demo.token());
+
+    assertThat(run.exit()).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run.toString()).contains("the addresses of fra, sin");
+  }
+
   /** See journal/bug-refund-command-in-a-cut.md. */
   @Test
   @ExpectedToFail(withExceptions = KnownBug.class)

@@ -108,6 +108,24 @@ class LostSiteIT {
         "sin stops", () -> Files.readString(dir.resolve("sin.log")).contains("has been fenced"));
   }
 
+  /** See journal/bug-chargeback-after-a-fence.md. */
+  @Test
+  void aChargebackOfWhatIsAvailableIsDecidedAndCountsOnce() throws Exception {
+    init("--site=iad=127.0.0.1", "--site=fra=127.0.0.1", "--site=sin=127.0.0.1");
+    start("iad", "fra", "sin");
+    requireNonNull(nodes.get("sin")).destroyForcibly().onExit().join();
+    SharedDemo.await("the fence", () -> order("admin", "fence", "sin", "--for-ever").exit() == 0);
+    EscrowClient iad = client("iad");
+    assertThat(iad.purchase("acme", iad.newId(), 100)).isInstanceOf(Reply.Yes.class);
+    String[] chargeback = {"withdraw", "acme", "500", "--up-to", "--id=back", "--timeout=3"};
+
+    SharedDemo.await("the chargeback", () -> order("admin", chargeback).exit() == Exit.YES);
+
+    assertThat(iad.purchase("acme", iad.newId(), 7)).isInstanceOf(Reply.Yes.class);
+    SharedDemo.await(
+        "its replay", () -> order("admin", chargeback).out().startsWith("already withdrew 100 "));
+  }
+
   /** See journal/bug-cancels-wait-for-a-fenced-site.md. */
   @Test
   @ExpectedToFail(withExceptions = KnownBug.class)
