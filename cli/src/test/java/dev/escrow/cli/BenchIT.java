@@ -33,7 +33,7 @@ final class BenchIT {
 
     assertThat(bench.waitFor()).as(output).isZero();
     JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
-    assertThat(report.path("violations")).hasSize(6).allMatch(count -> count.asLong() == 0);
+    assertThat(report.path("violations")).hasSize(7).allMatch(count -> count.asLong() == 0);
     assertThat(report.path("requests").asLong()).isGreaterThan(7_000);
     assertThat(report.path("faults_not_injected")).isEmpty();
     assertThat(report.path("timeline").toString()).contains("(leader)", "is ready", "cut");

@@ -89,6 +89,16 @@ final class BenchCommand implements Callable<Integer> {
       description = "After a local run, check that the feeds add up to every balance.")
   boolean checkFeeds;
 
+  // Shows how the service bears callers that never hold back. It is off because failing retries
+  // then
+  // take the cores that the driver shares with local nodes. Turn it on when the load has machines
+  // of
+  // its own. See journal/bug-the-driver-held-retries-back.md.
+  @Option(
+      names = "--unlimited-retries",
+      description = "Send every retry when it is due, however many are failing.")
+  boolean unlimitedRetries;
+
   @Option(
       names = "--restart-at",
       paramLabel = "S",
@@ -179,6 +189,9 @@ final class BenchCommand implements Callable<Integer> {
     var bench = new Bench(workload, System.out, Duration.ofMillis(progressMillis));
     if (accountParts != null) {
       bench.divideInto(accountParts);
+    }
+    if (unlimitedRetries) {
+      bench.sendEveryRetry();
     }
     if (checkFeeds) {
       bench.checkFeeds();

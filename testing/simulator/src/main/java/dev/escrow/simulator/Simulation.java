@@ -366,7 +366,7 @@ public final class Simulation {
     // A history audit waits for the operator by itself.
     boolean awaitsJoiner =
         historyAudits.isEmpty() && scenario.first(Operation.AddSite.class).isPresent();
-    if (awaitsJoiner) driver.awaitASite();
+    if (awaitsJoiner) driver.awaitSite(workload.sites() - 1);
     Runnable onJoinerStarted =
         () -> {
           if (!awaitsJoiner) return;

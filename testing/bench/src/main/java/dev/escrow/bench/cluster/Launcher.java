@@ -40,7 +40,7 @@ final class Launcher {
     long heapMib =
         Math.clamp((machine.getTotalMemorySize() >> 20) / 2 / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
     // Left alone, every JVM would size its pools of threads for the whole machine.
-    int processors = Math.clamp(2L * cores / nodes, 2, 8);
+    int processors = Math.min(cores, Math.clamp(2L * cores / nodes, 2, 8));
     // With fewer cores, the optimising compilers would take the time that the nodes need.
     boolean optimise = forLoad && 2 * cores >= nodes;
     boolean crowded = forLoad && nodes > cores;

@@ -53,6 +53,7 @@ public final class Bench {
   private final CompletableFuture<Long> loadStartNanos = new CompletableFuture<>();
   private final Timeline timeline;
   private boolean checksFeeds;
+  private boolean limitsRetries = true;
   private int parts = 1;
 
   /** A line of progress goes to {@code out} every so often. */
@@ -66,6 +67,11 @@ public final class Bench {
   /** Has a local run end with a {@link FeedAudit}. */
   public void checkFeeds() {
     checksFeeds = true;
+  }
+
+  /** Has every retry sent when it is due, however many are failing. */
+  public void sendEveryRetry() {
+    limitsRetries = false;
   }
 
   /** Has a local run found its cluster with so many parts. */
@@ -180,7 +186,8 @@ public final class Bench {
       Supplier<Map<String, Double>> fromOutside)
       throws InterruptedException {
     try (var generator =
-        new Generator(workload, cluster, credentials, shard, timeline, out, lineEvery)) {
+        new Generator(
+            workload, cluster, credentials, shard, timeline, out, lineEvery, limitsRetries)) {
       Instant began = Instant.now();
       generator.awaitOpened();
       Duration opening = Duration.between(began, Instant.now());
@@ -307,7 +314,7 @@ public final class Bench {
     return strikes;
   }
 
-  private static List<List<Endpoint>> endpoints(ClusterFile cluster, Credentials credentials) {
+  static List<List<Endpoint>> endpoints(ClusterFile cluster, Credentials credentials) {
     return cluster.sites().stream()
         .map(site -> site.nodes().stream().map(node -> Endpoint.of(node, credentials)).toList())
         .toList();

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DriverThread implements AutoCloseable {
   private static final long NAP_NANOS = 200_000;
-
-  /** To each site, from all shards. They make 68,000 a second if each takes 30 ms. */
-  private static final int OPEN_RETRIES = 2048;
 
   private static final Reply TOO_MANY = new Reply.Problem(Code.OVERLOADED, "the client is full");
 
@@ -41,12 +39,14 @@ final class DriverThread implements AutoCloseable {
   private long timedFromNanos;
   private long timedUntilNanos;
   private long longestRoundNanos;
+  private boolean stopped;
   private volatile boolean closed;
 
   /**
    * @param stewardOf the site that stewards an account, by the account's name
    * @param clients one for each site
    * @param silences likewise
+   * @param openRetries how many places the retries to each site begin with
    */
   DriverThread(
       Workload workload,
@@ -54,15 +54,14 @@ final class DriverThread implements AutoCloseable {
       ToIntFunction<String> stewardOf,
       Timeline timeline,
       List<EscrowClient> clients,
-      List<Silences> silences) {
+      List<Silences> silences,
+      int openRetries) {
     this.workload = workload;
     this.shard = shard;
     this.stewardOf = stewardOf;
     this.clients = clients;
     this.silences = silences;
-    driver =
-        new Driver(
-            workload, shard, timeline, this::send, Math.ceilDiv(OPEN_RETRIES, shard.count()));
+    driver = new Driver(workload, shard, timeline, this::send, openRetries);
     Thread.ofPlatform().name("driver-" + shard.index()).daemon().start(this::run);
   }
 
@@ -83,6 +82,20 @@ final class DriverThread implements AutoCloseable {
           driver.startLoadAt(startNanos, epochMillis);
           timedFromNanos = startNanos + Workload.nanos(workload.warmupS());
           timedUntilNanos = startNanos + Workload.nanos(workload.durationS());
+        });
+  }
+
+  /** Runs it on this thread, before any later question. */
+  void tell(Consumer<Driver> news) {
+    inbox.add(() -> news.accept(driver));
+  }
+
+  /** Stops the run where it is. Its driver can still be asked. */
+  void stop() {
+    inbox.add(
+        () -> {
+          stopped = true;
+          driver.stop();
         });
   }
 
@@ -107,10 +120,10 @@ final class DriverThread implements AutoCloseable {
           longestRoundNanos = Math.max(longestRoundNanos, nowNanos - lastNanos);
         }
         lastNanos = nowNanos;
-        if (nowNanos >= driver.nextDueNanos()) {
+        if (!stopped && nowNanos >= driver.nextDueNanos()) {
           driver.advance(nowNanos);
         }
-        if (nowNanos < driver.nextDueNanos()) {
+        if (stopped || nowNanos < driver.nextDueNanos()) {
           LockSupport.parkNanos(NAP_NANOS);
         }
       }
@@ -168,6 +181,9 @@ final class DriverThread implements AutoCloseable {
 
     @Override
     public void run() {
+      if (stopped) {
+        return;
+      }
       attempt.sentTo(node);
       if (waitedOnWan) {
         attempt.markWaitedOnWan();

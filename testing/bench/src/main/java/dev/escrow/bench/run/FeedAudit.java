@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -61,7 +62,13 @@ final class FeedAudit {
     return audit.mishaps.stream().limit(MOST_EXAMPLES).toList();
   }
 
-  private static void sideBySide(List<EscrowClient> sites, Consumer<EscrowClient> work) {
+  /** Gives the pages of a site's feed, from its first event. */
+  static Supplier<FeedReply> fromTheStart(EscrowClient site) {
+    EventQuery query = EventQuery.fromOldest().withAfter(0).withLimit(EventQuery.MAX_LIMIT);
+    return new FeedFollower(site, query)::next;
+  }
+
+  static <T> void sideBySide(List<T> sites, Consumer<T> work) {
     try (var threads = Executors.newCachedThreadPool()) {
       sites.stream()
           .map(site -> CompletableFuture.runAsync(() -> work.accept(site), threads))
@@ -71,10 +78,9 @@ final class FeedAudit {
   }
 
   private void addUp(EscrowClient site) {
-    EventQuery query = EventQuery.fromOldest().withAfter(0).withLimit(EventQuery.MAX_LIMIT);
-    var follower = new FeedFollower(site, query);
+    Supplier<FeedReply> pages = fromTheStart(site);
     for (boolean more = true; more; ) {
-      FeedReply reply = follower.next();
+      FeedReply reply = pages.get();
       if (!(reply instanceof FeedReply.Events page)) {
         mishaps.add("a feed cannot be read: " + reply);
         return;

@@ -1,10 +1,12 @@
 package dev.escrow.bench.run;
 
+import dev.escrow.api.Call;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.local.Credentials;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.node.request.Translator;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.workload.check.Request;
 import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.load.Driver;
 import dev.escrow.workload.load.Shard;
@@ -29,6 +31,9 @@ final class Generator implements AutoCloseable {
   /** Timeouts bound the open calls, and an open loop must never hold one back. */
   private static final int MAX_OPEN_CALLS = 100_000_000;
 
+  /** The places that this machine's retries to each site begin with, shared among its threads. */
+  private static final int OPEN_RETRIES = 2048;
+
   private final Workload workload;
   private final List<EscrowClient> clients;
   private final List<Silences> silences;
@@ -47,7 +52,8 @@ final class Generator implements AutoCloseable {
       Shard share,
       Timeline timeline,
       PrintStream out,
-      Duration lineEvery) {
+      Duration lineEvery,
+      boolean limitsRetries) {
     pollsPerLine = Math.max(1, lineEvery.dividedBy(POLL));
     this.workload = workload;
     this.out = out;
@@ -61,6 +67,7 @@ final class Generator implements AutoCloseable {
             .map(site -> credentials.clientOf(site).maxOpenCalls(MAX_OPEN_CALLS).build())
             .toList();
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    int openRetries = limitsRetries ? Math.ceilDiv(OPEN_RETRIES, count) : Integer.MAX_VALUE;
     // These shards make up the machine's share however many threads the other machines have.
     threads =
         IntStream.range(0, count)
@@ -68,7 +75,13 @@ final class Generator implements AutoCloseable {
             .map(
                 shard ->
                     new DriverThread(
-                        workload, shard, stewards(cluster), timeline, clients, silences))
+                        workload,
+                        shard,
+                        stewards(cluster),
+                        timeline,
+                        clients,
+                        silences,
+                        openRetries))
             .toList();
   }
 
@@ -94,9 +107,37 @@ final class Generator implements AutoCloseable {
 
   Results awaitResults() throws InterruptedException {
     showProgressUntil(Driver::isDone);
+    if (collapsed.isPresent()) {
+      threads.forEach(DriverThread::stop);
+    }
+    settleDoubtsByTheFeeds();
     return ask(collapsed.isEmpty() ? Driver::results : Driver::resultsWithoutAudit)
         .reduce(Results::plus)
         .orElseThrow();
+  }
+
+  private void settleDoubtsByTheFeeds() {
+    List<List<Request>> doubts = ask(Driver::doubtsBehindRefusals).toList();
+    List<Call> calls = doubts.stream().flatMap(List::stream).map(Request::call).toList();
+    if (calls.isEmpty()) {
+      return;
+    }
+    out.printf("reading the feeds for %,d requests in doubt%n", calls.size());
+    var charges =
+        ListedCharges.read(
+            clients.stream().map(FeedAudit::fromTheStart).toList(), calls, Instant.now());
+    charges.failures().forEach(out::println);
+    for (int i = 0; i < threads.size(); i++) {
+      List<Request> own = doubts.get(i);
+      threads
+          .get(i)
+          .tell(
+              driver ->
+                  own.forEach(
+                      it ->
+                          driver.listedInFeeds(
+                              it, charges.unitsOf(it.call()), charges.failures().isEmpty())));
+    }
   }
 
   /** Why the run was stopped early, if it was. */

@@ -161,7 +161,11 @@ final class LocalFaults implements Injector {
             process.restart();
           }
         });
-    lookout.restarting(node);
+    // Only the load's checks need to know of other machines' nodes, and asking takes this one's
+    // core.
+    if (cluster.nodes().stream().anyMatch(own -> own.id().equals(id(node)))) {
+      lookout.restarting(node);
+    }
   }
 
   @Override

@@ -41,12 +41,13 @@ final class ChargedTwice {
     }
   }
 
-  void settled(Attempt read, Reply.Balance balance) {
-    long bought = books.bought(read.request.account);
-    long redeemed = books.redeemed(read.request.account);
+  void settled(Attempt read, Reply.Balance balance, Doubt doubt) {
+    long bought = books.bought(read.request.account) + doubt.bought();
+    long redeemed = books.redeemed(read.request.account) + doubt.redeemed();
     if (balance.purchased() - balance.refunded() > bought || balance.redeemed() > redeemed) {
       String why =
-          "counting each ID once, %d were bought and %d redeemed".formatted(bought, redeemed);
+          "counting each ID once, at most %d were bought and %d redeemed"
+              .formatted(bought, redeemed);
       verdicts.violation(Check.CHARGED_TWICE, read, why);
     }
   }

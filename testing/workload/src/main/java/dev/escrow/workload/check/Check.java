@@ -7,5 +7,8 @@ public enum Check {
   CHARGED_TWICE,
   WRONG_REFUSAL,
   LATE,
-  UNSETTLED
+  UNSETTLED,
+
+  /** A refusal that is wrong unless requests whose outcome nobody has learnt were charged. */
+  DOUBTFUL_REFUSAL
 }

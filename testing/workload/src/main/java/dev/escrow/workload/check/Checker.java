@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checker {
   private final RepeatedRetries retries = new RepeatedRetries();
+  private final Doubts doubts = new Doubts();
   private final Books books;
   private final Races races;
   private final Past past;
@@ -44,7 +45,7 @@ public final class Checker {
     overspent = new Overspent(books, verdicts);
     lost = new Lost(books, verdicts);
     chargedTwice = new ChargedTwice(books, verdicts);
-    enoughBalance = new EnoughBalance(workload.sites(), books, past, verdicts);
+    enoughBalance = new EnoughBalance(workload.sites(), books, doubts, past, verdicts);
     enoughRights = new EnoughRights(workload, past, verdicts);
     wrongRefusal = new WrongRefusal(past, verdicts, enoughBalance, enoughRights);
     holdAnswers = new HoldAnswers(books, verdicts, overspent, enoughBalance, wrongRefusal);
@@ -121,8 +122,19 @@ public final class Checker {
     return enoughRights.isWatching(refusal);
   }
 
-  /** The units bought or refunded less the units redeemed, as far as clients know. */
-  public long remaining(int account) {
+  /** The units that the account can spend, whatever became of its requests in doubt. */
+  public long leastAvailable(int account) {
+    Doubt doubt = doubts.sumOf(account);
+    return doubt.frozen() ? 0 : remaining(account) - doubt.taken();
+  }
+
+  /** The units that the account could spend, if all its doubts went in its favour. */
+  public long mostAvailable(int account) {
+    Doubt doubt = doubts.sumOf(account);
+    return remaining(account) + doubt.bought() + doubt.refunded();
+  }
+
+  private long remaining(int account) {
     return books.bought(account) + books.refunded(account) - books.redeemed(account);
   }
 
@@ -135,20 +147,21 @@ public final class Checker {
    * A request that had no final answer when the audit was due, or a call that the audit gave up.
    */
   public void unanswered(Attempt last) {
+    doubts.add(last.request);
     unsettled.unanswered(last);
   }
 
-  public boolean isUnsettled(int account) {
-    return unsettled.hasFailed(account);
-  }
-
-  /** The audit's read of the global balance, once the account has no ID in doubt. */
+  /**
+   * The audit's read of the global balance, once the account's IDs in doubt have been looked up.
+   * Each total must lie between what clients know and that plus the doubts that remain.
+   */
   public void settled(Attempt read) {
     if (read.reply instanceof Reply.Balance balance) {
+      Doubt doubt = doubts.sumOf(read.request.account);
       lost.settled(read, balance);
-      chargedTwice.settled(read, balance);
-      corrections.settled(read, balance);
-      unsettled.settled(read, balance);
+      chargedTwice.settled(read, balance, doubt);
+      corrections.settled(read, balance, doubt);
+      unsettled.settled(read, balance, doubt);
     } else if (read.reply instanceof Reply.PartialBalance partial) {
       unsettled.incomplete(read, partial);
     } else if (!read.got(Code.NOT_FOUND)) {
@@ -160,10 +173,11 @@ public final class Checker {
 
   /** The audit's lookup of an ID, which must find the largest amount that had a yes. */
   public void settledLookup(Attempt lookup) {
+    lookup.request.isSettled |= lookup.isYes() || lookup.foundNoCharge();
     if (lookup.reply instanceof Reply.Yes found) {
       lost.settled(lookup, found);
     } else if (!lookup.foundNoCharge()) {
-      unsettled.unanswered(lookup);
+      unanswered(lookup);
     }
   }
 
@@ -203,12 +217,28 @@ public final class Checker {
         .toList();
   }
 
-  /**
-   * The run was stopped, so nobody will learn whether the request's open attempts were charged.
-   * Each refusal that such a charge would explain is then right as far as clients know.
-   */
+  /** The run was stopped, so no answer will tell whether the request's open attempts counted. */
   public void leftInDoubt(Request request) {
-    enoughBalance.mayHaveCharged(request, request.unitsThatMayBeTaken());
+    doubts.add(request);
+  }
+
+  /** The redemptions and withdrawals in doubt whose charges would decide a doubtful refusal. */
+  public List<Request> doubtsBehindRefusals() {
+    return enoughBalance.doubtsBehindRefusals().stream()
+        .filter(request -> !request.isAboutHold())
+        .toList();
+  }
+
+  /**
+   * The feeds list a charge of so many units for one of those, or 0 for none. It explains no more
+   * than the request's attempts can have taken.
+   *
+   * @param isCertain whether every feed was read to its end, so that no larger charge exists
+   */
+  public void listedInFeeds(Request request, long units, boolean isCertain) {
+    long most = request.countedUnits + request.unitsInDoubt();
+    enoughBalance.explainBy(request, books.count(request, Math.min(units, most)));
+    request.isSettled |= isCertain;
   }
 
   /** Call once, after the audit. Returns the findings for each group. */

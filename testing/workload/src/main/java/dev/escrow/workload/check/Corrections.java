@@ -178,11 +178,13 @@ final class Corrections {
             == null;
   }
 
-  void settled(Attempt read, Reply.Balance balance) {
+  void settled(Attempt read, Reply.Balance balance, Doubt doubt) {
     long refunded = books.refunded(read.request.account);
     long withdrawn = books.withdrawn(read.request.account);
-    if (balance.refunded() != refunded || balance.withdrawn() != withdrawn) {
-      boolean isTooMuch = balance.refunded() > refunded || balance.withdrawn() > withdrawn;
+    boolean isTooMuch =
+        balance.refunded() > refunded + doubt.refunded()
+            || balance.withdrawn() > withdrawn + doubt.withdrawn();
+    if (isTooMuch || balance.refunded() < refunded || balance.withdrawn() < withdrawn) {
       verdicts.violation(
           isTooMuch ? Check.CHARGED_TWICE : Check.LOST,
           read,

@@ -1,5 +1,6 @@
 package dev.escrow.workload.check;
 
+import dev.escrow.workload.check.Suspects.Unexplained;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -15,7 +16,7 @@ import java.util.List;
  *
  * <p>Most refusals are cleared at once by the charges already known. The rest become {@link
  * Suspects}, since requests still pending may yet turn out charged, and are judged when the run
- * ends.
+ * ends. One that only a request in doubt would explain is then counted apart.
  *
  * <p>Across a cut only what the site could have heard of counts. That leaves out far purchases and
  * far charges.
@@ -23,6 +24,7 @@ import java.util.List;
 final class EnoughBalance {
   private final int sites;
   private final Books books;
+  private final Doubts doubts;
   private final Past past;
   private final Verdicts verdicts;
   private final BitSet suspected = new BitSet();
@@ -34,9 +36,10 @@ final class EnoughBalance {
 
   private long shapeNanos = Stretch.NEVER;
 
-  EnoughBalance(int sites, Books books, Past past, Verdicts verdicts) {
+  EnoughBalance(int sites, Books books, Doubts doubts, Past past, Verdicts verdicts) {
     this.sites = sites;
     this.books = books;
+    this.doubts = doubts;
     this.past = past;
     this.verdicts = verdicts;
   }
@@ -49,7 +52,7 @@ final class EnoughBalance {
 
   void charged(Attempt attempt, long units) {
     int account = attempt.request.account;
-    mayHaveCharged(attempt.request, units);
+    explainBy(attempt.request, units);
     Stretch now = past.at(attempt.endedNanos);
     if (now.era.hasCut()
         && !attempt.hasSiblings()
@@ -59,7 +62,7 @@ final class EnoughBalance {
   }
 
   /** Counts the units against the refusals that returned after the request was sent. */
-  void mayHaveCharged(Request request, long units) {
+  void explainBy(Request request, long units) {
     if (suspected.get(request.account)) {
       suspects.get(request.account).charge(request.chargeableSinceNanos(), units);
     }
@@ -79,19 +82,47 @@ final class EnoughBalance {
     }
   }
 
-  /** Call once, when every charge is known or has been allowed for. */
-  void judge() {
-    suspected.stream().forEach(account -> suspects.get(account).judge(this::judge));
+  /** The requests in doubt that may have taken units, of the accounts with a doubtful refusal. */
+  List<Request> doubtsBehindRefusals() {
+    return suspected.stream()
+        .filter(account -> unexplained(account).stream().anyMatch(this::isDoubtful))
+        .mapToObj(doubts::requestsOf)
+        .flatMap(List::stream)
+        .filter(request -> request.unitsThatMayBeTaken() > 0)
+        .toList();
   }
 
-  private void judge(Attempt refusal, long spare) {
-    long heardSpare = spare - unheardPurchases(refusal);
-    if (heardSpare < 0) {
+  /** Call once, when every charge is known or is among the doubts. */
+  void judge() {
+    suspected.stream().forEach(account -> unexplained(account).forEach(this::judge));
+  }
+
+  private List<Unexplained> unexplained(int account) {
+    return suspects.get(account).unexplained(doubts.requestsOf(account));
+  }
+
+  private void judge(Unexplained suspect) {
+    Attempt refusal = suspect.refusal();
+    long spare = heardSpare(suspect);
+    long left = spare + refusal.call().units();
+    if (spare < 0) {
       verdicts.excuse(Excuse.PURCHASE_UNHEARD, refusal);
+    } else if (isDoubtful(suspect)) {
+      String why = "insufficient, which is wrong unless requests in doubt took the last " + left;
+      verdicts.violation(Check.DOUBTFUL_REFUSAL, refusal, why);
     } else {
-      long left = heardSpare + refusal.call().units();
-      verdicts.violation(Check.WRONG_REFUSAL, refusal, "insufficient with " + left + " left");
+      String why = "insufficient with " + (left - suspect.inDoubt()) + " left";
+      verdicts.violation(Check.WRONG_REFUSAL, refusal, why);
     }
+  }
+
+  private boolean isDoubtful(Unexplained suspect) {
+    long spare = heardSpare(suspect);
+    return spare >= 0 && spare < suspect.inDoubt();
+  }
+
+  private long heardSpare(Unexplained suspect) {
+    return suspect.spare() - unheardPurchases(suspect.refusal());
   }
 
   private long unheardPurchases(Attempt refusal) {

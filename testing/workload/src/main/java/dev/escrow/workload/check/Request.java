@@ -25,6 +25,12 @@ public class Request {
   /** For a hold: whether it is known to have closed, or to have been refused. */
   boolean isOver;
 
+  /** Whether it is among the {@link Doubts}. */
+  boolean isGivenUp;
+
+  /** Whether the audit's lookup, or the feeds, have told what it was charged in the end. */
+  boolean isSettled;
+
   @Nullable Attempt latest;
 
   /** The largest amount that it is known to count for. */
@@ -108,15 +114,29 @@ public class Request {
     return amounts;
   }
 
-  /** The most that it may have taken from the balance beyond what its answers have said. */
-  final long unitsThatMayBeTaken() {
-    if (isPurchase() || isCorrection() || hold != null || earliest(Attempt::isRefusal) != null) {
+  /**
+   * The most that it may count for beyond what is known. An own ID that one site has refused may
+   * still be open at another, so only a request with one outcome is settled by any final answer.
+   */
+  final long unitsInDoubt() {
+    boolean hasOneOutcome = isAboutHold() || isCorrection();
+    if (isSettled
+        || (hasOneOutcome && earliest(Attempt::isFinal) != null)
+        || (isPurchase() && countedUnits > 0)) {
       return 0;
     }
-    if (isAboutHold()) {
-      return earliest(Attempt::isFinal) == null ? call.units() : 0;
+    long most = countedUnits;
+    for (Attempt attempt = latest; attempt != null; attempt = attempt.previous) {
+      if (attempt.call().units() > most && attempt.mayCount() && !attempt.isRuledOut()) {
+        most = attempt.call().units();
+      }
     }
-    return askedUnits - countedUnits;
+    return most - countedUnits;
+  }
+
+  /** The part of that which would explain a refusal. A capture's units left with its hold. */
+  final long unitsThatMayBeTaken() {
+    return isGivenUp && !isPurchase() && !isCorrection() && hold == null ? unitsInDoubt() : 0;
   }
 
   /** The first attempt that passes the test, or null. */

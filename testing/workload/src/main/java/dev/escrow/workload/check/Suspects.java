@@ -9,10 +9,13 @@ import java.util.List;
  * so a run is marked at its two ends and the marks are summed at the close.
  */
 final class Suspects {
-  /** Hears of each refusal that left {@code spare} units beyond those that it asked for. */
-  interface Judge {
-    void judge(Attempt refusal, long spare);
-  }
+  /**
+   * A refusal that the known charges do not explain.
+   *
+   * @param spare what they left beyond the units that it asked for
+   * @param inDoubt what other requests, sent before it returned, may have taken besides
+   */
+  record Unexplained(Attempt refusal, long spare, long inDoubt) {}
 
   private static final class Suspect {
     final Attempt refusal;
@@ -47,18 +50,28 @@ final class Suspects {
     }
   }
 
-  void judge(Judge judge) {
-    for (int i = suspects.size() - 2; i >= 0; i--) {
-      suspects.get(i).charged += suspects.get(i + 1).charged;
+  List<Unexplained> unexplained(List<Request> givenUp) {
+    long[] doubtsFrom = new long[suspects.size() + 1];
+    for (Request request : givenUp) {
+      doubtsFrom[returnedBefore(request.chargeableSinceNanos())] += request.unitsThatMayBeTaken();
     }
-    for (Suspect suspect : suspects) {
+    for (int i = 1; i < suspects.size(); i++) {
+      doubtsFrom[i] += doubtsFrom[i - 1];
+    }
+    List<Unexplained> unexplained = new ArrayList<>();
+    long charged = 0;
+    for (int i = suspects.size() - 1; i >= 0; i--) {
+      Suspect suspect = suspects.get(i);
+      charged += suspect.charged;
       Request own = suspect.refusal.request;
       boolean ownIsMarked = own.chargeableSinceNanos() <= suspect.returnedNanos;
-      long others = suspect.charged - (ownIsMarked ? own.countedUnits - suspect.ownCharge : 0);
+      long others = charged - (ownIsMarked ? own.countedUnits - suspect.ownCharge : 0);
       if (suspect.spare >= others) {
-        judge.judge(suspect.refusal, suspect.spare - others);
+        long inDoubt = doubtsFrom[i] - (ownIsMarked ? own.unitsThatMayBeTaken() : 0);
+        unexplained.add(new Unexplained(suspect.refusal, suspect.spare - others, inDoubt));
       }
     }
+    return unexplained.reversed();
   }
 
   private int returnedBefore(long nanos) {

@@ -17,11 +17,15 @@ import java.util.function.Consumer;
 /**
  * The closing audit of {@code FORMAT.md}, for one shard. IDs in doubt are looked up, in every
  * account, since {@code wrong_refusal} needs them all. Each audited account then has its balance
- * read, is drained, and is overdrawn. Last, the {@link Keepsakes} are replayed or looked up.
+ * read, is drained of what it surely has, and is asked for more than it can have. Last, the {@link
+ * Keepsakes} are replayed or looked up.
  */
 final class Audit {
   private static final long ACCOUNT_GAP_NANOS = 100_000;
   private static final long BACKLOG_POLL_NANOS = 1_000_000_000;
+
+  /** A balance is asked of so many sites in turn, so that a silent one hides no account's books. */
+  private static final int MOST_SITES_ASKED = 3;
 
   private final Run run;
   private final Accounts accounts;
@@ -126,33 +130,41 @@ final class Audit {
   }
 
   private void readBalance(int account) {
-    if (!checker.isUnsettled(account)) {
-      Call call = Call.balance(accounts.name(account));
-      ask(account, call, accounts.drainedAt(account), this::balanceRead);
-    }
+    readBalance(account, 0);
   }
 
-  private void balanceRead(Attempt read) {
+  private void readBalance(int account, int silentSites) {
+    int site = (accounts.drainedAt(account) + silentSites) % run.workload().sites();
+    ask(account, Call.balance(accounts.name(account)), site, it -> balanceRead(it, silentSites));
+  }
+
+  private void balanceRead(Attempt read, int silentSites) {
     int account = read.request().account();
-    long remaining = checker.remaining(account);
+    long least = checker.leastAvailable(account);
     boolean lacksDuplicates =
         Errands.isBehindABacklog(read)
-            || (read.reply() instanceof Reply.Balance balance && balance.remaining() < remaining);
+            || (read.reply() instanceof Reply.Balance balance && balance.remaining() < least);
     if (lacksDuplicates && dispatcher.now() < backlogUntilNanos) {
       awaitingBacklog++;
       dispatcher.after(
           BACKLOG_POLL_NANOS,
           () -> {
             awaitingBacklog--;
-            readBalance(account);
+            readBalance(account, silentSites);
           });
       return;
     }
     lastSettledNanos = dispatcher.loadTime();
     checker.settled(read);
-    if (remaining > 0) {
-      Call drain = Call.redeem(accounts.name(account), "audit-all", remaining);
-      ask(account, drain, accounts.drainedAt(account), this::drained);
+    boolean isSilent = !Errands.isDecided(read) && !Errands.isBehindABacklog(read);
+    if (isSilent && silentSites + 1 < Math.min(MOST_SITES_ASKED, run.workload().sites())) {
+      readBalance(account, silentSites + 1);
+      return;
+    }
+    run.meter().audited(read);
+    if (least > 0) {
+      Call drain = Call.redeem(accounts.name(account), "audit-all", least);
+      ask(account, drain, read.site(), this::drained);
     } else {
       overdraw(account);
     }
@@ -166,7 +178,8 @@ final class Audit {
   }
 
   private void overdraw(int account) {
-    Call call = Call.redeem(accounts.name(account), "audit-one-more", 1);
+    long tooMany = Math.max(0, checker.mostAvailable(account)) + 1;
+    Call call = Call.redeem(accounts.name(account), "audit-one-more", tooMany);
     ask(account, call, accounts.overdrawnAt(account), checker::overdrawn);
   }
 

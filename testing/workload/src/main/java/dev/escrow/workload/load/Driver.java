@@ -7,6 +7,7 @@ import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.check.Cause;
 import dev.escrow.workload.check.Checker;
 import dev.escrow.workload.check.Findings;
+import dev.escrow.workload.check.Request;
 import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.model.Accounts;
 import dev.escrow.workload.model.Workload;
@@ -46,7 +47,7 @@ public final class Driver {
   }
 
   /**
-   * @param openRetries how many retries may be under way to each site: see {@link RetryLine}
+   * @param openRetries how many places the retries to each site begin with: see {@link RetryLine}
    */
   public Driver(
       Workload workload, Shard shard, Timeline timeline, Service service, int openRetries) {
@@ -125,11 +126,11 @@ public final class Driver {
   }
 
   /**
-   * Some of the load is for a site that has yet to be switched on. No service could settle that, so
-   * the quiet before the audit begins no sooner than {@link #siteStarted}.
+   * That site has yet to be switched on, and no service could settle the requests that go to it.
+   * Their quiet seconds begin no sooner than {@link #siteStarted}, and the audit waits for them.
    */
-  public void awaitASite() {
-    requireNonNull(load).awaitASite();
+  public void awaitSite(int site) {
+    requireNonNull(load).awaitSite(site);
   }
 
   public void siteStarted(long nowNanos) {
@@ -183,11 +184,29 @@ public final class Driver {
     return load != null && load.nextArrivalNanos() == Long.MAX_VALUE && load.openJobs() == 0;
   }
 
-  /** What the load alone showed, for a run that ends before its audit. */
-  public Results resultsWithoutAudit() {
-    if (results == null && load != null && !isLoadOver()) {
+  /**
+   * Ends the run before its audit, and leaves its open requests in doubt. The runner then neither
+   * advances the driver nor tells it of answers.
+   */
+  public void stop() {
+    if (load != null && !isLoadOver()) {
       load.abandon();
     }
+  }
+
+  /** See {@link Checker#doubtsBehindRefusals}. For a run that is done or stopped. */
+  public List<Request> doubtsBehindRefusals() {
+    return run.checker().doubtsBehindRefusals();
+  }
+
+  /** See {@link Checker#listedInFeeds}. It must come before the results. */
+  public void listedInFeeds(Request request, long units, boolean isCertain) {
+    run.checker().listedInFeeds(request, units, isCertain);
+  }
+
+  /** What the load alone showed, for a run that ends before its audit. */
+  public Results resultsWithoutAudit() {
+    stop();
     return finish(0);
   }
 

@@ -33,6 +33,7 @@ final class Job extends Request {
   boolean hadYes;
   boolean dueInCut;
   boolean waitedOnWan;
+  boolean awaitsLateSite;
 
   Job(Stream stream, Place place, int account, int site, long dueNanos, Call call) {
     this(stream, place, account, site, site, dueNanos, call);

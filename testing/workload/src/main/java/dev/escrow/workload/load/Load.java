@@ -53,7 +53,8 @@ final class Load {
 
   private @Nullable Arrivals soonest;
   private long stoppedNanos;
-  private boolean awaitsASite;
+  private int lateSite = -1;
+  private long lateStartNanos;
   private long nextProbeNanos;
 
   Load(Run run, Keepsakes keepsakes, long loadStartMillis, int openRetries) {
@@ -87,19 +88,27 @@ final class Load {
     keepsakes.doubts().forEach(checker::leftInDoubt);
   }
 
-  /** Ten seconds after the load stopped, which is later than planned if the driver fell behind. */
+  /** When the last request must have its final answer. */
   long auditDueNanos() {
-    return soonest == null && !awaitsASite ? stoppedNanos + Driver.QUIET_NANOS : Long.MAX_VALUE;
+    return dueNanos(/* afterLateSite= */ true);
   }
 
-  /** See {@link Driver#awaitASite}. */
-  void awaitASite() {
-    awaitsASite = true;
+  /** Ten seconds after the load stopped, which is later than planned if the driver fell behind. */
+  private long dueNanos(boolean afterLateSite) {
+    long quietFromNanos = Math.max(stoppedNanos, afterLateSite ? lateStartNanos : 0);
+    return soonest == null && quietFromNanos != Long.MAX_VALUE
+        ? quietFromNanos + Driver.QUIET_NANOS
+        : Long.MAX_VALUE;
+  }
+
+  /** See {@link Driver#awaitSite}. */
+  void awaitSite(int site) {
+    lateSite = site;
+    lateStartNanos = Long.MAX_VALUE;
   }
 
   void siteStarted() {
-    awaitsASite = false;
-    stoppedNanos = Math.max(stoppedNanos, dispatcher.loadTime());
+    lateStartNanos = dispatcher.loadTime();
   }
 
   void sendNextArrival() {
@@ -302,7 +311,7 @@ final class Load {
   private void conclude(Job job, Attempt answer) {
     long nowNanos = dispatcher.loadTime();
     meter.answered(job, answer.isYes(), nowNanos);
-    if (isOverdue(nowNanos)) {
+    if (isOverdue(job, answer, nowNanos)) {
       checker.unanswered(answer);
     }
     finish(job);
@@ -313,7 +322,7 @@ final class Load {
     int retry = job.retries++;
     long draws = hash(job.place.hash(workload.seed(), job.followsPurchase() ? 9 : 8), retry);
     long backoffNanos = client.backoffNanos(retry, uniform(draws, 0));
-    if (isOverdue(dispatcher.loadTime() + backoffNanos)) {
+    if (isOverdue(job, last, dispatcher.loadTime() + backoffNanos)) {
       checker.unanswered(last);
       finish(job);
       return;
@@ -326,13 +335,25 @@ final class Load {
     Consumer<Attempt> onEnd = looksUp ? this::lookupEnded : onAttemptEnd;
     Target target = client.target(retry);
     double u = uniform(draws, 1);
+    long dueNanos = dispatcher.now() + backoffNanos;
     RetryLine.Retry due =
-        ended -> resend(job, call, target, u, onEnd.andThen(it -> ended.accept(it.isFinal())));
+        ended -> {
+          meter.retried(job, dispatcher.now() - dueNanos);
+          resend(job, call, target, u, onEnd.andThen(it -> ended.accept(it.isFinal())));
+        };
     dispatcher.after(backoffNanos, () -> retriesBySite[siteOf(job, call, target, u)].add(due));
   }
 
-  private boolean isOverdue(long nanos) {
-    return nanos > auditDueNanos() && nanos - checker.backlogNanos(nanos) > auditDueNanos();
+  /** A late site's requests are its own, and those whose time ran out on an attempt there. */
+  private boolean isOverdue(Job job, Attempt last, long nanos) {
+    job.awaitsLateSite |=
+        (job.site == lateSite || last.site() == lateSite)
+            && isPast(nanos, dueNanos(/* afterLateSite= */ false));
+    return isPast(nanos, dueNanos(job.awaitsLateSite));
+  }
+
+  private boolean isPast(long nanos, long dueNanos) {
+    return nanos > dueNanos && nanos - checker.backlogNanos(nanos) > dueNanos;
   }
 
   private void repeatEnded(Attempt attempt) {

@@ -2,8 +2,10 @@ package dev.escrow.workload.load;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.Reply;
 import dev.escrow.workload.check.Attempt;
 import dev.escrow.workload.check.Findings;
+import dev.escrow.workload.check.Request;
 import dev.escrow.workload.check.Waits;
 import dev.escrow.workload.faults.Timeline;
 import dev.escrow.workload.model.Fault;
@@ -82,6 +84,16 @@ final class Meter {
       boolean served = ideal.redeem(job.account(), job.call().units());
       add(job, Count.IDEAL_YESES_IN_CUTS, served && job.dueInCut);
     }
+  }
+
+  void retried(Job job, long waitedNanos) {
+    add(job, Count.RETRIES_HELD_BACK, waitedNanos > BEHIND_NANOS);
+  }
+
+  /** The audit's last read of an account's balance. */
+  void audited(Attempt read) {
+    boolean isChecked = read.reply() instanceof Reply.Balance || read.got(Code.NOT_FOUND);
+    add(read.request(), Count.UNCHECKED_ACCOUNTS, !isChecked);
   }
 
   void ended(Attempt attempt) {
@@ -169,7 +181,7 @@ final class Meter {
         named, yesWaits[group], noWaits[group], localWaits[group], wanWaits[group], findings);
   }
 
-  private void add(Job job, Count count, boolean happened) {
-    counts[job.group()][count.ordinal()] += happened ? 1 : 0;
+  private void add(Request request, Count count, boolean happened) {
+    counts[request.group()][count.ordinal()] += happened ? 1 : 0;
   }
 }

@@ -4,9 +4,13 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
- * The retries that are due for one site. Only so many are under way, and the rest wait here at no
- * cost, so that a backlog of millions does not take the processors of the nodes that it waits for.
- * The newest goes first, since it alone may still be in time.
+ * The retries that are due for one site. While they come to nothing, only so many are under way and
+ * the rest wait here at no cost, so that a backlog of millions does not take the processors of the
+ * nodes that it waits for. The newest goes first, since it alone may still be in time.
+ *
+ * <p>Each final answer adds a spare place, which lasts until its retry is futile or none waits. So
+ * the places double with each round trip while the site answers, and a backlog leaves as fast as
+ * the site takes it, at the price of at most one futile retry for each answer.
  */
 final class RetryLine {
   /** A retry that comes to nothing keeps its place this long, or instant refusals would spin. */
@@ -29,29 +33,40 @@ final class RetryLine {
   void add(Retry retry) {
     if (places > 0) {
       places--;
-      send(retry);
+      send(retry, /* inSparePlace= */ false);
     } else {
       due.addLast(retry);
     }
   }
 
-  private void send(Retry retry) {
+  private void send(Retry retry, boolean inSparePlace) {
     long heldUntilNanos = dispatcher.now() + FUTILE_NANOS;
     retry.send(
         wasFinal -> {
-          if (wasFinal || dispatcher.now() >= heldUntilNanos) {
+          if (!inSparePlace && (wasFinal || dispatcher.now() >= heldUntilNanos)) {
             passPlaceOn();
-          } else {
+          } else if (!inSparePlace) {
             dispatcher.after(heldUntilNanos - dispatcher.now(), this::passPlaceOn);
+          } else if (wasFinal) {
+            fillSparePlace();
+          }
+          if (wasFinal) {
+            fillSparePlace();
           }
         });
+  }
+
+  private void fillSparePlace() {
+    if (!due.isEmpty()) {
+      send(due.removeLast(), /* inSparePlace= */ true);
+    }
   }
 
   private void passPlaceOn() {
     if (due.isEmpty()) {
       places++;
     } else {
-      send(due.removeLast());
+      send(due.removeLast(), /* inSparePlace= */ false);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.escrow.workload.report;
 
-/** What a driver counts of the load. The opening and the audit are no part of it. */
+/** What a driver counts of the load. The calls of the opening and the audit are no part of it. */
 public enum Count {
   /** Purchases and redemptions, not counting their repeats and retries. */
   REQUESTS,
@@ -33,6 +33,12 @@ public enum Count {
 
   /** Requests that the driver itself sent well after they were due. */
   SENT_BEHIND,
+
+  /** Retries that waited as long for a place, which they do only while most retries fail. */
+  RETRIES_HELD_BACK,
+
+  /** Audited accounts whose books went unchecked, since no site gave their complete balance. */
+  UNCHECKED_ACCOUNTS,
 
   /** Of redemptions due while a link was cut: those served, and those that one counter serves. */
   YESES_IN_CUTS,

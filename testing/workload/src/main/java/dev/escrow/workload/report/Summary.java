@@ -65,6 +65,11 @@ final class Summary {
     }
     report.path("faults_not_injected").forEach(f -> out.format("not injected: %s%n", f.asText()));
     report.path("rates_not_reached").forEach(r -> out.format("rate not reached: %s%n", r.asText()));
+    for (String gap : List.of("retries_held_back", "unchecked_accounts")) {
+      if (report.path("counts").path(gap).asLong() > 0) {
+        out.format("%s %,d%n", gap, report.path("counts").path(gap).asLong());
+      }
+    }
     if (!report.path("excused").isEmpty()) {
       out.format("excused: %s%n", counts(report.path("excused"), excuse -> excuse.path("count")));
     }

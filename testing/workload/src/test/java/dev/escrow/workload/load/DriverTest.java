@@ -145,7 +145,13 @@ class DriverTest {
       assertThat(part.path("violations").fieldNames())
           .toIterable()
           .containsExactly(
-              "overspent", "lost", "charged_twice", "wrong_refusal", "late", "unsettled");
+              "overspent",
+              "lost",
+              "charged_twice",
+              "wrong_refusal",
+              "late",
+              "unsettled",
+              "doubtful_refusal");
       assertThat(part.at("/wait_ms/yes/p999").asDouble()).isBetween(5.0, 5.01);
       assertThat(part.path("served_vs_ideal").asDouble()).isBetween(0.7, 0.9);
       assertThat(part.path("transfers_per_1000").isNull()).isTrue();

@@ -57,7 +57,22 @@ final class Rig {
   }
 
   Results run() {
+    return audit().results();
+  }
+
+  /** Plays the whole run, and leaves its results to be taken. */
+  Driver audit() {
     startLoad();
+    runUntil(driver::isDone);
+    return driver;
+  }
+
+  /** Tells the driver that the site is switched on only at about that time of the load. */
+  Results runWithLateSite(int site, long nanos) {
+    startLoad();
+    driver.awaitSite(site);
+    runUntil(() -> loadNanos() >= nanos);
+    driver.siteStarted(nowNanos);
     runUntil(driver::isDone);
     return driver.results();
   }

@@ -27,11 +27,11 @@ class StoppedRunTest {
   }
 
   @Test
-  void aRefusalThatAnUnheardChargeExplainsIsRight() {
+  void aRefusalThatOnlyAnUnheardChargeExplainsIsCountedApart() {
     Tally tally = stop(new LosingYeses());
 
     assertThat(tally.count(Count.REFUSALS)).isPositive();
-    assertThat(tally.findings().violations()).containsOnlyKeys(Check.LATE);
+    assertThat(tally.findings().violations()).containsOnlyKeys(Check.LATE, Check.DOUBTFUL_REFUSAL);
   }
 
   @Test
