@@ -6,7 +6,6 @@ import static dev.escrow.simulator.Story.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
-import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.steward.Book;
 import dev.escrow.ledger.steward.Placement;
 import dev.escrow.node.Node;
@@ -18,12 +17,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code testing/blackbox/run} found on real processes, retold in virtual time. */
 class FoundByTheCheckTest {
   @Test
-  @ExpectedToFail(value = "The freeze takes 2.2 s", withExceptions = KnownBug.class)
   void aRefundOrAFreezeIsAnsweredInTwoSecondsWhileALinkFlaps() {
     var story = new Story(1, "fra", "iad", "sin");
     story.buy("fra", story.ownId(), 900).answer();
@@ -46,7 +43,7 @@ class FoundByTheCheckTest {
 
     assertThat(asked).map(Asked::answer).isSubsetOf("yes", "unavailable");
     assertThat(asked.getFirst().tookMillis()).isLessThan(2_000);
-    KnownBug.showsUpTo(500, Math.max(0, asked.getLast().tookMillis() - 1_999), "ms too late");
+    assertThat(asked.getLast().tookMillis()).isLessThan(2_000);
   }
 
   @Test
