@@ -53,6 +53,12 @@ public final class FeedMessages {
           .setUntil(toTimestamp(error.until()))
           .setMostMillis(error.most().toMillis());
     }
+    for (LostTime lost : page.lostTimes()) {
+      response
+          .addLostTimesBuilder()
+          .setSince(toTimestamp(lost.since()))
+          .setUntil(toTimestamp(lost.until()));
+    }
     for (Event event : page.events()) {
       var message =
           FeedEvent.newBuilder()
@@ -158,7 +164,10 @@ public final class FeedMessages {
         response.getMore(),
         toInstant(response.getThrough()),
         response.getClockErrorsList().stream().map(FeedMessages::toClockError).toList(),
-        response.getStamp());
+        response.getStamp(),
+        response.getLostTimesList().stream()
+            .map(lost -> new LostTime(toInstant(lost.getSince()), toInstant(lost.getUntil())))
+            .toList());
   }
 
   public static FeedReply toReply(ListAccountsResponse response) {

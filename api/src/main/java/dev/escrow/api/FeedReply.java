@@ -16,6 +16,7 @@ public sealed interface FeedReply {
    * @param clockErrors all that this site has found while any purchase was to expire
    * @param stamp differs from that of a cluster that is founded anew with the same file. It is 0
    *     before protocol version 12, and then never changes
+   * @param lostTimes all of this feed's, from protocol version 14
    */
   record Events(
       List<Event> events,
@@ -23,8 +24,19 @@ public sealed interface FeedReply {
       boolean more,
       Instant through,
       List<ClockError> clockErrors,
-      long stamp)
+      long stamp,
+      List<LostTime> lostTimes)
       implements FeedReply {
+    public Events(
+        List<Event> events,
+        long next,
+        boolean more,
+        Instant through,
+        List<ClockError> clockErrors,
+        long stamp) {
+      this(events, next, more, through, clockErrors, stamp, List.of());
+    }
+
     public Events(
         List<Event> events,
         long next,

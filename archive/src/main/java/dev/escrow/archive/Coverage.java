@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.escrow.api.Event;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.LostTime;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -138,6 +139,25 @@ record Coverage(Database database) {
         fork.seq(),
         fork.seqMillis(),
         site);
+  }
+
+  /**
+   * The site says that it has started from a shorter log, and repeats that in every page. What it
+   * had been read through is not lost, so no complete statement changes.
+   */
+  void noteLostTime(String site, LostTime lost) {
+    long sinceMillis = lost.since().toEpochMilli();
+    if (database.number(
+            "SELECT count(*) FROM lost_times WHERE site = ? AND since_ms = ?", site, sinceMillis)
+        == 0) {
+      long throughMillis = cursorOf(site).throughMillis;
+      database.update("INSERT INTO lost_times VALUES (?, ?)", site, sinceMillis);
+      database.update(
+          "INSERT INTO gaps VALUES (?, ?, ?)",
+          site,
+          Math.max(sinceMillis, throughMillis),
+          Math.max(lost.until().toEpochMilli(), throughMillis) + MOST_SKEW_MILLIS);
+    }
   }
 
   /** Nothing is left to tell how fast the clock was that dated the site's last events. */

@@ -204,7 +204,8 @@ final class FeedCopier implements Task {
             page.more(),
             page.through(),
             page.clockErrors(),
-            page.stamp());
+            page.stamp(),
+            page.lostTimes());
     var batch = new Batch(fresh.stream().map(each -> each.at(dating.apply(each.time()))).toList());
     return new PageWriter.Page(site, ends, batch, fresh.size() < news.size(), onStored);
   }

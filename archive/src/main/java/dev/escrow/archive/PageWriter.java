@@ -180,6 +180,7 @@ final class PageWriter implements Task, AutoCloseable {
       Instant end = events.isEmpty() ? page.content.through() : events.getFirst().time();
       coverage.noteGap(page.site, end.toEpochMilli());
     }
+    page.content.lostTimes().forEach(lost -> coverage.noteLostTime(page.site, lost));
     coverage.advance(page.site, page.content);
   }
 }

@@ -172,6 +172,12 @@ CREATE TABLE IF NOT EXISTS rewinds (
   through_ms INTEGER NOT NULL -- It had been read up to this time. No new event is dated earlier.
 ) STRICT;
 
+CREATE TABLE IF NOT EXISTS lost_times (
+  site TEXT NOT NULL, -- Its feed has told of a start from a shorter log, which has a row in gaps.
+  since_ms INTEGER NOT NULL,
+  PRIMARY KEY (site, since_ms)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS rewound (
   site TEXT NOT NULL, -- An archived event that its site has lost, and may show again.
   seq INTEGER NOT NULL,

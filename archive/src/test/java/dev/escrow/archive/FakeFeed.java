@@ -6,6 +6,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
+import dev.escrow.api.LostTime;
 import dev.escrow.api.Reply;
 import dev.escrow.api.v1.StatusResponse;
 import java.time.Instant;
@@ -19,6 +20,7 @@ final class FakeFeed implements Feed {
   final String site;
   final List<Event> events = new ArrayList<>();
   final List<ClockError> clockErrors = new ArrayList<>();
+  final List<LostTime> lostTimes = new ArrayList<>();
   final List<Acknowledgement> acknowledged = new ArrayList<>();
   long throughMillis;
   int trimmed;
@@ -134,7 +136,8 @@ final class FakeFeed implements Feed {
         end < events.size(),
         Instant.ofEpochMilli(throughMillis),
         List.copyOf(clockErrors),
-        stamp);
+        stamp,
+        List.copyOf(lostTimes));
   }
 
   @Override

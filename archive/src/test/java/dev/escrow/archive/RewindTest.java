@@ -4,8 +4,10 @@ import static dev.escrow.api.Event.Type.REDEMPTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Event;
+import dev.escrow.api.LostTime;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +47,20 @@ class RewindTest {
   private void assertThatEachJobIsArchivedOnce() {
     assertThat(statementUntil(9_000).events()).map(Event::id).isEqualTo(jobs);
     assertThat(archive.<Boolean>call(tables -> tables.coverage().addsUp())).isFalse();
+  }
+
+  /** See journal/bug-unseen-shorter-log.md. */
+  @Test
+  void aShorterLogThatOnlyItsSiteKnowsOfLeavesAGap() {
+    east.copyTo(archive);
+    east.lostTimes.add(new LostTime(Instant.ofEpochMilli(139), Instant.ofEpochMilli(900)));
+    charge(1, 1_000);
+    east.copyTo(archive);
+    east.copyTo(archive);
+
+    assertThat(statementUntil(140).cursor().complete()).isTrue();
+    assertThat(statementUntil(500).cursor().complete()).isFalse();
+    assertThat(archive.<Long>call(tables -> tables.coverage().gaps())).isEqualTo(1);
   }
 
   @ParameterizedTest

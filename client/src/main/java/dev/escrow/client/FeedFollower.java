@@ -122,7 +122,8 @@ public final class FeedFollower {
         pages.stream().anyMatch(FeedReply.Events::more),
         Collections.min(pages.stream().map(FeedReply.Events::through).toList()),
         pages.stream().flatMap(page -> page.clockErrors().stream()).distinct().toList(),
-        pages.get(0).stamp());
+        pages.get(0).stamp(),
+        pages.stream().flatMap(page -> page.lostTimes().stream()).toList());
   }
 
   /** Where the next page starts, once a page has been read or a cursor given. */

@@ -150,6 +150,9 @@ public final class Ledger {
     }
     site.wallClock.advance(entry.wallMillis());
     site.disks = entry.disks();
+    if (entry.followsLoss()) {
+      site.feed.noteLossUntil(entry.wallMillis());
+    }
     site.feed.advance(entry.wallMillis(), entry.feedBytes());
     if (site.upgrade.active() >= ProtocolVersion.SECOND) {
       site.feed.stampOnce();

@@ -128,6 +128,7 @@ final class Division implements Contacts {
             shell.observer(part),
             (partHost, _, machine, others, _) -> shared.open(part, partHost, machine, others));
     shell.prepare(part, node);
+    node.heedLossesOf(shared.log());
     return node;
   }
 

@@ -63,6 +63,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,7 @@ public final class Node {
   private final SeenEntries seen = new SeenEntries();
 
   private Cluster cluster;
+  private LongSupplier lastLossMillis = () -> ownLog().map(SiteLog::lastLossMillis).orElse(0L);
   private @Nullable Leader leader;
   private long ledNanos;
 
@@ -350,6 +352,11 @@ public final class Node {
   /** The site's log, unless parts share it. Their {@link SiteMember} then steers it. */
   Optional<SiteLog> ownLog() {
     return log instanceof SiteLog own ? Optional.of(own) : Optional.empty();
+  }
+
+  /** For a part, which has no such log of its own. */
+  void heedLossesOf(SiteLog siteLog) {
+    lastLossMillis = siteLog::lastLossMillis;
   }
 
   /** A suspended node does not even pass calls on, since its leader may be a false one. */
@@ -676,6 +683,9 @@ public final class Node {
         // The leader of a whole log has just been answered by a majority. A primary has not.
         next.links().leaderEpoch().setBacked(log.backed(), 0);
         next.links().leaderEpoch().setSiteIsThere(siteHasMajority());
+      }
+      if (lastLossMillis.getAsLong() > ledger().site.feed.millis()) {
+        next.noteLoss(); // The ledger has had no entry since.
       }
       try {
         if (handoverState != null) {

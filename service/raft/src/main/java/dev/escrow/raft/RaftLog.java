@@ -151,6 +151,7 @@ public final class RaftLog implements SiteLog {
 
   private long ticks;
   private boolean joinedWorkingSite;
+  private volatile long lastLossMillis;
 
   /**
    * The founders are the members of a site whose log is still empty. Name every node that it has
@@ -450,6 +451,11 @@ public final class RaftLog implements SiteLog {
   }
 
   @Override
+  public long lastLossMillis() {
+    return lastLossMillis;
+  }
+
+  @Override
   public void allowFounding() {
     recovery.allowFounding();
   }
@@ -691,6 +697,11 @@ public final class RaftLog implements SiteLog {
     public void joinedWorkingSite() {
       joinedWorkingSite = true;
       ownMachine.joinedWorkingSite();
+    }
+
+    @Override
+    public void acceptedLoss() {
+      lastLossMillis = host.loop().wallMillis();
     }
 
     @Override

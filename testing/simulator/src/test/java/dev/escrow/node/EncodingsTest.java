@@ -340,6 +340,9 @@ class EncodingsTest {
     if (record instanceof IndexReport && name.equals("legacy") && value == null) {
       return; // Version 14 has added it.
     }
+    if (record instanceof Entry entry && name.equals("followsLoss") && !entry.followsLoss()) {
+      return; // This too.
+    }
     if (version < 12) {
       describeFieldBefore12(record, name, value);
     } else {

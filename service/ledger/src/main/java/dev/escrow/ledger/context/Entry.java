@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param confirmations whether the callers of stale redemptions still wait
  * @param feedBytes how much of its feed the site is to keep
  * @param version the {@link ProtocolVersion} that the site accepts: see {@link Upgrade}
+ * @param followsLoss whether the site has just gone on from a log that may lack committed entries.
+ *     No entry says so before the fourth version
  */
 public record Entry(
     long elapsedMillis,
@@ -51,12 +53,16 @@ public record Entry(
     List<IndexReport> indexReports,
     List<Confirmation> confirmations,
     long feedBytes,
-    int version) {
+    int version,
+    boolean followsLoss) {
   /** How often a ledger that wants ticks should get an entry, even an empty one. */
   public static final long TICK_MILLIS = 250;
 
   /** The {@link #feedBytes} of an entry that trims nothing. */
   public static final long WHOLE_FEED = Long.MAX_VALUE;
+
+  /** It takes the place of the flag {@link #wasAway}, which it implies. */
+  private static final int FOLLOWS_LOSS = 2;
 
   /** The levels of free space that the ledger tells apart. */
   public enum Disks {
@@ -67,6 +73,44 @@ public record Entry(
     CRITICAL;
 
     private static final Disks[] ALL = values();
+  }
+
+  /** An entry that follows no loss. */
+  public Entry(
+      long elapsedMillis,
+      long wallMillis,
+      View view,
+      boolean wasAway,
+      Objections.News objections,
+      Topology.@Nullable Timing timing,
+      List<Receipt> receipts,
+      List<Frame> frames,
+      List<Request> requests,
+      Disks disks,
+      @Nullable Digest agreedDigest,
+      Map<Integer, Long> departures,
+      List<IndexReport> indexReports,
+      List<Confirmation> confirmations,
+      long feedBytes,
+      int version) {
+    this(
+        elapsedMillis,
+        wallMillis,
+        view,
+        wasAway,
+        objections,
+        timing,
+        receipts,
+        frames,
+        requests,
+        disks,
+        agreedDigest,
+        departures,
+        indexReports,
+        confirmations,
+        feedBytes,
+        version,
+        false);
   }
 
   /** An entry that has no confirmations, leaves the feed whole and accepts no new version. */
@@ -138,7 +182,7 @@ public record Entry(
 
   public Encoder encode(Encoder out) {
     view.encode(out.tag(version).count(elapsedMillis).signed(wallMillis));
-    objections.encode(out.flag(wasAway)).flag(timing != null);
+    objections.encode(followsLoss ? out.tag(FOLLOWS_LOSS) : out.flag(wasAway)).flag(timing != null);
     if (timing != null) {
       timing.encode(out);
     }
@@ -155,11 +199,15 @@ public record Entry(
 
   public static Entry decode(Decoder in) {
     int version = ProtocolVersion.check(in.tag(), "an entry of this site's log");
+    long elapsedMillis = in.count();
+    long wallMillis = in.signed();
+    View view = View.decode(in);
+    int absence = in.tag();
     return new Entry(
-        in.count(),
-        in.signed(),
-        View.decode(in),
-        in.flag(),
+        elapsedMillis,
+        wallMillis,
+        view,
+        absence != 0,
         Objections.News.decode(in),
         in.flag() ? Topology.Timing.decode(in) : null,
         in.all(() -> Receipt.decode(in)),
@@ -171,7 +219,8 @@ public record Entry(
         in.all(() -> IndexReport.decode(in)),
         in.all(() -> Confirmation.decode(in)),
         in.count(),
-        version);
+        version,
+        absence == FOLLOWS_LOSS && version >= ProtocolVersion.FOURTH);
   }
 
   private static Map<Integer, Long> decodeDepartures(Decoder in) {

@@ -13,6 +13,7 @@ import dev.escrow.ledger.state.Component;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class EventFeed implements Component {
 
   /** The places at which the feed can be trimmed, oldest first. */
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+  /** Each takes an operator's word after a disaster, so they stay few. */
+  private final List<FeedState.LostTime> lostTimes = new ArrayList<>();
 
   private long stamp;
   private long lastSeq;
@@ -76,6 +80,19 @@ public final class EventFeed implements Component {
       blocks.trim(oldest.getBlocks());
       trimmedBytes = oldest.getBytes();
     }
+  }
+
+  /** Any events since the last entry that the log still has are lost. */
+  public void noteLossUntil(long wallMillis) {
+    lostTimes.add(
+        FeedState.LostTime.newBuilder()
+            .setSinceMillis(millis)
+            .setUntilMillis(Math.max(millis, wallMillis))
+            .build());
+  }
+
+  public List<FeedState.LostTime> lostTimes() {
+    return List.copyOf(lostTimes);
   }
 
   /** For a feed that has no event yet. */
@@ -237,6 +254,7 @@ public final class EventFeed implements Component {
         .setTrimmedBytes(trimmedBytes)
         .addAllMarks(marks)
         .addAllClockErrors(clockErrors.all())
+        .addAllLostTimes(lostTimes)
         .setLatestExpiryMillis(latestExpiryMillis)
         .build();
   }
@@ -261,6 +279,7 @@ public final class EventFeed implements Component {
     trimmedBytes = state.getTrimmedBytes();
     marks.addAll(state.getMarksList());
     clockErrors.load(state.getClockErrorsList());
+    lostTimes.addAll(state.getLostTimesList());
     archivers.load(state.getArchivers());
     latestExpiryMillis = state.getLatestExpiryMillis();
   }

@@ -7,6 +7,7 @@ import dev.escrow.api.Event;
 import dev.escrow.api.EventQuery;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.FeedReply.Failure;
+import dev.escrow.api.LostTime;
 import dev.escrow.api.Reply;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.Loop;
@@ -184,7 +185,18 @@ public final class FeedReader {
       boolean more,
       long throughMillis,
       List<ClockError> clockErrors,
-      long stamp) {}
+      long stamp,
+      List<LostTime> lostTimes) {}
+
+  private List<LostTime> lostTimes() {
+    return feed.get().lostTimes().stream()
+        .map(
+            span ->
+                new LostTime(
+                    Instant.ofEpochMilli(span.getSinceMillis()),
+                    Instant.ofEpochMilli(span.getUntilMillis())))
+        .toList();
+  }
 
   private List<ClockError> clockErrors() {
     return feed.get().clockErrors.all().stream()
@@ -273,6 +285,7 @@ public final class FeedReader {
       long nowMillis = feed.get().millis();
       List<ClockError> clockErrors = clockErrors();
       long stamp = feed.get().stamp();
+      List<LostTime> lostTimes = lostTimes();
       byte[] openBlock = feed.get().openBlock();
       long first = EventBlock.numberOf(after + 1);
       long open = EventBlock.numberOf(last + 1);
@@ -292,7 +305,13 @@ public final class FeedReader {
             long throughMillis = end < last ? events.getLast().millis() : nowMillis;
             return name(
                 new Excerpt(
-                    events, end, end < last || !isCurrent, throughMillis, clockErrors, stamp));
+                    events,
+                    end,
+                    end < last || !isCurrent,
+                    throughMillis,
+                    clockErrors,
+                    stamp,
+                    lostTimes));
           });
     }
 
@@ -353,14 +372,16 @@ public final class FeedReader {
                   true,
                   events.getLast().time(),
                   excerpt.clockErrors,
-                  excerpt.stamp)
+                  excerpt.stamp,
+                  excerpt.lostTimes)
               : new FeedReply.Events(
                   events,
                   excerpt.next,
                   excerpt.more,
                   Instant.ofEpochMilli(excerpt.throughMillis),
                   excerpt.clockErrors,
-                  excerpt.stamp));
+                  excerpt.stamp,
+                  excerpt.lostTimes));
       return ReadQueue::end;
     }
 

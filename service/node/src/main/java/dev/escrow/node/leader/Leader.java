@@ -13,6 +13,7 @@ import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.dedup.StreamMark;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Key;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import dev.escrow.ledger.model.RequestCodec;
 import dev.escrow.ledger.model.RequestWriter;
@@ -116,6 +117,9 @@ public final class Leader {
 
   /** Whether a caller has been refused since the last entry, which every follower must hear. */
   private boolean hasRefused;
+
+  /** See {@link Entry#followsLoss}. */
+  private boolean followsLoss;
 
   private View proposedView;
 
@@ -574,8 +578,10 @@ public final class Leader {
             ready.reports(),
             stale.takeConfirmations(now),
             replicas.feedBytes(),
-            acceptance.propose());
+            acceptance.propose(),
+            followsLoss);
     proposedView = view();
+    followsLoss = false;
     wasAway = false;
     hasTakenCalls |= !batch.isEmpty();
     ledgerClockNanos += Millis.toNanos(elapsedMillis);
@@ -594,6 +600,11 @@ public final class Leader {
     if ((!batch.isEmpty() && batcher.queued() > 0) || batcher.backlogFillsItsShare()) {
       proposeSoon();
     }
+  }
+
+  /** Has the first entry say that the log may have lost committed ones before it. */
+  public void noteLoss() {
+    followsLoss = ledger.activeVersion() >= ProtocolVersion.FOURTH;
   }
 
   /** Returns those of the draft's attempts that may enter the log now, and answers the rest. */

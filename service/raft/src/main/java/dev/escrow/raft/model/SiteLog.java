@@ -37,6 +37,12 @@ public interface SiteLog extends ReplicatedLog {
    */
   Optional<String> confirmMembers(Set<Integer> members);
 
+  /**
+   * When this process last agreed to go on without most of the site's disks, by its wall clock, or
+   * 0. Any thread may ask.
+   */
+  long lastLossMillis();
+
   /** Takes an operator's word that the site is new, if none of its nodes has any entry. */
   void allowFounding();
 

@@ -92,6 +92,9 @@ public final class Recovery {
 
     /** The first node to answer this process has a leader, so the site has served without it. */
     void joinedWorkingSite();
+
+    /** The site goes on without most of its disks, so it may have lost committed entries. */
+    void acceptedLoss();
   }
 
   private final Peers peers;
@@ -524,6 +527,9 @@ public final class Recovery {
       floor = best;
       progressTick = ticks;
       listener.spendVotesThrough(attendance.highestTerm());
+      if (attendance.mostAreBereft() && !attendance.showsNoCommit()) {
+        listener.acceptedLoss();
+      }
     } else if (floor.reaches(best)) {
       floor = best;
     }
