@@ -6,6 +6,7 @@ import dev.escrow.client.EscrowClient;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,8 @@ public final class Balances {
   /**
    * What an export stands on.
    *
-   * @param complete false if the archive leaves out a site, awaits adjustments or has undated units
+   * @param complete false if the archive leaves out a site, awaits adjustments, has undated units
+   *     or cannot read its last events
    * @param undated by account, the most units that are exported as lasting but may have had an
    *     expiry, since their purchases' events are lost
    */
@@ -79,13 +81,16 @@ public final class Balances {
     try (Tables tables = Tables.forReading(folder)) {
       Map<String, Long> undated = new LinkedHashMap<>();
       Consumer<Line> checked = out.andThen(line -> noteUndated(line, tables.lots(), undated));
+      Map<String, Long> chargedTwice = new HashMap<>();
+      boolean isNetted = new DoubleCharges(tables).findAll(chargedTwice::put);
       List<Line> wholes = new ArrayList<>();
       tables
           .totals()
           .forEach(
               (account, sum) -> {
                 if (!sum.equals(Totals.Sum.ZERO)) {
-                  wholes.add(new Line(account, sum.remaining(), null));
+                  long units = sum.remaining() + chargedTwice.getOrDefault(account, 0L);
+                  wholes.add(new Line(account, units, null));
                 }
                 if (wholes.size() == ACCOUNTS_AT_ONCE) {
                   splitAll(wholes, tables.lots(), checked);
@@ -108,7 +113,7 @@ public final class Balances {
                           Instant.ofEpochMilli(
                               Math.max(at.throughMillis(), at.isFenced() ? adjustedMillis : 0)),
                           at.isFenced())));
-      return new Basis(addsUp && undated.isEmpty(), sites, undated);
+      return new Basis(addsUp && isNetted && undated.isEmpty(), sites, undated);
     }
   }
 

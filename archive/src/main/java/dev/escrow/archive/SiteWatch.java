@@ -75,6 +75,9 @@ final class SiteWatch implements Task {
                 reach ->
                     reach.getValue().equals("cut")
                         && !status.getFencedList().contains(reach.getKey()));
+    if (seesCut) {
+      archive.change(tables -> new DoubleCharges(tables).noteCut());
+    }
     // The others may have fenced this one, or know a name that it lacks.
     turn += seesCut || archive.call(tables -> tables.coverage().leavesSitesOut()) ? 1 : 0;
     return Duration.ofSeconds(1);

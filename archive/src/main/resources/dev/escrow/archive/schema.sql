@@ -98,6 +98,12 @@ CREATE TABLE IF NOT EXISTS gaps (
   until_ms INTEGER NOT NULL
 ) STRICT;
 
+CREATE TABLE IF NOT EXISTS last_cut (
+  one INTEGER PRIMARY KEY CHECK (one = 1),
+  since_ms INTEGER NOT NULL, -- In this time some sites were seen to be cut off from others.
+  until_ms INTEGER NOT NULL
+) STRICT;
+
 CREATE TABLE IF NOT EXISTS unreconciled (
   account TEXT PRIMARY KEY -- It may need an adjustment.
 ) STRICT, WITHOUT ROWID;
