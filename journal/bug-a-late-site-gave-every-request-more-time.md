@@ -8,4 +8,6 @@
 
 The balances are still read only after the late site's ten seconds, since an account's books are open until its last request has ended.
 
+With the stricter rule, 68 of `SeedsTest`'s scenarios that add a site and lose none had no wrong answer and nothing unsettled. Nor had seed 52000400, for which the time was first given, with fifteen other settings.
+
 **The test** is `LateSiteTest`.

@@ -17,6 +17,9 @@ Stopped runs had the opposite fault. Every open call counted as charged, so a co
 
 **The result.** In the tester's scene the planted charge is found, and the 536 refusals are doubtful, since the silent site's feed cannot be read either. When we let its answers through after the audit, the feeds cleared all 536, by way of 27 requests in doubt.
 
+**Could the refusals of [the starved runs](the-peak-on-the-new-path.md#wrong-refusals-in-stopped-runs) have been real?** We offered 15,000 redemptions a second on 900 small accounts to three sites of one node, on two shared cores. The run collapsed, and was stopped after 43 s with 49,605 refusals and 420,484 open requests. Some refusals were doubtful, in accounts with 38,085 requests in doubt, and the feeds cleared every one: none was wrong, and none stayed doubtful.
+So a collapse does make right refusals that the first checker would have called wrong, and this run, with over a thousand times the refusals of the earlier repeats, found no real one. That supports the explanation without proving it for those runs, whose records are gone. It was one run, with no faults, no parts and no elections, so it says nothing about the 424 refusals of the run of faults. That run needs repeating.
+
 **What it cost.** A run with doubtful refusals reads all feeds once, on each load machine that has any. An audit at a silent site takes up to half a minute longer. The report has a seventh counter under `violations`. Groups of 1,000 accounts or more are still audited by a sample, as `workloads/FORMAT.md` says.
 
 **The tests** are `DoubtsTest`, which plants one unit beyond each bound, `StoppedRunTest` and `ListedChargesTest`.
