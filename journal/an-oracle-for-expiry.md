@@ -11,9 +11,10 @@ Status: current.
 - A credit leaves out exactly the lost sites' unpaid spending. Lost events excuse an account only if it had retries, or its write-off's own event was lost as well.
 
 **What it found.** On release 1.1.0, five of the six seeds that CI plays failed. Seed 0, which has no fault, had 1 short account and 13 with too much, of 100. Seed 4 had short, unexpired and miscredited ones.
-After the planned fixes it found two things that no tester had:
+After the planned fixes it found three things that no tester had:
 
 - [A second fence hid the first one's retries.](bug-credit-paid-for-a-retry.md)
+- [A restored purchase hid the spending of expired units,](bug-restored-purchase-hid-late-spending.md) in 1 of the 10,000 stories of seeds 1000 to 1099. With that fixed, seeds 2000 to 2099 passed.
 - From a write-off until its adjustment, the archive has unheard spending twice, so its balance is too low. A purchase in that second or two is cut down to that balance, and so much of it lasts. It showed in 6 of 4,800 stories. Counting the adjustment early would cure it, but a lost site's fast clock could then hide late spending, and an expiry would take paid units. So the doubt goes to the customer, and the upper bound allows for that spending on accounts that were used in that time.
 
 **Wrong guesses.** Two failures were the test's own. Its steward stated no refunds of fenced sites, so the archive rightly took them back, and it returned duplicates 40 days late.

@@ -14,4 +14,4 @@ And the search for such jobs went back from the last fence only until it had fou
 
 **Cost.** An account with unheard spending takes a few queries for each former site.
 
-**Test.** `CreditsTest.theTwoHalvesOfALargerRetryAreNoSecondCharge`, and seeds 4, 12 and 15 of `MoneyStoriesTest`.
+**Test.** `CreditsTest.theTwoHalvesOfALargerRetryAreNoSecondCharge` and `aSecondFenceForgetsNoJobThatWasChargedAgainAfterTheFirst`.

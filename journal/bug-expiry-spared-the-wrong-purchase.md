@@ -18,6 +18,8 @@
 | A cumulative target in the ledger | It needs a protocol version, and is stale when it arrives, so the hold must stay |
 | Book a withdrawal first on the lot that it names | A reference can now have two lots, and the excess would come off the unexpired one |
 
+**What is left.** Each account still takes four calls, so very many accounts that expire together are late. We did not try to overlap the steps, and did not measure what the nearest site gains.
+
 **Cost.** A withdrawal no longer tells how much of each purchase has expired.
 
 **Test.** `ExpiryTest.aHoldFromBetweenTwoExpiriesIsPaidByTheLaterLot`, `noTwoTriesHaveOneId`, `allOfAnIdleAccountsLotsTakeFourCallsAndAreNamedAfterTheSoonest`, and [the stories](an-oracle-for-expiry.md).

@@ -170,6 +170,24 @@ class CreditsTest {
     assertThat(spentOf(500)).isEqualTo(400);
   }
 
+  @Test
+  void aSecondFenceForgetsNoJobThatWasChargedAgainAfterTheFirst() {
+    var north = new FakeFeed("north");
+    archive.change(tables -> tables.coverage().copyOnly(Set.of("east", "west", "north")));
+    east.add(1, PURCHASE, ACME, "order", 900);
+    west.add(2, REDEMPTION, ACME, "retried", 20);
+    east.add(3, REDEMPTION, ACME, "retried", 20);
+    north.add(9 * DAY, REDEMPTION, ACME, "reported", 50);
+    north.copyTo(archive);
+    fenceWestAt(10);
+    archive.change(tables -> tables.coverage().noteFence("north", 9 * DAY));
+    archive.change(tables -> tables.coverage().noteListed(2));
+    east.add(9 * DAY + 1, WRITE_OFF, ACME, "", 300);
+    reconcile(900, 530);
+
+    assertThat(spentOf(300)).isZero();
+  }
+
   /** See journal/bug-credit-after-an-older-gap.md. The gap may also have hidden a write-off. */
   @ParameterizedTest
   @ValueSource(longs = {0, 70})
