@@ -17,6 +17,8 @@
 
 Each of those tests failed before its fix, but for `aTeamsLastNodeOutvotesNobody` and `aSiteWithoutAMajorityIsCutOff…`, which guard against the fixes going too far.
 
+**A bug of the fix,** found by reading it: a dead member also seemed stuck, and a newcomer at its position would have stayed so, got no fragments and never joined in that term. A node that is heard again now starts afresh (`RollTest`).
+
 **Until version 14 is active,** the settings and the vigil are as before, since both need new messages.
 
 **Cost.** A census is one small message to and from each member every second, and four a second to and from each primary. A primary that another site does not hear sends one more datagram for each of its own. None of this was measured under load.

@@ -9,3 +9,5 @@
 **A wrong guess.** We first meant to divide the slices anew among the nodes that are present. With eight left that is one slice, so three nodes would have fetched and held the whole index. And a node that alone can report its ranges never takes up others, so three stand-ins would have stayed as they were.
 
 **Tests.** The three of `FencedIdsTest`, and `LastCopiesTest.afterAFenceEveryOwnerOfASliceMayLoseItsDiskAtOnce`. Each failed before the fix. The stories of `LastCopiesTest` that need every copy to be gone now lose the disks before the fence.
+
+**Found in reading the fix.** A site whose disks were crowded would have raised the new alarm for ever over a site that was fenced long ago. It now leaves out payers whose IDs have expired (`LastCopiesTest.theLogTakesNoneOfThoseIds…`).

@@ -6,9 +6,12 @@ import dev.escrow.api.Call;
 import dev.escrow.api.MintedId;
 import dev.escrow.api.Reply;
 import dev.escrow.bugs.KnownBug;
+import dev.escrow.host.Disk;
 import dev.escrow.host.Network.Channel;
+import dev.escrow.ledger.dedup.Coverage;
 import dev.escrow.node.dedup.HomeNodes;
 import dev.escrow.world.Machine;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +112,24 @@ class LastCopiesTest {
     emptyASliceAtOnce();
 
     knowsEveryJob();
+  }
+
+  @Test
+  void theLogTakesNoneOfThoseIdsFromCrowdedDisksAndSaysSoUntilTheyExpire() {
+    loseOrd(9, false);
+    for (Machine machine : rig.site(IAD)) {
+      machine.disk().setCapacity(5L << 30);
+      try (Disk.File filler = machine.disk().open("filler")) {
+        filler.write(7L << 29, ByteBuffer.allocate(1));
+      }
+    }
+    fenceOrd();
+    assertThat(alarms()).contains("on only three of this site's nodes");
+    assertThat(rig.node(IAD, 0).ledger().indexInput().inherited(0)).isEqualTo(Coverage.NONE);
+
+    rig.setRetention(16);
+    rig.pass(25_000);
+    assertThat(alarms()).doesNotContain("request IDs");
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.escrow.ledger.dedup.RecoveryPage;
 import dev.escrow.ledger.dedup.RecoveryRequest;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.ProtocolVersion;
+import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.dedup.IndexMessage.Bequeath;
 import dev.escrow.raft.model.DiskSpace;
 import dev.escrow.raft.model.ReplicatedLog;
@@ -67,9 +68,10 @@ final class Inheritance {
   private final Ledger ledger;
   private final Safekeeping safekeeping;
   private final Consumer<Letter> toNode;
+  private final int[] lastSources = new int[Topology.MAX_SITES];
   private @Nullable Reading reading;
   private int questions;
-  private int lastSource;
+  private int lastSlot;
   private boolean awaitsEntry;
   private boolean lacksRoom;
   private long dueNanos;
@@ -92,7 +94,7 @@ final class Inheritance {
     if (awaitsEntry || nowNanos - dueNanos < 0) {
       return;
     }
-    if (reading == null || questions >= MOST_QUESTIONS) {
+    if (reading == null || questions >= MOST_QUESTIONS || payersOf(reading.slot) == 0) {
       reading = isWanted() ? nextReading() : null;
       questions = 0;
     }
@@ -119,13 +121,29 @@ final class Inheritance {
         && log.bytesUntilLow() > host.disk().totalBytes() / SPARED_PART_OF_DISK;
   }
 
-  /** The nodes take turns, so that one which cannot give what it has promised holds up no other. */
+  /** The fenced payers whose IDs have not all expired, a bit each. */
+  private int payersOf(int slot) {
+    Coverage stored = ledger.indexInput().stored(slot);
+    int payers = 0;
+    for (int payer : Bits.of(ledger.topology().roster().fenced())) {
+      payers |=
+          Coverage.NONE.includes(stored.only(ChargeRecord.ALL_RANGES, 1 << payer)) ? 0 : 1 << payer;
+    }
+    return payers;
+  }
+
+  /**
+   * Slots and nodes take turns, so that one which cannot give what it has promised holds up no
+   * other.
+   */
   private @Nullable Reading nextReading() {
-    int fenced = ledger.topology().roster().fenced();
     List<Integer> members = log.members();
-    for (int turn = 1; turn <= members.size(); turn++) {
-      int node = members.get((lastSource + turn) % members.size());
-      for (int slot = 0; slot < ledger.topology().slots(); slot++) {
+    int slots = ledger.topology().slots();
+    for (int step = 1; step <= slots; step++) {
+      int slot = (lastSlot + step) % slots;
+      int fenced = payersOf(slot);
+      for (int turn = 1; fenced != 0 && turn <= members.size(); turn++) {
+        int node = members.get((lastSources[slot] + turn) % members.size());
         Coverage saved = safekeeping.savedBy(slot, node).only(ChargeRecord.ALL_RANGES, fenced);
         Coverage inherited = ledger.indexInput().inherited(slot);
         int ranges = 0;
@@ -133,7 +151,8 @@ final class Inheritance {
           ranges |= inherited.includes(saved.only(1 << range, fenced)) ? 0 : 1 << range;
         }
         if (ranges != 0) {
-          lastSource += turn;
+          lastSlot = slot;
+          lastSources[slot] = (lastSources[slot] + turn) % members.size();
           var request =
               new RecoveryRequest(
                   ledger.topology().configuration(), ranges, inherited.least(ranges), 0, fenced);

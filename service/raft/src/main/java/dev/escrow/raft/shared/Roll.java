@@ -72,6 +72,7 @@ final class Roll {
     if (isSilent(node, nowNanos)) {
       member.returnedNanos = OptionalLong.of(nowNanos);
       member.keptUpNanos = nowNanos;
+      member.isStuck = false;
     }
     member.condition = condition;
     member.isHeard = true;
