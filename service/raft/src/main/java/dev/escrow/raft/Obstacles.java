@@ -57,6 +57,10 @@ final class Obstacles {
     if (membership.isOutgrownBy(file)) {
       return Optional.of(new Obstacle.Outgrown(membership.founders().nodes()));
     }
+    Members displaced = membership.displacedBy(file);
+    if (displaced.size() > 0) {
+      return Optional.of(new Obstacle.Displaced(displaced.nodes()));
+    }
     Members unrecorded = membership.unrecordedReturns(file);
     if (unrecorded.size() > 0 || membership.returns() > file.returned().size()) {
       return Optional.of(new Obstacle.UnrecordedReturns(unrecorded.nodes()));

@@ -77,6 +77,10 @@ record ObstacleAlarms(
               + " could found it again from old images; list fewer nodes, or also retire 1 of "
               + namesOf(founders)
               + " for good";
+      case Obstacle.Displaced(List<Integer> positions) ->
+          "this node's cluster file gives the positions of nodes that are still members to "
+              + namesOf(positions)
+              + "; stop those, restart this node with the earlier file, retire the members in an edit of their own, and add the new nodes once they have left";
       case Obstacle.UnrecordedReturns(List<Integer> nodes) when nodes.isEmpty() ->
           "this site does not take up the cluster file's list of nodes, since its list 'returned' has been longer;"
               + " give this node the newest file, or put the names back";

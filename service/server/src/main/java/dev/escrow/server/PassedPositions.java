@@ -16,7 +16,7 @@ final class PassedPositions {
   private PassedPositions() {}
 
   /**
-   * @param lastPlace the last place in the site's list that its log knows of
+   * @param lastPlace the last place in the site's list that its log or this node has taken up
    */
   static void check(ClusterFile edited, int site, int version, Progress log, int lastPlace) {
     if (version < ProtocolVersion.THIRD

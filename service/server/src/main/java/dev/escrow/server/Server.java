@@ -164,16 +164,19 @@ public final class Server {
         : view.counters().getOrDefault(NodeStatus.APPLIED_CALLS, 0L);
   }
 
-  /** Refuses a file that passes a position on too soon. A node that is not ready cannot tell. */
+  /**
+   * Refuses an edit that passes a position on too soon. A node without a leader cannot tell, and
+   * may need the edit to find one. Its log then guards the position, as it does after a restart.
+   */
   public void checkUsable(ClusterFile edited) {
     View view = watch.view();
-    if (view.ready()) {
+    if (view.ready() || view.status().leader() >= 0) {
       PassedPositions.check(
           edited,
           settings.self().site(),
           loop.call(folder::version),
           view.status().progress(),
-          loop.call(node::highestMember));
+          Math.max(loop.call(node::highestMember), view.ownSite().nodes().size() - 1));
     }
   }
 

@@ -17,6 +17,11 @@ public record Listing(Members wanted, int listed, List<Integer> returned, List<I
     return Members.of(Stream.concat(added, returned.stream().skip(knownReturns)).toList());
   }
 
+  /** The positions that have passed on since a log took up so many nodes. */
+  public Members passedOnSince(int knownNodes) {
+    return Members.of(passedOn.stream().skip(Math.max(0, knownNodes - POSITIONS)).toList());
+  }
+
   /** The wanted nodes that are the first to have their positions. */
   Members firstHolders() {
     return wanted.where(node -> !passedOn.contains(node));

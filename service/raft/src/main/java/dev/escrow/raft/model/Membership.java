@@ -124,6 +124,11 @@ public record Membership(
         && file.firstHolders().nodes().containsAll(founders.nodes());
   }
 
+  /** The members whose positions the file gives to new nodes. */
+  public Members displacedBy(Listing file) {
+    return file.passedOnSince(listed).where(members::contains);
+  }
+
   /** The wanted nodes that have left, and whose return the file does not record. */
   public Members unrecordedReturns(Listing file) {
     Members recorded = file.unknownTo(listed, returns);

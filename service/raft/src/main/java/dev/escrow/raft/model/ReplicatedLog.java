@@ -229,6 +229,9 @@ public interface ReplicatedLog {
      */
     record UnrecordedReturns(List<Integer> nodes) implements Obstacle {}
 
+    /** The list gives these positions to new nodes, though their holders are still members. */
+    record Displaced(List<Integer> positions) implements Obstacle {}
+
     /** The members can change no further until these other sites have heard of the goal. */
     record Unannounced(List<Integer> sites) implements Obstacle {}
 

@@ -3,6 +3,7 @@ package dev.escrow.raft.recovery;
 import static java.util.Objects.requireNonNull;
 
 import dev.escrow.raft.model.Lineage;
+import dev.escrow.raft.model.Listing;
 import dev.escrow.raft.model.Members;
 import dev.escrow.raft.wire.Message.Loss;
 import dev.escrow.raft.wire.Message.Present;
@@ -123,6 +124,17 @@ record Attendance(Map<Integer, Present> answers, Members wanted, Members founder
         .anyMatch(
             members ->
                 lostAmong(members) + members.where(bereft::contains).size() >= members.majority());
+  }
+
+  /**
+   * The positions at which the file's new nodes answer in place of members. They would pass for
+   * emptied disks, while those members may be serving on.
+   */
+  Members displacedBy(Listing file) {
+    Present best = best();
+    return file.passedOnSince(best.listed())
+        .where(position -> !best.blank() && best.members().contains(position))
+        .where(position -> answers.containsKey(position) && answers.get(position).blank());
   }
 
   boolean showsNoCommit() {

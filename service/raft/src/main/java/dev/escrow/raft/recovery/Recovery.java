@@ -362,6 +362,10 @@ public final class Recovery {
     if (objection != null) {
       return new ReplicatedLog.Obstacle.Objection(objection);
     }
+    Members displaced = recent.displacedBy(file);
+    if (displaced.size() > 0) {
+      return new ReplicatedLog.Obstacle.Displaced(displaced.nodes());
+    }
     if (awaitsWord()) {
       return proof.obstacle(recent);
     }
@@ -515,7 +519,7 @@ public final class Recovery {
 
   private void conclude(Attendance attendance) {
     objection = attendance.objection();
-    if (objection != null) {
+    if (objection != null || attendance.displacedBy(file).size() > 0) {
       return;
     }
     seekWord(attendance);

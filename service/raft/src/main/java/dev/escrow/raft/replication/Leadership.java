@@ -570,7 +570,7 @@ public final class Leadership {
     Membership membership = replica.membership();
     Members members = membership.members();
     Members goal = mayAimAtWanted() ? file.wanted() : membership.goal();
-    Listing taken = goal.equals(file.wanted()) ? file : Listing.NONE;
+    Listing taken = goal.equals(file.wanted()) && !displacesAMember() ? file : Listing.NONE;
     int listed = Math.max(membership.listed(), taken.listed());
     int returns = Math.max(membership.returns(), taken.returned().size());
     if (!goal.equals(membership.goal())
@@ -622,7 +622,12 @@ public final class Leadership {
         && !wanted.equals(membership.goal())
         && !membership.isNewerThan(file)
         && membership.unrecordedReturns(file).size() == 0
-        && !membership.isOutgrownBy(file);
+        && !membership.isOutgrownBy(file)
+        && !displacesAMember();
+  }
+
+  private boolean displacesAMember() {
+    return replica.membership().displacedBy(file).size() > 0;
   }
 
   private boolean tryChangeTo(Members next) {

@@ -3,6 +3,7 @@ package dev.escrow.raft.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.raft.Site;
+import dev.escrow.raft.model.ReplicatedLog.Obstacle.Displaced;
 import dev.escrow.raft.model.ReplicatedLog.Obstacle.UnrecordedReturns;
 import java.util.List;
 import java.util.Set;
@@ -97,6 +98,35 @@ class MembershipTest {
 
     assertThat(site.log(site.leader()).progress().members()).hasSize(5);
     assertThat(site.log(site.leader()).highestMember()).isEqualTo(64);
+  }
+
+  /** As when a leader is started with a file that running nodes refuse. */
+  @Test
+  void aLeaderDoesNotTakeUpAListThatPassesOnAMembersPosition() {
+    Site site = Site.running(6, 3);
+
+    site.passOn(site.followers().getFirst(), site.founders);
+    site.awaitEntries(400);
+
+    assertThat(site.log(site.leader()).highestMember()).isEqualTo(2);
+    assertThat(site.log(site.leader()).obstacle()).containsInstanceOf(Displaced.class);
+  }
+
+  /** The operator's word would start a second site beside the two members. */
+  @Test
+  void newNodesAtMembersPositionsDoNotPassForEmptiedDisks() {
+    Site site = Site.running(6, 3);
+    site.founders.forEach(node -> site.machine(node).kill());
+    for (int position : List.of(0, 1)) {
+      site.disk(position).wipe();
+      site.passOn(position, site.founders);
+    }
+
+    site.start(site.founders);
+    site.assertStalled();
+    site.runMillis(10_000);
+
+    assertThat(site.log(2).obstacle()).contains(new Displaced(List.of(0, 1)));
   }
 
   @Test
