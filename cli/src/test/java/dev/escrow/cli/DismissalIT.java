@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The guide's steps for a lost site and a retired node leave their machines with no power. */
 class DismissalIT {
-  private static final List<String> SURVIVORS = List.of("iad-0", "fra-0");
+  private static final List<String> SURVIVORS = List.of("iad-0", "iad-2", "fra-0");
 
   private final Path dir;
   private final Path prod;
@@ -59,10 +59,10 @@ class DismissalIT {
         "--trial",
         "--no-public-key",
         "--site=sin=127.0.0.1",
-        "--site=iad=127.0.0.1,127.0.0.1",
+        "--site=iad=127.0.0.1,127.0.0.1,127.0.0.1",
         "--site=fra=127.0.0.1");
     moveToFreePorts();
-    List<String> all = List.of("sin-0", "iad-0", "iad-1", "fra-0");
+    List<String> all = List.of("sin-0", "iad-0", "iad-1", "iad-2", "fra-0");
     for (String node : all) {
       handOut(node, "cluster.json", "token-keys.json", "tls/ca.pem", "tls/nodes.pem");
       handOut(node, "tls/" + node + ".pem", "tls/" + node + ".key");
@@ -76,7 +76,7 @@ class DismissalIT {
     for (String node : all) {
       handOut(node, "cluster.json");
     }
-    await("iad-1 has left", () -> status("iad-0").path("members").size() == 1);
+    await("iad-1 has left", () -> status("iad-0").path("members").size() == 2);
     stop("iad-1");
     stop("sin-0");
     await("sin is cut off", () -> status("iad-0").at("/reach/sin").asText().equals("cut"));
@@ -176,7 +176,7 @@ class DismissalIT {
   private void overstateIad(String liar) throws IOException {
     var sites = new ArrayList<>(file().sites());
     var members = new ArrayList<>(sites.get(1).nodes());
-    members.add(member("iad-2"));
+    members.add(member("iad-3"));
     sites.set(1, new ClusterFile.Site("iad", members));
     write(sites, dir.resolve(liar));
   }

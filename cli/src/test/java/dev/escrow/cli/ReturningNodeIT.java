@@ -12,20 +12,20 @@ import org.junit.jupiter.api.io.TempDir;
 class ReturningNodeIT {
   @Test
   void theFileMustRecordItsReturnAndIsThenNoLongerTheOldOne(@TempDir Path folder) throws Exception {
-    try (var lab = new Lab(folder, 2)) {
-      lab.list(2, 0, 1);
-      lab.start(0, 1);
-      lab.awaitReady(0, 1);
-      lab.listRetiring(2, List.of(1), 0, 1);
-      lab.awaitMembers(0, List.of(0));
+    try (var lab = new Lab(folder, 3)) {
+      lab.list(3, 0, 1, 2);
+      lab.start(0, 1, 2);
+      lab.awaitReady(0, 1, 2);
+      lab.listRetiring(3, List.of(1), 0, 1, 2);
+      lab.awaitMembers(0, List.of(0, 2));
 
-      lab.list(2, 0, 1);
+      lab.list(3, 0, 1, 2);
       lab.awaitAlarm(0, "these have left it: lab-1");
       Path old = Files.copy(lab.file(0), folder.resolve("old.json"));
       lab.returned.add("lab-1");
-      lab.list(2, 0, 1);
+      lab.list(3, 0, 1, 2);
 
-      lab.awaitMembers(0, List.of(0, 1));
+      lab.awaitMembers(0, List.of(0, 1, 2));
       assertThat(Run.escrow("confirm-nodes", "lab", "--config=" + old).exit())
           .isEqualTo(Exit.BAD_INPUT);
       assertThat(Run.escrow("confirm-nodes", "lab", "--config=" + lab.file(0)).exit()).isZero();

@@ -342,6 +342,7 @@ public final class Node {
   }
 
   static void wantMembers(SiteLog log, Cluster cluster, int site) {
+    log.keepAtLeast(2); // No majority could tell a site's only node from a copy of it.
     log.wantMembers(
         new LinkedHashSet<>(cluster.members().get(site)),
         cluster.listedCounts().get(site) + cluster.passedOn(site).size(),

@@ -57,6 +57,9 @@ final class Obstacles {
     if (membership.isOutgrownBy(file)) {
       return Optional.of(new Obstacle.Outgrown(membership.founders().nodes()));
     }
+    if (membership.isShrunkTooFarBy(file)) {
+      return Optional.of(new Obstacle.TooFew());
+    }
     Members displaced = membership.displacedBy(file);
     if (displaced.size() > 0) {
       return Optional.of(new Obstacle.Displaced(displaced.nodes()));

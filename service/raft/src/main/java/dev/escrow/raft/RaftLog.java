@@ -148,6 +148,7 @@ public final class RaftLog implements SiteLog {
 
   private Runnable onLeave = () -> {};
   private Listing file = Listing.NONE;
+  private int fewestMembers = 1;
 
   private long ticks;
   private boolean joinedWorkingSite;
@@ -434,8 +435,19 @@ public final class RaftLog implements SiteLog {
   @Override
   public void wantMembers(
       Set<Integer> members, int listed, List<Integer> returned, List<Integer> passedOn) {
-    file = new Listing(Members.of(members), listed, List.copyOf(returned), List.copyOf(passedOn));
+    file =
+        new Listing(
+            Members.of(members),
+            listed,
+            List.copyOf(returned),
+            List.copyOf(passedOn),
+            fewestMembers);
     recovery.want(file);
+  }
+
+  @Override
+  public void keepAtLeast(int members) {
+    fewestMembers = members;
   }
 
   @Override

@@ -77,6 +77,8 @@ record ObstacleAlarms(
               + " could found it again from old images; list fewer nodes, or also retire 1 of "
               + namesOf(founders)
               + " for good";
+      case Obstacle.TooFew() ->
+          "this site does not take up the cluster file's list of nodes, since it would be left with one, and a copy of that node could spend its rights again; take names out of 'retired'";
       case Obstacle.Displaced(List<Integer> positions) ->
           "this node's cluster file gives the positions of nodes that are still members to "
               + namesOf(positions)

@@ -124,6 +124,11 @@ public record Membership(
         && file.firstHolders().nodes().containsAll(founders.nodes());
   }
 
+  /** A site that has so few already may replace them. */
+  public boolean isShrunkTooFarBy(Listing file) {
+    return file.wanted().size() > 0 && file.wanted().size() < Math.min(file.fewest(), goal.size());
+  }
+
   /** The members whose positions the file gives to new nodes. */
   public Members displacedBy(Listing file) {
     return file.passedOnSince(listed).where(members::contains);

@@ -229,6 +229,9 @@ public interface ReplicatedLog {
      */
     record UnrecordedReturns(List<Integer> nodes) implements Obstacle {}
 
+    /** The list would shrink the site too far: see {@link SiteLog#keepAtLeast}. */
+    record TooFew() implements Obstacle {}
+
     /** The list gives these positions to new nodes, though their holders are still members. */
     record Displaced(List<Integer> positions) implements Obstacle {}
 

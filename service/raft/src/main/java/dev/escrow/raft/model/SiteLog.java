@@ -20,6 +20,9 @@ public interface SiteLog extends ReplicatedLog {
   void wantMembers(
       Set<Integer> members, int listed, List<Integer> returned, List<Integer> passedOn);
 
+  /** Has the site ignore any later list that would shrink it below so many members. */
+  void keepAtLeast(int members);
+
   /**
    * Lets this node's roll call do without a node whose disk an operator has given up. The node
    * stays a member, and the declaration ends once this node may vote.

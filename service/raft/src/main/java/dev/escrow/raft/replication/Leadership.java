@@ -623,6 +623,7 @@ public final class Leadership {
         && !membership.isNewerThan(file)
         && membership.unrecordedReturns(file).size() == 0
         && !membership.isOutgrownBy(file)
+        && !membership.isShrunkTooFarBy(file)
         && !displacesAMember();
   }
 
