@@ -20,6 +20,8 @@ import java.util.Optional;
  *       disturbed by that, since a new file reaches one node at a time.
  *   <li>It is suspended if a node has joined its site that neither its file nor its log names. A
  *       majority's logs name every node that joins, so this never suspends a site's real majority.
+ *   <li>It is suspended if, before it has served, a node of its site lists the nodes in another
+ *       order. It would send to the wrong addresses, and take the silence for a cut.
  * </ul>
  */
 final class StaleFileCheck {
@@ -40,6 +42,8 @@ final class StaleFileCheck {
   /** How many nodes had joined when this node was suspended, or 0 if it is not. */
   private int unknownJoined;
 
+  private Optional<String> dispute = Optional.empty();
+
   /**
    * Runs once a tick, from when the peers' port is open.
    *
@@ -58,8 +62,15 @@ final class StaleFileCheck {
     }
   }
 
+  /** A node that has served has been borne out by its site, so the peer is the one at fault. */
+  void noteDispute(String description) {
+    if (!hasServed) {
+      dispute = Optional.of(description);
+    }
+  }
+
   Restriction restriction() {
-    if (unknownJoined > 0) {
+    if (unknownJoined > 0 || dispute.isPresent()) {
       return Restriction.SUSPENDED;
     }
     if (fileIsStale || ticks < DIAL_TICKS) {
@@ -70,6 +81,11 @@ final class StaleFileCheck {
 
   /** A node that is ready raises none, since the new file is probably on its way. */
   Optional<String> alarm(boolean ready) {
+    if (dispute.isPresent()) {
+      return Optional.of(
+          "this node does not serve, because %s; put the nodes back in order in whichever cluster file is wrong, delete positions.json in that node's data folder, and restart that node and then this one"
+              .formatted(dispute.get()));
+    }
     if (unknownJoined == 0 && (ready || !fileIsStale)) {
       return Optional.empty();
     }

@@ -29,6 +29,19 @@ class StaleFileCheckTest {
   }
 
   @Test
+  void aDisputeAboutPositionsSuspendsOnlyANodeThatHasNotServed() {
+    var served = new StaleFileCheck();
+    served.tick(THREE, THREE, true);
+
+    served.noteDispute("iad-1 has moved");
+    check.noteDispute("iad-1 has moved");
+
+    assertThat(served.restriction()).isNotEqualTo(Restriction.SUSPENDED);
+    assertThat(after(THREE, THREE, false)).isEqualTo(Restriction.SUSPENDED);
+    assertThat(check.alarm(false).orElseThrow()).contains("iad-1 has moved");
+  }
+
+  @Test
   void aLongerFileAtAPeerHoldsTheRollCallUntilThisNodeHasItToo() {
     assertThat(after(THREE, SEVEN_LISTED, false)).isEqualTo(Restriction.NO_ROLL_CALL);
     assertThat(check.alarm(false)).isPresent();

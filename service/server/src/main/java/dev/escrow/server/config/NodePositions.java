@@ -1,10 +1,13 @@
 package dev.escrow.server.config;
 
 import static dev.escrow.server.config.JsonFiles.required;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +19,19 @@ public record NodePositions(List<List<String>> sites) {
 
   public static NodePositions of(ClusterFile file) {
     return new NodePositions(file.sites().stream().map(ClusterFile.Site::nodeNames).toList());
+  }
+
+  /** Names have no spaces or line breaks. */
+  public byte[] encode() {
+    return sites.stream()
+        .map(names -> String.join(" ", names))
+        .collect(joining("\n"))
+        .getBytes(UTF_8);
+  }
+
+  public static NodePositions decode(byte[] bytes) {
+    return new NodePositions(
+        new String(bytes, UTF_8).lines().map(line -> List.of(line.split(" ", -1))).toList());
   }
 
   /**
@@ -72,15 +88,24 @@ public record NodePositions(List<List<String>> sites) {
   }
 
   public void checkKeptBy(ClusterFile next) {
+    Optional<String> moved = movedIn(next);
+    if (moved.isPresent()) {
+      throw new SetupException(
+          moved.get() + " has moved; a node keeps its position, and new ones are appended");
+    }
+  }
+
+  /** The first node that the file has at another position. */
+  public Optional<String> movedIn(ClusterFile next) {
     for (int site = 0; site < Math.min(sites.size(), next.sites().size()); site++) {
       List<String> names = sites.get(site);
       List<String> nextNames = next.sites().get(site).nodeNames();
       for (String name : names) {
         if (nextNames.contains(name) && nextNames.indexOf(name) != names.indexOf(name)) {
-          throw new SetupException(
-              name + " has moved; a node keeps its position, and new ones are appended");
+          return Optional.of(name);
         }
       }
     }
+    return Optional.empty();
   }
 }

@@ -19,6 +19,9 @@ final class Frames {
   /** A {@link SiteSizes.Report} that replaces the one in the first frame. */
   static final int SIZES = 14;
 
+  /** The names of all nodes in the order of the sender's file. It is sent from version 14. */
+  static final int POSITIONS = 13;
+
   private static final int VERSION = 6;
 
   private Frames() {}

@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.escrow.host.Network;
 import dev.escrow.host.NodeId;
+import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.node.config.Cluster;
 import dev.escrow.server.config.Address;
 import dev.escrow.server.config.ClusterFile;
+import dev.escrow.server.config.NodePositions;
 import dev.escrow.server.machine.ConnectionLimit;
 import dev.escrow.server.machine.DescriptorBudget;
 import dev.escrow.server.machine.NettyLoop;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -86,6 +89,7 @@ public final class PeerNetwork implements Network {
   private volatile Set<NodeId> members;
   private List<String> fenced = List.of();
   private Consumer<NodeId> exitListener = _ -> {};
+  private Optional<String> disputedPosition = Optional.empty();
   private long droppedMessages;
   private long wanDatagramBytes;
 
@@ -231,6 +235,11 @@ public final class PeerNetwork implements Network {
     return sizes.reported();
   }
 
+  /** Says which node a peer of this site has at another position, if any has. On the loop. */
+  public Optional<String> disputedPosition() {
+    return disputedPosition;
+  }
+
   /** Tells the peers how many of this site's nodes have joined, if that is news. On the loop. */
   public void reportJoined(int joined) {
     if (sizes.noteJoined(self.site(), joined)) {
@@ -274,6 +283,18 @@ public final class PeerNetwork implements Network {
   private void believeSizes(NodeId from, SiteSizes.Report report) {
     if (!isFenced(from) && sizes.hear(from, report)) {
       reportSizes(peer -> peer.site() == from.site());
+    }
+  }
+
+  private void hearPositions(NodeId from, NodePositions theirs) {
+    if (!isRetired(from) && disputedPosition.isEmpty()) {
+      disputedPosition =
+          theirs
+              .movedIn(file)
+              .map(
+                  name ->
+                      "the node at %s has %s at another position"
+                          .formatted(file.member(from).peer(), name));
     }
   }
 
@@ -451,6 +472,10 @@ public final class PeerNetwork implements Network {
         hearSizes(from, SiteSizes.Report.read(ByteBuffer.wrap(frame.message())));
         return;
       }
+      if (type == Frames.POSITIONS && from.site() == self.site()) {
+        hearPositions(from, NodePositions.decode(frame.message()));
+        return;
+      }
       require(type < CHANNELS.length && mayCarry(from, CHANNELS[type]), "it used a wrong channel");
       if (!lane.bulk() && comesEarlier(from)) {
         link(lane).share(socket);
@@ -464,6 +489,7 @@ public final class PeerNetwork implements Network {
       require(
           unlisted || (members.contains(from) && !from.equals(self)), "it is not one of our peers");
       checkSameCluster(claim.cluster(), Math.max(from.site(), self.site()));
+      tellPositions(claim);
       require(claim.to().equals(self), "it was meant for another node");
       fencedPeers.tellIfFenced(from, socket);
       if (tls != null && !tls.isCertified(socket.pipeline().get(SslHandler.class))) {
@@ -563,6 +589,21 @@ public final class PeerNetwork implements Network {
       ByteBuf report = socket.alloc().ioBuffer();
       Frames.write(report, Frames.SIZES, sizes.reportFor(peer, file).encode());
       socket.writeAndFlush(report);
+    }
+
+    /**
+     * A node with no record of its own can learn only from its site that its file is out of order.
+     * It must hear this even if that is why it is refused.
+     */
+    private void tellPositions(Hello claim) {
+      if (claim.from().site() == self.site()
+          && !claim.bulk()
+          && seals.version() >= ProtocolVersion.FOURTH
+          && worksWith(claim.dialect())) {
+        ByteBuf names = socket.alloc().ioBuffer();
+        Frames.write(names, Frames.POSITIONS, NodePositions.of(file).encode());
+        socket.writeAndFlush(names);
+      }
     }
 
     private boolean isNewerNodeOf(int site) {

@@ -33,6 +33,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -304,6 +305,25 @@ class PeerNetworkTest {
     new Peer(withoutTheAddressOfIad1(), IAD_3, null).reportJoined(4);
 
     restored.awaitReport(new SiteSize(4, 4));
+  }
+
+  /** At its own site the exchange hides the one peer that is up, which refuses its connections. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNodeHearsFromItsSiteThatNodesHaveChangedPlacesInItsFile(int site) {
+    var sites = new ArrayList<>(file.sites());
+    var nodes = new ArrayList<>(sites.get(site).nodes());
+    Collections.swap(nodes, 1, 2);
+    sites.set(site, new ClusterFile.Site(sites.get(site).name(), nodes));
+    Peer established = new Peer(file, IAD_1, null);
+    established.network.setVersion(ProtocolVersion.FOURTH);
+    Peer right = new Peer(withIad(4, "iad-2"), IAD_3, null);
+
+    Peer wrong = new Peer(file.withSites(sites), IAD_0, null);
+
+    await("the dispute", () -> wrong.loop.call(wrong.network::disputedPosition).isPresent());
+    right.sendUntilHeard(established, Channel.LOG);
+    assertThat(right.loop.call(right.network::disputedPosition)).isEmpty();
   }
 
   @Test
