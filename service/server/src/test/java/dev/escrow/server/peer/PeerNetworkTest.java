@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.host.Network;
 import dev.escrow.host.Network.Channel;
 import dev.escrow.host.NodeId;
@@ -47,6 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerNetworkTest {
   private static final SiteSizes.Report NO_SIZES = new SiteSizes.Report(0, 0, 0);
@@ -305,6 +307,22 @@ class PeerNetworkTest {
     new Peer(withoutTheAddressOfIad1(), IAD_3, null).reportJoined(4);
 
     restored.awaitReport(new SiteSize(4, 4));
+  }
+
+  /** See journal/bug-a-member-overstates-a-site.md. */
+  @Test
+  @ExpectedToFail(
+      value = "restored nodes may hear of their site's growth from one far node alone",
+      withExceptions = KnownBug.class)
+  void oneFarNodeCannotOverstateASite() {
+    Peer victim = new Peer(withIad(2), IAD_1, null);
+    Peer liar = new Peer(file, FRA_0, null);
+
+    liar.sendUntilHeard(victim, Channel.SITES);
+
+    int listed = victim.loop.call(victim.network::reportedSize).listed();
+    KnownBug.showsIf(listed == 4, "it believes that its site has four nodes");
+    assertThat(listed).isLessThanOrEqualTo(2);
   }
 
   /** At its own site the exchange hides the one peer that is up, which refuses its connections. */
