@@ -253,6 +253,14 @@ class SpendingReportsTest extends LossStories {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "callers go first: see journal/bug-a-credit-paid-for-spent-units.md",
+      withExceptions = KnownBug.class)
+  void spendingIsReportedWithinASecondBehindAQueue() {
+    KnownBug.showsIf(reportedInASecondBehindAQueue() < 8_000, "some spending is unreported");
+  }
+
+  @Test
   void onlyTheFeedHasWhatASiteSpentBehindAQueue() {
     List<Key> accounts = openAccounts(8_000);
     spendBehindAQueue(accounts);

@@ -86,6 +86,20 @@ class PassedCallsTest {
     open.gets("unavailable", 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soTheyDoIfItDiesWhileTheNodeLeavesItAlone(boolean silently) {
+    List<Sent> sent = new ArrayList<>();
+    Wires.Fault tap = intercept(sent, false);
+    story.pass(100);
+    tap.heal();
+    story.pass(1000);
+
+    story.cluster.stop(new NodeRef(FRA, sent.getLast().to().number()), silently);
+
+    assertThat(divided.longestGapMillis(PASSER, 0, 1500)).isLessThan(500);
+  }
+
   @Test
   void aCallThatWasHeldUpOnItsWayIsNotChargedAfterARefusal() {
     List<Sent> held = holdUp(TOO_MUCH, Duration.ofSeconds(10));
