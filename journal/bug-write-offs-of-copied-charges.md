@@ -17,9 +17,9 @@ Recounting every generation that is still kept lost (argued). It would make the 
 
 **Tests.** `WriteOffsTest.soItIsAfterMoreGenerationsThanTotalsCanTellApart`, which used to assert the wrong figure, and `SpendingReportsTest.norIsAnOwnIdThatIsSettledBeforeAnySweep` fail without the fixes.
 
-## What is left
+## What was left
 
-Each of these has a test in `WriteOffsTest` that is expected to fail. The time that `escrow credit` prints does not show them, and no cure has been built.
+Version 14 [keeps such old spending as spent](bug-old-spending-was-written-off.md), which needs neither cure that this section asks for.
 
 - **The site is lost while the index catches up after such a stall,** or the slot has had another steward. The last figure may then span settled and unsettled generations, and not all of them are counted again. A cure needs totals without a bound on their list, which is a new format.
 - **A full steward has evicted charges of a generation that it could not settle,** and their payer and second reader are both lost. No copy is left to count. A cure needs a third site to stand in for a full reader, as one does for a reader that is cut off.

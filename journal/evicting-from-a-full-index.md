@@ -54,5 +54,5 @@ The first version shed only while the site had no leader, and never ran: a site 
 - **A fence while the steward is full still needs more space.** The recount reads all unsettled records at once. `FullDisksTest.aFullStewardRecoversWithoutAnOperatorThoughASiteIsFencedMeanwhile` is expected to fail.
 - The first room comes when the oldest stored generation is 18 generations old, and each refill takes a pass over the backlog. Disks that are too small for the steady load never catch up.
 - A site of one node does not shed, and the node that keeps its copy stays out of the log until it has room.
-- If a payer and its second reader are both lost while the steward lacks evicted or unstored records, the write-off is too large by those charges.
+- If a payer and its second reader are both lost while the steward lacks unstored records of the last retention period, the write-off is too large by those charges. Older ones [stay spent](bug-old-spending-was-written-off.md).
 - All of this ran in the simulator only.

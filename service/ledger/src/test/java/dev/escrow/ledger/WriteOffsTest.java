@@ -26,6 +26,12 @@ class WriteOffsTest extends LossStories {
     sites.settle(STEWARD, order("order", 100));
   }
 
+  private void beginAgainUnder(int version) {
+    sites = new Sites(4, 50, new EvenSplit());
+    sites.version = version;
+    buy();
+  }
+
   private long writtenOffAt(int steward) {
     assertThat(sites.ledger(steward).isCounting()).isFalse();
     return sites.ledger(steward).writtenOff(0).losses().getFirst().units();
@@ -176,9 +182,7 @@ class WriteOffsTest extends LossStories {
   /** Only under the first version can a credit have a yes before it has witnesses. */
   @Test
   void aCreditThatSurvivorsKnowOnlyFromALaterSaleIsNotGivenAgain() {
-    sites = new Sites(4, 50, new EvenSplit());
-    sites.version = ProtocolVersion.FIRST;
-    buy();
+    beginAgainUnder(ProtocolVersion.FIRST);
     fence(EAST);
     sites.cutOff(lost | 1 << STEWARD);
     assertThat(sites.send(STEWARD, new Request.Credit(ACME, 20)).isYes()).isTrue();
@@ -288,15 +292,78 @@ class WriteOffsTest extends LossStories {
   }
 
   @Test
-  void onlyTheFeedHasAChargeIfTheSiteIsLostWhileTheIndexCatchesUpAfterThat() {
+  void soItIsIfTheSiteIsLostWhileTheIndexCatchesUpAfterThat() {
+    loseWestWhileTheIndexCatchesUp();
+
+    assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(95);
+  }
+
+  @Test
+  void soItStaysThroughLaterFences() {
+    loseWestWhileTheIndexCatchesUp();
+
+    fence(EAST);
+    assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(95);
+    pass(HOUR);
+    fence(STEWARD);
+    assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(95);
+  }
+
+  @Test
+  void soItIsIfTheStalledStewardIsLostToo() {
+    spendFiveUnitsInAStall();
+    loseAndFence(STEWARD, WEST);
+
+    assertThat(heldBySurvivors() + writtenOffAt(HEIR)).isEqualTo(95);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldDuplicateThatTheStallHidIsStillWrittenOff(boolean losesTheSteward) {
+    sites.stoppedIndexes = 1 << STEWARD;
+    sites.settle(EAST, redeem("job0", 1));
+    pass(10_000);
+    spendFiveUnitsInAStall();
+    sites.stoppedIndexes = 0;
+    loseAndFence(losesTheSteward ? new int[] {STEWARD, WEST} : new int[] {WEST});
+
+    assertThat(heldBySurvivors() + writtenOffAt(losesTheSteward ? HEIR : STEWARD)).isEqualTo(95);
+  }
+
+  @Test
+  void soItIsIfAnotherFenceInterruptsTheRecount() {
+    spendFiveUnitsInAStall();
+    sites.stoppedIndexes = 0;
+    List.of(HEIR, WEST, EAST).forEach(payer -> sites.deliverCharges(payer, STEWARD, 1));
+    sites.stoppedIndexes = 1 << STEWARD;
+    fence(WEST);
+    sites.reload(STEWARD);
+    fence(EAST);
+    sites.stoppedIndexes = 0;
+    sites.runUntilSettled();
+
+    assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(95);
+  }
+
+  private void spendFiveUnitsInAStall() {
     sites.stoppedIndexes = 1 << STEWARD;
     for (int job = 0; job < 5; job++) {
       sites.settle(WEST, redeem("job" + job, 1));
       pass(15 * HOUR);
     }
+  }
+
+  private void loseWestWhileTheIndexCatchesUp() {
+    spendFiveUnitsInAStall();
     sites.stoppedIndexes = 0;
     List.of(HEIR, WEST, EAST).forEach(payer -> sites.deliverCharges(payer, STEWARD, 1));
     fence(WEST);
+  }
+
+  @Test
+  void onlyTheFeedHasAChargeIfTheSiteIsLostWhileTheIndexCatchesUpAfterThat() {
+    beginAgainUnder(ProtocolVersion.THIRD);
+    loseWestWhileTheIndexCatchesUp();
 
     assertThat(spentOnlyByTheFeeds()).isEqualTo(1);
     assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(96);
@@ -304,7 +371,13 @@ class WriteOffsTest extends LossStories {
   }
 
   @Test
-  void onlyTheFeedHasAChargeThatAFullStewardHasEvictedIfItsPayerAndSecondReaderAreLost() {
+  void aChargeThatAFullStewardHasEvictedCountsThoughItsPayerAndSecondReaderAreLost() {
+    loseEveryCopyOfAnEvictedCharge();
+
+    assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(94);
+  }
+
+  private void loseEveryCopyOfAnEvictedCharge() {
     sites.settle(WEST, redeem("job", 5));
     sites.index(STEWARD, 0).storage.setRoom(0);
     sites.settle(EAST, redeem("unstored", 1));
@@ -312,6 +385,12 @@ class WriteOffsTest extends LossStories {
     assertThat(sites.index(STEWARD, 0).storage.evicted()).isNotNull();
     sites.index(STEWARD, 0).storage.setRoom(100);
     loseAndFence(HEIR, WEST);
+  }
+
+  @Test
+  void onlyTheFeedHasAChargeThatAFullStewardHasEvictedIfItsPayerAndSecondReaderAreLost() {
+    beginAgainUnder(ProtocolVersion.THIRD);
+    loseEveryCopyOfAnEvictedCharge();
 
     assertThat(spentOnlyByTheFeeds()).isEqualTo(5);
     assertThat(heldBySurvivors() + writtenOffAt(STEWARD)).isEqualTo(99);

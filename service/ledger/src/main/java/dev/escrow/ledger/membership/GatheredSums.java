@@ -47,12 +47,18 @@ final class GatheredSums {
 
   /** The sum must be one that it {@link #lacks}. */
   void add(Sum sum) {
-    Row row = table.findOrAdd(keyOf(sum));
-    row.set(PAYER, sum.payer());
+    Row row = open(sum.account(), sum.payer(), sum.last());
     row.add(RANGES, 1L << sum.range());
-    row.set(LAST, Math.max(row.get(LAST), sum.last()));
     row.add(UNITS, sum.units());
-    generations.add(Position.generation(sum.last()));
+  }
+
+  /** Has a total handed on that reaches this position, even if no index reports any of it. */
+  Row open(Key account, int payer, long last) {
+    Row row = table.findOrAdd(Recount.keyOf(account, payer, Position.generation(last)));
+    row.set(PAYER, payer);
+    row.set(LAST, Math.max(row.get(LAST), last));
+    generations.add(Position.generation(last));
+    return row;
   }
 
   private static Key keyOf(Sum sum) {

@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * <p>A lost site's totals and its stream end at different moments, and only the stream says which
  * IDs replay. So the steward first {@linkplain #rewind rewinds} the totals to the settled
  * generations, in which the two agree. Its index then reports the charges beyond that, and each
- * counts as spent but for what an earlier charge of its ID has paid.
+ * counts as spent but for what an earlier charge of its ID has paid. {@link OldSpending} counts
+ * even if its charges are gone.
  *
  * <p>The result is ordinary totals, so any change of the configuration simply starts this again.
  */
@@ -61,7 +62,10 @@ public final class Recount implements Component, RecountInput {
   /** By account, payer and generation, the units of the duplicates that came ahead of their sum. */
   private Table aheadOfSums = new Table();
 
-  /** By account, how far the fenced sites' totals exceeded their sales before they were rewound. */
+  /**
+   * By account, how far the fenced sites' totals exceeded their sales before they were rewound, and
+   * then their {@link OldSpending}.
+   */
   private final Table overdrafts = new Table();
 
   /** The latest generation of any duplicate that has been taken off. */
@@ -120,11 +124,33 @@ public final class Recount implements Component, RecountInput {
     for (int payer = 0; payer < book.sites(); payer++) {
       if (!site.topology.roster().isFenced(payer)) {
         leastCursors[slot] = leastCursors[slot].raised(payer, book.position(payer));
-      } else if (!book.totals(payer).unsettled().isEmpty()) {
-        replace(book, payer, book.totals(payer).rewound(oldestRecounted(slot)));
+      } else {
+        rewind(book, payer, slot);
       }
     }
     enterForgottenSales(book);
+  }
+
+  private void rewind(Book book, int payer, int slot) {
+    Totals totals = book.totals(payer);
+    if (site.upgrade.active() >= ProtocolVersion.FOURTH) {
+      long lastOld = site.generations.current() - ChargeRecord.WINDOW;
+      if (totals.unsettledUnitsThrough(lastOld) > 0) {
+        var _ = overdrafts.findOrAdd(book.account);
+      }
+      OldSpending old = oldSpending(book.account, payer);
+      old.begin(totals, lastOld);
+      if (old.isMissing()) {
+        var _ = gathered[slot].open(book.account, payer, old.last());
+      }
+    }
+    if (!totals.unsettled().isEmpty()) {
+      replace(book, payer, totals.rewound(oldestRecounted(slot)));
+    }
+  }
+
+  private OldSpending oldSpending(Key account, int payer) {
+    return new OldSpending(overdrafts.findOrBlank(account), payer);
   }
 
   /**
@@ -212,9 +238,11 @@ public final class Recount implements Component, RecountInput {
     long paidBefore = aheadOfSums.findOrBlank(keyOf(sum.account(), sum.payer(), generation)).get(0);
     Book book = books.read(sum.account());
     long covered = Math.max(0, book.lost() + overdrafts.findOrBlank(book.account).get(0));
-    long cost = Math.clamp(sum.units() - paidBefore, 0, covered);
-    Totals all = book.totals(sum.payer()).plusCharges(sum.units(), sum.last());
-    replace(book, sum.payer(), all.plusReturned(sum.units() - cost, generation));
+    long units =
+        sum.units() + oldSpending(book.account, sum.payer()).onCounted(generation, sum.units());
+    long cost = Math.clamp(units - paidBefore, 0, covered);
+    Totals all = book.totals(sum.payer()).plusCharges(units, sum.last());
+    replace(book, sum.payer(), all.plusReturned(units - cost, generation));
     enterForgottenSales(book);
   }
 
@@ -241,6 +269,12 @@ public final class Recount implements Component, RecountInput {
       aheadOfSums.findOrAdd(keyOf(charge.account(), charge.payer(), generation)).add(0, units);
     } else if (known.isUnsettled(generation)) {
       replace(book, charge.payer(), known.plusReturned(units, generation));
+    } else {
+      OldSpending old = oldSpending(book.account, charge.payer());
+      long counted = old.onDuplicate(charge.position(), units);
+      if (counted > 0) {
+        replace(book, charge.payer(), known.plusReturned(counted, Position.generation(old.last())));
+      }
     }
   }
 

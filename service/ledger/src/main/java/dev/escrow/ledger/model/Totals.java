@@ -34,7 +34,7 @@ public record Totals(
     List<Long> unsettled) {
   public static final Totals ZERO = ofSold(0);
 
-  /** Older generations are added to the last figure, which can only enlarge a write-off. */
+  /** Older generations are added to the last figure, whose IDs are all past their retries. */
   public static final int MAX_UNSETTLED = 18;
 
   // The packed form starts with a bit for each figure that is not zero.
@@ -153,6 +153,11 @@ public record Totals(
 
   public long unsettledUnits() {
     return unsettled.stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** The part of that which is of this generation or an earlier one. */
+  public long unsettledUnitsThrough(long generation) {
+    return unsettledUnits() - settledThrough(generation).unsettledUnits();
   }
 
   private long ageOf(long generation) {

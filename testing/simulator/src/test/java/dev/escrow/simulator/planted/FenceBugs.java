@@ -116,8 +116,8 @@ final class FenceBugs {
               "write-off-omits-due",
               "A duplicate that a lost payer never took back is left out of the write-off",
               "ledger/membership/Recount",
-              "sum.units() - paidBefore",
-              "sum.units()",
+              "units - paidBefore",
+              "units",
               ORACLE));
 
   private FenceBugs() {}
