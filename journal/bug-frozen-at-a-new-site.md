@@ -16,6 +16,6 @@ The first part travels in the first record that the site is sent, so a short lis
 | Have the steward refuse rights to a frozen account | Rights also come by gifts and loans, and a withdrawal needs them |
 | Go by the new site's own active version | Its log begins at version 11, and it can park a redemption before it takes up 13. It goes by the versions in its members' headers instead |
 
-**What is left.** A freeze of version 11 whose account never bought anything has no name at any site, so no feed can show it. It still holds, at new sites too.
+**What is left.** A freeze of version 11 whose account never bought anything has no name at any site, so no feed can show it. It still holds, at new sites too, and [is shown once the account buys](bug-freeze-of-a-nameless-account.md).
 
 **Tests.** `StandingFreezesTest` has a long list, both upgrades, and 300 random histories of calls, joins and cuts.

@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A freeze reaches the sites that join after its call. */
 class StandingFreezesTest {
@@ -93,6 +95,25 @@ class StandingFreezesTest {
     sites.upgrade();
     IntStream.range(0, sites.count()).forEach(sites::reload);
     join();
+
+    assertThat(sites.eventsAt(0b111, EventType.FREEZE)).containsExactly(1L, 1L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ProtocolVersion.THIRD, ProtocolVersion.FOURTH})
+  void soItIsIfTheAccountFirstBuysAfterTheUpgrade(int versionOfThePurchase) {
+    sites.version = ProtocolVersion.FIRST;
+    sites.settle(STEWARD, new Request.Freeze(ACME, true));
+    sites.version = versionOfThePurchase;
+    sites.elapse(0);
+    sites.runUntilSettled();
+    buy();
+    sites.runUntilSettled();
+    IntStream.range(0, sites.count()).forEach(sites::reload);
+
+    sites.upgrade();
+    IntStream.range(0, sites.count()).forEach(sites::reload);
+    sites.runUntilSettled();
 
     assertThat(sites.eventsAt(0b111, EventType.FREEZE)).containsExactly(1L, 1L, 1L);
   }

@@ -90,6 +90,14 @@ public final class Freezes implements Component {
     this.site = site;
     this.staleness = staleness;
     standing = new StandingFreezes(site, table, this::isFrozen, account -> show(account, true));
+    site.feed.names.onLearned(this::onNamed);
+  }
+
+  /** An event needs the account's name, which may first come with a purchase after the freeze. */
+  private void onNamed(Key account) {
+    if (site.upgrade.active() >= ProtocolVersion.FOURTH && isFrozen(account)) {
+      show(account, true);
+    }
   }
 
   public boolean isFrozen(Key account) {

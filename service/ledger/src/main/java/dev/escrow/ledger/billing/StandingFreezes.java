@@ -22,6 +22,7 @@ import java.util.function.Predicate;
  *
  * <p>A site's first walk under version 13 is for every site that has ever joined, since earlier
  * versions told them nothing. It also shows each freeze in the feed, which version 11 did not.
+ * Version 14 shows them once more, for the accounts that had no names then.
  */
 public final class StandingFreezes {
   private static final int ROWS_PER_LAP = 2_000;
@@ -41,6 +42,7 @@ public final class StandingFreezes {
   private boolean isNew;
 
   private boolean hasBegun;
+  private boolean hasBegunUnderFourth;
 
   // The walk that is under way: whether it is for the feed, its sites, and its next row.
   private boolean shows;
@@ -100,10 +102,17 @@ public final class StandingFreezes {
   }
 
   void advance() {
-    if (!hasBegun && site.upgrade.active() >= ProtocolVersion.THIRD && hasWholeList()) {
+    boolean isFourth = site.upgrade.active() >= ProtocolVersion.FOURTH;
+    boolean isDue =
+        isFourth
+            ? !hasBegunUnderFourth
+            : !hasBegun && site.upgrade.active() >= ProtocolVersion.THIRD;
+    if (isDue && hasWholeList()) {
+      listeners |= hasBegun ? 0 : site.others() & -(1 << site.topology.founders());
       hasBegun = true;
+      hasBegunUnderFourth = isFourth;
       shows = true;
-      listeners = site.others() & -(1 << site.topology.founders());
+      position = 0;
       walk();
     } else if (isWalking() && site.congestion.lapIsOver()) {
       walk();
@@ -138,6 +147,7 @@ public final class StandingFreezes {
         .setToldMillis(toldMillis)
         .setIsNew(isNew)
         .setHasBegun(hasBegun)
+        .setHasBegunUnderFourth(hasBegunUnderFourth)
         .setShows(shows)
         .setListeners(listeners)
         .setPosition(position)
@@ -149,6 +159,7 @@ public final class StandingFreezes {
     toldMillis = saved.getToldMillis();
     isNew = saved.getIsNew();
     hasBegun = saved.getHasBegun();
+    hasBegunUnderFourth = saved.getHasBegunUnderFourth();
     shows = saved.getShows();
     listeners = saved.getListeners();
     position = saved.getPosition();

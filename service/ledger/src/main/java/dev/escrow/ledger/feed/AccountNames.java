@@ -6,6 +6,7 @@ import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.state.LedgerStorage;
 import dev.escrow.ledger.state.Spools;
 import dev.escrow.ledger.state.Table;
+import java.util.function.Consumer;
 
 /**
  * The names of the accounts that this site has heard of, in that order. They lie in storage, and
@@ -26,6 +27,7 @@ public final class AccountNames {
   private final LedgerStorage.Spool spool;
   private final Table accounts;
   private final int column;
+  private Consumer<Key> listener = _ -> {};
 
   /**
    * @param column where an account's row has its name's position plus one
@@ -43,7 +45,13 @@ public final class AccountNames {
       account.encode(out);
       spool.append(out.text(text).take());
       accounts.findOrAdd(account).set(column, spool.end());
+      listener.accept(account);
     }
+  }
+
+  /** Has the listener told of each account whose name is new. */
+  public void onLearned(Consumer<Key> listener) {
+    this.listener = listener;
   }
 
   /** A hint that the account's name will soon be asked for. */
