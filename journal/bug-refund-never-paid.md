@@ -69,4 +69,4 @@ Until the index has settled those 27 hours, no order is binding, so a yes needs 
 
 Sending the usual `Prolong` lost (argued). It would enter the imported charge as a payer, whose debt a fence would then write off and credit.
 
-`AfterAMigrationTest` has the chain with its middle cut off or fenced, with a stalled index, and at a new site. A first link that was found under version 12 was told to nobody, so a chain that spans the upgrade is still judged only by the replies.
+`AfterAMigrationTest` has the chain with its middle cut off or fenced, with a stalled index, and at a new site. A first link that was found under version 12 was told to nobody, so a chain that spans the upgrade [needs every reply](bug-refund-of-a-chain-across-an-upgrade.md).

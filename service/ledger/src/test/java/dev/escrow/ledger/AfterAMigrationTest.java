@@ -3,6 +3,7 @@ package dev.escrow.ledger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.model.Answer;
 import dev.escrow.ledger.model.Answer.No;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What only the migration knew reaches the sites that take accounts over, or join, afterwards. */
 class AfterAMigrationTest {
@@ -163,6 +165,65 @@ class AfterAMigrationTest {
     settle();
 
     assertThat(chargeAndRefundAt(LAST)).isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  void norIsOneWhoseFirstLinkWasFoundUnderVersion12() {
+    findTheFirstLinkUnderVersion12();
+    sites.isolate(HEIR);
+
+    assertThat(chargeAndRefundAt(LAST)).isEqualTo(No.UNDECIDED);
+    sites.heal();
+    settle();
+    assertThat(sites.settle(LAST, new Request.Refund(ACME, JOB.id(), 4))).isEqualTo(No.UNDECIDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneAtTheEndOfALongerSuchChain(boolean joinsLate) {
+    findTheFirstLinkUnderVersion12();
+    int early = joinsLate ? -1 : join();
+    buyAndChargeAt(LAST);
+    passHours(20);
+    int newcomer = joinsLate ? join() : early;
+    passHours(3);
+    sites.cutOff(1 << HEIR | 1 << LAST);
+
+    assertThat(chargeAndRefundAt(newcomer)).isEqualTo(No.UNDECIDED);
+    sites.heal();
+    settle();
+    assertThat(sites.settle(newcomer, new Request.Refund(ACME, JOB.id(), 4)))
+        .isEqualTo(No.UNDECIDED);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void norIsOneAtASiteThatJoinedAfterTwoLinksThatWereFoundBeforeVersion14() {
+    chargeAgainUnderVersion12();
+    passHours(20);
+    buyAndChargeAt(LAST);
+    passHours(10);
+    upgrade();
+    int newcomer = join();
+    passHours(10);
+    sites.cutOff(1 << HEIR | 1 << LAST);
+
+    assertThat(KnownBug.showsAs(new Answer.Refunded(4, false, false), chargeAndRefundAt(newcomer)))
+        .isEqualTo(No.UNDECIDED);
+  }
+
+  private void chargeAgainUnderVersion12() {
+    migrateWithTheJob(History.UPGRADED_AFTER_THE_CHANGE);
+    upgradeTo(ProtocolVersion.SECOND);
+    passHours(20);
+    buyAndChargeAt(HEIR);
+  }
+
+  private void findTheFirstLinkUnderVersion12() {
+    chargeAgainUnderVersion12();
+    passHours(10);
+    upgrade();
+    passHours(10);
   }
 
   @Test
@@ -360,8 +421,11 @@ class AfterAMigrationTest {
   }
 
   private void upgrade() {
-    IntStream.range(0, sites.count())
-        .forEach(site -> sites.versions.put(site, ProtocolVersion.NEWEST));
+    upgradeTo(ProtocolVersion.NEWEST);
+  }
+
+  private void upgradeTo(int version) {
+    IntStream.range(0, sites.count()).forEach(site -> sites.versions.put(site, version));
     sites.elapse(0);
     sites.runUntilQuiet(List.of(Lane.URGENT));
     sites.elapse(0);

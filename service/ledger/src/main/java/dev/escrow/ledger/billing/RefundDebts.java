@@ -135,10 +135,15 @@ public final class RefundDebts implements Component {
 
   /** Whether an imported charge has voided the first charge of a use that may still go on. */
   boolean beginsAtAnImport(Key account, Key id) {
+    RefundParts early = inFirstWindow(account, id);
+    return !early.all().isEmpty() && early.earliest().voided() > 0;
+  }
+
+  /** The parts of a use that may still go on, whose charges can duplicate an imported one. */
+  RefundParts inFirstWindow(Key account, Key id) {
     RefundParts stored = records.get(id);
     long oldest = site.generations.forgotten(site.topology.slotOf(account)) + 1;
-    RefundParts early = stored.between(stored.reachBackFrom(oldest), ChargeRecord.WINDOW);
-    return !early.all().isEmpty() && early.earliest().voided() > 0;
+    return stored.between(stored.reachBackFrom(oldest), ChargeRecord.WINDOW);
   }
 
   /** Enters the link here, ahead of the message by which every member does. */

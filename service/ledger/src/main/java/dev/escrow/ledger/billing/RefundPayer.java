@@ -12,6 +12,7 @@ import dev.escrow.ledger.ids.RequestIds;
 import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.ChargeRefunded;
+import dev.escrow.ledger.model.Message.Keep;
 import dev.escrow.ledger.model.Message.Prolong;
 import dev.escrow.ledger.model.Message.RefundCharge;
 import dev.escrow.ledger.model.Message.RefundOwed;
@@ -100,10 +101,31 @@ public final class RefundPayer implements Component {
     var reply =
         new ChargeRefunded(
             order.ticket(), earlierTotal, effect.share(), effect.isFull(), corrections);
+    if (effect.freed() > 0 && from != site.self) {
+      copiesFor(order).forEach(copy -> site.sendToAll(keepersOf(account), copy));
+    }
     conclude(account, RequestId.own(order.id()), effect, new Reply(from, reply));
     if (effect.freed() > 0) {
       tellWitnesses(account, RefundCharge.NO_REPLY);
     }
+  }
+
+  /**
+   * What must travel ahead of any news of the refund. If that news outlived this site and the
+   * charge did not, both the refund and the charge would be written off.
+   */
+  List<Keep> copiesFor(RefundCharge order) {
+    return site.upgrade.active() < ProtocolVersion.FOURTH || site.others() == 0
+        ? List.of()
+        : ids.unsettledChargesOf(order).stream()
+            .map(each -> new Keep(Keep.NO_REPLY, each))
+            .toList();
+  }
+
+  /** The readers of this site's stream, which mostly have the charge, or all if one is cut off. */
+  int keepersOf(Key account) {
+    int readers = site.topology.readersOf(site.topology.slotOf(account), site.self);
+    return (readers & ~site.uncutSites()) == 0 ? readers : site.uncutOthers();
   }
 
   /**

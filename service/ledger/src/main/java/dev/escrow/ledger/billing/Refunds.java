@@ -138,7 +138,7 @@ public final class Refunds implements Component {
     }
     int members = site.topology.roster().members();
     RefundParts parts = expectedParts(request, charge.generation(), found);
-    boolean isBinding = mayBind(request.account(), request.totalUnits());
+    boolean isBinding = mayBind(request.account(), request.id().key(), request.totalUnits());
     if (isInDoubt(isBinding, parts, ~site.uncutSites())
         || repliesMayHideAnImport(request, charge)) {
       site.answer(ticket, No.UNDECIDED);
@@ -171,6 +171,18 @@ public final class Refunds implements Component {
         && site.generations.settled(site.topology.slotOf(account)) < ChargeRecord.WINDOW;
   }
 
+  /**
+   * Whether the ID's use may have begun in the first window after a migration. Version 12 told only
+   * its payer that an import had voided such a charge, so only that payer's reply shows it. The
+   * record shows such a beginning once every charge that can duplicate it is settled.
+   */
+  private boolean mayHaveAnUntoldVoid(Key account, Key id) {
+    return site.upgrade.active() >= ProtocolVersion.FOURTH
+        && site.generations.sharesImport()
+        && (site.generations.settled(site.topology.slotOf(account)) < 2 * ChargeRecord.WINDOW
+            || !debts.inFirstWindow(account, id).all().isEmpty());
+  }
+
   private void order(RefundCall call, long generation, boolean isBinding) {
     call.isBinding = isBinding;
     if (site.upgrade.active() >= ProtocolVersion.THIRD) {
@@ -180,6 +192,7 @@ public final class Refunds implements Component {
     int members = site.topology.roster().members();
     RefundOwed owed = debts.state(call.account, call.id, call.parts());
     var order = new RefundCharge(owed, generation, call.totalUnits, call.ticket);
+    payer.copiesFor(order).forEach(copy -> site.sendInBulk(payer.keepersOf(call.account), copy));
     site.sendInBulk(site.uncutSites(), RefundDebts.messageOf(order, isBinding));
     site.sendInBulk(
         members & ~site.uncutSites(), RefundDebts.messageOf(order.withoutReply(), isBinding));
@@ -189,9 +202,10 @@ public final class Refunds implements Component {
    * Room is set aside for the first refunds that each site orders, unless the account is large. No
    * order binds while its payer may turn out to have an imported charge.
    */
-  private boolean mayBind(Key account, long totalUnits) {
+  private boolean mayBind(Key account, Key id, long totalUnits) {
     return site.requiresWitnesses()
         && !importsAreUnsettled(account)
+        && !mayHaveAnUntoldVoid(account, id)
         && books.read(account).purchased() <= Units.FREE_SHARE
         && debts.recorded(account) + openUnits.getOrDefault(account, 0L) + totalUnits
             <= Units.BINDING_SHARE;
@@ -371,7 +385,7 @@ public final class Refunds implements Component {
   private void raise(RefundCall call, long total) {
     RefundCall raised = call.raisedTo(total, site.nowMillis, site.topology.roster().members());
     raised.awaitOnly(site.uncutSites());
-    boolean isBinding = mayBind(call.account, total);
+    boolean isBinding = mayBind(call.account, call.id, total);
     add(raised);
     order(raised, call.generation, isBinding);
   }

@@ -226,6 +226,15 @@ public final class OwnIds {
     return effect;
   }
 
+  /** See {@link RequestIds#unsettledChargesOf}. */
+  List<ChargeRecord> unsettledChargesOf(RefundCharge order) {
+    int slot = site.topology.slotOf(order.account());
+    return refundable(order.account(), order.id(), order.generation()).stream()
+        .filter(each -> each.generation() > site.generations.settled(slot))
+        .map(each -> site.chargeStreams.recordAt(slot, each.position()))
+        .toList();
+  }
+
   /** This site's own charges that a refund of the ID's charge in that generation applies to. */
   private List<Charge> refundable(Key account, Key id, long generation) {
     return ownCharges(account, id, chargesSince(id, 0)).stream()

@@ -2,6 +2,7 @@ package dev.escrow.ledger.ids;
 
 import dev.escrow.ledger.channel.MessageCodec;
 import dev.escrow.ledger.context.LedgerContext;
+import dev.escrow.ledger.model.ChargeRecord;
 import dev.escrow.ledger.model.Key;
 import dev.escrow.ledger.model.Message.RefundOwed;
 import dev.escrow.ledger.model.ProtocolVersion;
@@ -30,10 +31,10 @@ public final class RefundList {
     this.spool = spool;
   }
 
-  /** A record that states no units is left out. */
+  /** A record that states no units is left out, unless its use may lead to an imported charge. */
   public void add(Key account, Key id, RefundParts parts) {
     if (site.upgrade.active() >= ProtocolVersion.SECOND
-        && parts.all().stream().anyMatch(this::statesUnits)) {
+        && parts.all().stream().anyMatch(part -> statesUnits(part) || mayDuplicateAnImport(part))) {
       spool.append(MessageCodec.recordOf(new RefundOwed(account, id, parts, site.self, 0, 0)));
       ends.put(site.generations.current(), spool.end());
     }
@@ -43,6 +44,12 @@ public final class RefundList {
     return part.upTo() > 0
         || part.covered() > 0
         || (part.voided() > 0 && site.upgrade.active() >= ProtocolVersion.THIRD);
+  }
+
+  private boolean mayDuplicateAnImport(RefundPart part) {
+    return site.upgrade.active() >= ProtocolVersion.FOURTH
+        && site.generations.sharesImport()
+        && part.generation() <= ChargeRecord.WINDOW;
   }
 
   public long start() {

@@ -225,7 +225,14 @@ public final class RequestIds implements Component {
     return own.refund(order, room);
   }
 
-  /** The same for a minted ID that has been charged at least so many units. */
+  /** This site's charges that the order refunds, of those that other sites may have no copy of. */
+  public List<ChargeRecord> unsettledChargesOf(Message.RefundCharge order) {
+    return own.unsettledChargesOf(order);
+  }
+
+  /**
+   * The same as {@link #refundOwn} for a minted ID that has been charged at least so many units.
+   */
   public RefundEffect refundMinted(Key id, long totalUnits, long room) {
     return mintedRefunds.refund(id, totalUnits, room);
   }

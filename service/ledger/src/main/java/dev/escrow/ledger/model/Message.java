@@ -781,6 +781,9 @@ public sealed interface Message {
 
   /** The lookup with that poll is about to show this charge, which must then outlive its payer. */
   record Keep(long number, ChargeRecord charge) implements Rare {
+    /** The number of one that goes ahead of the charge's refund instead. */
+    public static final long NO_REPLY = 0;
+
     @Override
     public KeepProto toProto() {
       return KeepProto.newBuilder()

@@ -370,7 +370,9 @@ public final class Reads implements Component {
       ids.keep(charge);
       site.observer.kept(charge);
     }
-    site.send(steward, new Kept(order.number(), charge.units()));
+    if (order.number() != Keep.NO_REPLY) {
+      site.send(steward, new Kept(order.number(), charge.units()));
+    }
   }
 
   public void onKept(Kept reply) {
@@ -477,7 +479,7 @@ public final class Reads implements Component {
             || !site.comparisons.hasStored(slotOf(read), charge.site(), read.boundOf(charge)));
   }
 
-  /** A refund needs no copy, since its own record has witnesses. */
+  /** A refund waits for no copy, since its payer sends one ahead of its reply. */
   private boolean guardsCharges(Read read, int payer) {
     return read.request instanceof Request.Lookup
         && site.witnessesNeeded() > 0

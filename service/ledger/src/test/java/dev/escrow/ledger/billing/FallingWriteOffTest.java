@@ -2,6 +2,7 @@ package dev.escrow.ledger.billing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.bugs.KnownBug;
 import dev.escrow.ledger.NoLoans;
 import dev.escrow.ledger.Sites;
 import dev.escrow.ledger.model.Answer;
@@ -11,6 +12,7 @@ import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FallingWriteOffTest {
   private static final int STEWARD = 0;
@@ -24,6 +26,7 @@ class FallingWriteOffTest {
 
   @Test
   void theFeedTellsWhenASurvivorPaysARefundThatWasWrittenOff() {
+    sites.version = ProtocolVersion.THIRD;
     fenceWithARefundButNotItsCharge();
     assertThat(listedInTheFeed()).isEqualTo(writtenOff());
 
@@ -35,7 +38,51 @@ class FallingWriteOffTest {
   }
 
   @Test
+  void aCreditDoesNotPayForARefundWhoseChargeIsForgotten() {
+    fenceWithARefundButNotItsCharge();
+
+    assertThat(heldAfterAFullCredit()).isEqualTo(20);
+    assertThat(sites.settle(STEWARD, JOB)).isInstanceOf(Answer.Yes.class);
+    sites.runUntilSettled();
+    assertThat(sites.ledger(STEWARD).held(ACME)).as("after a retry").isEqualTo(20);
+  }
+
+  @Test
+  void norForOneThatTheStewardHadOrdered() {
+    Sites.Pending refund = orderARefundAtTheSteward();
+    sites.deliverMessages(STEWARD, EAST, Lane.BULK, Integer.MAX_VALUE);
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    assertThat(refund.answer).isEqualTo(new Answer.Refunded(4, true, false));
+    fenceEast();
+
+    assertThat(heldAfterAFullCredit()).isEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void norIfItsPayerIsLostBeforeTheOrderArrives() {
+    orderARefundAtTheSteward();
+    fenceEast();
+
+    assertThat(KnownBug.showsAs(24L, heldAfterAFullCredit())).isEqualTo(20);
+  }
+
+  private Sites.Pending orderARefundAtTheSteward() {
+    chargeAtEast();
+    Sites.Pending refund = sites.send(STEWARD, REFUND);
+    sites.deliver(STEWARD, EAST, Lane.URGENT);
+    sites.deliver(EAST, STEWARD, Lane.URGENT);
+    return refund;
+  }
+
+  private long heldAfterAFullCredit() {
+    sites.settle(STEWARD, new Request.Credit(ACME, writtenOff()));
+    return sites.ledger(STEWARD).held(ACME);
+  }
+
+  @Test
   void aCreditByTheFeedsDoesNotPayForARefundWhoseChargeIsForgotten() {
+    sites.version = ProtocolVersion.THIRD;
     fenceWithARefundButNotItsCharge();
     assertThat(sites.spentOnlyByTheFeeds(ACME, 1 << STEWARD)).isEqualTo(4);
     long spent = sites.spentOnlyByTheFeeds(ACME, 1 << STEWARD);
@@ -47,12 +94,20 @@ class FallingWriteOffTest {
   }
 
   private void fenceWithARefundButNotItsCharge() {
+    chargeAtEast();
+    sites.send(EAST, REFUND);
+    sites.deliverMessages(EAST, STEWARD, Lane.BULK, Integer.MAX_VALUE);
+    fenceEast();
+  }
+
+  private void chargeAtEast() {
     sites.meet();
     buyTenAt(STEWARD);
     buyTenAt(EAST);
     sites.send(EAST, JOB);
-    sites.send(EAST, REFUND);
-    sites.deliverMessages(EAST, STEWARD, Lane.BULK, Integer.MAX_VALUE);
+  }
+
+  private void fenceEast() {
     sites.cutOff(1 << EAST);
     sites.settle(STEWARD, new Request.Fence(EAST, true));
     sites.runUntilSettled();

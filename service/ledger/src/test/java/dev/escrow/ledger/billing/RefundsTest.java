@@ -468,7 +468,11 @@ class RefundsTest {
             Answer.Balance.class, balance -> assertThat(balance.refunded()).isEqualTo(7));
   }
 
+  /** Version 14 sends a copy with the refund. */
   private void refundAChargeThatIsNeverCopied() {
+    sites = new Sites(3, 50, new NoLoans());
+    sites.version = ProtocolVersion.THIRD;
+    buyFiftyUnitsAtEastAndAtWest();
     sites.stoppedIndexes = ~0;
     sites.settle(EAST, new Redeem(ACME, JOB, 10));
     assertThat(refund(STEWARD, JOB, 4)).isEqualTo(new Refunded(4, true, false));

@@ -1,0 +1,35 @@
+# A credit paid for a refund whose charge was lost
+
+**Who found it.** `FallingWriteOffTest` had it as an expected failure. A review found that the test had been changed to subtract the error by hand.
+
+**How it showed.** A site that held 10 units charged 4 under an own ID, refunded them and was lost. The survivors had the refund but not the charge, so they wrote off 14.
+
+**The cause.** A refund travels in the lanes, and its charge in a stream that can lag. A lost charge is written off as unspent, and a lost site's refund is written off besides.
+
+**The fix** (`RefundPayer.copiesFor`, version 14). A payer sends the charge's record ahead of any news of its refund: ahead of its own order in the bulk lane, or of its reply to another site's. It uses the `Keep` by which a lookup makes a charge outlive its payer. The recount then finds the charge, and its ID still replays.
+
+| Option | Why it lost |
+|---|---|
+| Send the copy to every member (the first draft) | `peak-holds.json` refunds one job in twenty, and nine sites that do not read the stream would each store every copy for a day (computed). It goes to the two readers, which drop it if they have logged that they have the charge, and to all in reach only if a reader is cut off |
+| Let a refund wait for the copy, as a lookup does (argued) | Refunds would be `unavailable` behind any backlog, and while an index is down |
+| Count no more of a lost site's refunds than it is known to have spent (argued) | It passes the test, and does nothing for an account with any earlier spending |
+| Send the copy with each reply to a poll (argued) | A poll does not say that it is for a refund, so every lookup would read a block of the stream |
+
+**What it cost.** The refund of an own ID that was charged in an unsettled generation, which is about the last three hours, sends two more messages. It also reads one block of the payer's stream, which may wait for the disk. Neither was measured. Redemptions do no more work.
+
+**What is left.** If the steward orders the refund, and the payer is lost before that order reaches it and before its stream is copied, the refund is still written off beside its charge. That call had no yes. The same holds if the payer's own order reaches some member and its copy reaches neither reader. `norIfItsPayerIsLostBeforeTheOrderArrives` is expected to fail, and a credit by the archive is right in both cases.
+
+**Tests.** `FallingWriteOffTest.aCreditDoesNotPayForARefundWhoseChargeIsForgotten` and `norForOneThatTheStewardHadOrdered`.
+
+## A refund that only later sites are left to count
+
+This neighbouring case needs the loss of every site that was a member at the refund. We set out to make a join complete only once the new site has the records of refunds, and did not build that.
+A site that loses every older one before then has no records either way, and it already says so: the marker that vouches for its books follows the records in one lane, so its accounts are among `lost_books`, and `credit --all` leaves them out. `InexactWriteOffsTest.aNewSiteThatLacksAnUnpaidRefundSaysThatItsLossesAreUnknown` cuts that lane after each record, and finds the figure either exact or unknown. It has one new site, which is then both the steward and the recorder.
+
+A refund from before version 12 is on no list, so a new site has it only within the totals, and counts it again if it is repeated after the join. `soDoesOneFromBeforeVersion12` shows 8 for 4, and is expected to fail. These cures were argued.
+
+| Option | Why it lost |
+|---|---|
+| List those records at the finalize | Stored IDs cannot be listed |
+| Have the steward send the earlier record with each repeat | The order comes from another site and can be first, so the new site would need a mark for each ID of whether the totals had it |
+| Take the lost sites' totals as a bound | A refund that was never paid looks the same as one that was counted twice |
