@@ -83,7 +83,7 @@ final class CallRouter {
 
   private void route(Attempt attempt) {
     Leader leader = node.leader();
-    if (leader != null) {
+    if (leader != null && (node.ledger().stopped() || !node.stopped() || mayForward(attempt))) {
       leader.accept(attempt);
     } else if (!mayForward(attempt)) {
       attempts.answer(attempt, Answer.No.UNDECIDED);
@@ -99,7 +99,7 @@ final class CallRouter {
    * site still takes an order to fence, which may overrule the objection that stopped it.
    */
   private boolean mayForward(Attempt attempt) {
-    if (node.ledger().stopped()) {
+    if (node.stopped()) {
       return attempt.request instanceof Request.Fence;
     }
     return node.serving() || hasServed;

@@ -21,6 +21,8 @@ import dev.escrow.node.parts.PassedOrders;
 import dev.escrow.node.parts.Passer;
 import dev.escrow.node.parts.Passing;
 import dev.escrow.node.parts.Porter;
+import dev.escrow.node.parts.SiteGate;
+import dev.escrow.node.parts.SiteState;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
 import dev.escrow.node.request.SiteMoment;
@@ -59,10 +61,12 @@ final class Division implements Contacts {
   private final Herald herald;
   private final Porter porter;
   private final AtomicReferenceArray<FeedRoom.Use> feedUses;
+  private final SiteGate gate;
   private final FarNodes farNodes = new FarNodes();
   private volatile Cluster cluster;
-  private List<RunningPart> sharingMemory = List.of();
+  private List<RunningPart> runningParts = List.of();
   private ReplicatedLog.Restriction restriction = ReplicatedLog.Restriction.NONE;
+  private volatile SiteState state;
 
   Division(Cluster cluster, Host host, Node.Settings settings, SiteMember.Shell shell) {
     this.cluster = cluster;
@@ -71,6 +75,7 @@ final class Division implements Contacts {
     this.settings = settings.sharedAmong(cluster.parts());
     filterBytes = settings.store().filterBytes();
     int parts = cluster.parts();
+    boolean mayBeRestored = cluster.topology().size() > 1 && !host.disk().list("").isEmpty();
     var networks = new PartNetworks(host, parts);
     site = new Host(host.self(), host.loop(), host.disk(), host.bootMemory(), networks.ofSite());
     shared =
@@ -82,6 +87,8 @@ final class Division implements Contacts {
             settings.log().fittedTo(host.disk().totalBytes()),
             this,
             (part, members) -> Teams.of(parts, members).team(part));
+    gate = new SiteGate(host.loop(), shared, parts, mayBeRestored);
+    state = gate.look();
     standIns = eachPart(_ -> new StandIns());
     places =
         eachPart(
@@ -127,6 +134,7 @@ final class Division implements Contacts {
             settings,
             shell.observer(part),
             (partHost, _, machine, others, _) -> shared.open(part, partHost, machine, others));
+    node.heedSite(state);
     shell.prepare(part, node);
     node.heedLossesOf(shared.log());
     return node;
@@ -155,6 +163,11 @@ final class Division implements Contacts {
     shareMemory();
     IntStream.range(0, places.size()).forEach(this::shareDisk);
     porter.tick();
+    SiteState next = gate.look();
+    if (next != state) {
+      state = next;
+      runningParts.forEach(part -> part.run(node -> node.heedSite(next)));
+    }
   }
 
   private void shareDisk(int part) {
@@ -175,8 +188,8 @@ final class Division implements Contacts {
   private void shareMemory() {
     List<RunningPart> running =
         places.stream().map(Place::running).filter(Objects::nonNull).toList();
-    if (!running.equals(sharingMemory)) {
-      sharingMemory = running;
+    if (!running.equals(runningParts)) {
+      runningParts = running;
       running.forEach(part -> part.run(node -> node.setFilterBytes(filterBytes / running.size())));
     }
   }

@@ -14,6 +14,7 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Observer;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.View;
@@ -32,6 +33,7 @@ import dev.escrow.node.front.Forwarding;
 import dev.escrow.node.leader.Leader;
 import dev.escrow.node.leader.RecentCharges;
 import dev.escrow.node.lookup.IdLookups;
+import dev.escrow.node.parts.SiteState;
 import dev.escrow.node.request.Attempt;
 import dev.escrow.node.request.Attempts;
 import dev.escrow.node.request.Caller;
@@ -112,6 +114,7 @@ public final class Node {
   private LongSupplier lastLossMillis = () -> ownLog().map(SiteLog::lastLossMillis).orElse(0L);
   private @Nullable Leader leader;
   private long ledNanos;
+  private SiteState siteState = SiteState.RUNNING;
 
   /** When this process first knew of a leader. Its whole site may just have been restored. */
   private OptionalLong firstLedNanos = OptionalLong.empty();
@@ -479,7 +482,25 @@ public final class Node {
   }
 
   public boolean serving() {
-    return log.ready() && !ledger().stopped();
+    return log.ready() && !stopped();
+  }
+
+  void heedSite(SiteState state) {
+    siteState = state;
+  }
+
+  /**
+   * Whether it has stopped at another site's word, in this part or another. A part that has handed
+   * everything back goes on, since it has yet to follow those that have left the cluster.
+   */
+  boolean stopped() {
+    return ledger().stopped()
+        || (siteState == SiteState.STOPPED
+            && ledger().retirement().compareTo(Retirement.Stage.AWAITING_ARCHIVERS) < 0);
+  }
+
+  boolean awaitsOtherParts() {
+    return siteState == SiteState.STARTING;
   }
 
   Cluster cluster() {
@@ -553,7 +574,7 @@ public final class Node {
       }
       leader.tick();
       counters.noteLimits(leader.budget(), now);
-      if (!ledger().stopped()) {
+      if (!stopped()) {
         keepalive.remindFenced(cluster, ledger().topology().roster());
       }
       if (attempts.isEmpty() && cluster.topology().size() == 1) {
@@ -568,7 +589,7 @@ public final class Node {
           pauseNanos = Math.max(TICK_NANOS, Timing.LEADER_DOUBTED_NANOS - silenceNanos);
         }
         noteLeader(now, pauseNanos);
-      } else if (log.backed() && !ledger().stopped()) {
+      } else if (log.backed() && !stopped()) {
         keepalive.sayAlive(cluster, log.majorityOverdueNanos());
       } else if (serving()) {
         keepalive.keepVigil(cluster, now - ledNanos, log.siteSilenceNanos());
@@ -602,7 +623,7 @@ public final class Node {
 
   /** A part without a backed primary is silent, but not cut off, while its site's log goes on. */
   private boolean siteHasMajority() {
-    return log.siteSilenceNanos() < Timing.LEADER_DOUBTED_NANOS && !ledger().stopped();
+    return log.siteSilenceNanos() < Timing.LEADER_DOUBTED_NANOS && !stopped();
   }
 
   private void noteLeader(long nowNanos, long pauseNanos) {
@@ -679,7 +700,9 @@ public final class Node {
               indexes,
               lookups,
               afterAbsence,
-              firstLedNanos.orElse(loop.nanos()));
+              firstLedNanos.orElse(loop.nanos()),
+              Node.this::stopped,
+              Node.this::awaitsOtherParts);
       if (cluster.parts() > 1) {
         // The leader of a whole log has just been answered by a majority. A primary has not.
         next.links().leaderEpoch().setBacked(log.backed(), 0);

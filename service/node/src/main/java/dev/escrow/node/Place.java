@@ -136,8 +136,7 @@ final class Place {
           dismissedNanos = loop.nanos();
         } else if (stage == Stage.LOADING) {
           whenNode(
-              node -> node.isLed() || node.ledger().stopped(),
-              () -> advance(Stage.LOADING, Stage.RUNNING));
+              node -> node.isLed() || node.stopped(), () -> advance(Stage.LOADING, Stage.RUNNING));
         }
       }
       case LINGERING -> {

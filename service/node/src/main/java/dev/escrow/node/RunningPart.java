@@ -106,7 +106,7 @@ final class RunningPart implements Deputy.Part {
   @Override
   public Optional<PartNews> news() {
     Node running = requireNonNull(node);
-    if (!running.log().ready() && !running.ledger().stopped()) {
+    if (!running.log().ready() && !running.stopped()) {
       return Optional.empty();
     }
     if (news == null || loop.nanos() - newsNanos >= NEWS_LASTS_NANOS) {

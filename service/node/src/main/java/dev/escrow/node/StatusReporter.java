@@ -167,13 +167,13 @@ final class StatusReporter {
   }
 
   private Readiness readiness(Ledger ledger) {
-    if (ledger.stopped()) {
+    if (node.stopped()) {
       return ledger.isFenced() ? Readiness.FENCED : Readiness.STOPPED;
     }
     if (log.shortOfDisk()) {
       return Readiness.DISK_FULL;
     }
-    if (node.serving() && node.hadLeaderWithin(UNREADY_AFTER_NANOS)) {
+    if (node.serving() && !node.awaitsOtherParts() && node.hadLeaderWithin(UNREADY_AFTER_NANOS)) {
       if (!hasBeacons) {
         return Readiness.AWAITING_UDP;
       }

@@ -41,6 +41,7 @@ import dev.escrow.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,8 @@ public final class Leader {
   private final LeaderFitness fitness;
   private final ReplicaComparison replicas;
   private final VersionAcceptance acceptance;
+  private final BooleanSupplier stopped;
+  private final BooleanSupplier awaitsOtherParts;
   private final EntryGap entryGap;
   private final EntryBudget budget = new EntryBudget();
   private final Encoder out = new Encoder();
@@ -129,6 +132,7 @@ public final class Leader {
   /**
    * @param afterAbsence whether the site has been without a leader for long
    * @param firstLedNanos when this process first knew of any leader
+   * @param stopped whether the site has stopped, in this part or another
    */
   public Leader(
       Host host,
@@ -144,7 +148,11 @@ public final class Leader {
       IndexHost indexes,
       IdLookups lookups,
       boolean afterAbsence,
-      long firstLedNanos) {
+      long firstLedNanos,
+      BooleanSupplier stopped,
+      BooleanSupplier awaitsOtherParts) {
+    this.stopped = stopped;
+    this.awaitsOtherParts = awaitsOtherParts;
     this.host = host;
     this.log = log;
     this.ledger = ledger;
@@ -199,7 +207,7 @@ public final class Leader {
             cluster,
             term,
             ledger.streams(),
-            ledger::stopped,
+            stopped,
             ledger::hasToldAllTopUpsTo,
             () -> departed,
             ledger::entries,
@@ -449,7 +457,7 @@ public final class Leader {
     inTouch = backed;
     router.tick(now);
     reviewMoves(now);
-    links.tick(now, backed && !ledger.stopped(), overdueNanos);
+    links.tick(now, backed && !stopped.getAsBoolean(), overdueNanos);
     admission.tick(now, log.syncNanos());
     trouble.tick(now);
     challenges.tick(now);
@@ -541,11 +549,16 @@ public final class Leader {
     EntryBatcher.Draft draft = batcher.takeReady(now);
     if (draft != null) {
       append(draft, now);
-    } else {
-      boolean holding = holdUntilNanos - now > 0 && !links.heardFromAll();
+    } else if (!isHeldByOtherParts() || challenges.needAnEntry() || inbox.holdsAContradiction()) {
+      boolean holding = isHeldByOtherParts() || (holdUntilNanos - now > 0 && !links.heardFromAll());
       log.cadence().ifPresentOrElse(it -> entryGap.keep(it, now), () -> entryGap.entryBegan(now));
       batcher.begin(!holding, router.takeReports(), now, this::propose);
     }
+  }
+
+  /** Its ledger then sends nothing new, so it gets only the entries that concern objections. */
+  private boolean isHeldByOtherParts() {
+    return (awaitsOtherParts.getAsBoolean() || stopped.getAsBoolean()) && !ledger.stopped();
   }
 
   /** The lookup may have been slow, so everything that depends on the time is decided only now. */

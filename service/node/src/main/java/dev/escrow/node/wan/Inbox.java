@@ -104,6 +104,13 @@ public final class Inbox {
     }
   }
 
+  /**
+   * Whether another site's receipt shows that it remembers more of this one than the ledger does.
+   */
+  public boolean holdsAContradiction() {
+    return Arrays.stream(receipts).anyMatch(it -> it != null && streams.contradicts(it));
+  }
+
   /** The frames of a paused lane wait here. Its sender stops once some megabytes do. */
   public void setPaused(Lane lane, boolean isPaused) {
     if (isPaused) {

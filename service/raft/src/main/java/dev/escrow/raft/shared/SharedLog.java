@@ -291,6 +291,11 @@ public final class SharedLog {
     return newest == null ? 0 : newest.beats().get(part).fronts();
   }
 
+  /** Whether any part has logged that it has stopped at another site's word. */
+  public boolean hasStopped() {
+    return folded.fold().facts().stopped();
+  }
+
   /** The other sites that every part has fenced, one bit each. */
   public long fenced() {
     return folded.fold().facts().fenced();
