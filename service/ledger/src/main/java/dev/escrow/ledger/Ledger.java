@@ -569,6 +569,17 @@ public final class Ledger {
     return parts.losses.lastHeldAt(holder, from);
   }
 
+  /** What an order to fence, move, retire or leave would now be told. It changes nothing. */
+  public Answer rehearse(Request order) {
+    return switch (order) {
+      case Request.Fence fence -> parts.quorum.rehearseFence(fence.site());
+      case Request.Move move -> parts.moves.rehearse(move.to());
+      case Request.Retire _ -> parts.retirement.rehearseBeginning();
+      case Request.Leave _ -> parts.retirement.rehearseLeaving();
+      default -> throw new IllegalArgumentException("no order that changes the sites");
+    };
+  }
+
   public Retirement.Stage retirement() {
     return parts.retirement.stage();
   }

@@ -115,6 +115,7 @@ final class LedgerParts {
   final Quorum quorum;
   final Membership membership;
   final Restating restating;
+  final Moves moves;
   final Retirement retirement;
   final HoldStore holdStore;
   final Headroom headroom;
@@ -304,7 +305,7 @@ final class LedgerParts {
                 headroom));
     freezes = components.add("freezes", new Freezes(site, staleness, this::isDrained));
     feedClocks = components.add("feed clocks", new FeedClocks(site));
-    var moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);
+    moves = new Moves(site, membership, handover, losses, writeOffEvents, suspensions);
     retirement =
         components.add("retirement", new Retirement(site, moves, holdings, this::mayYetCharge));
     requests =

@@ -14,6 +14,7 @@ import dev.escrow.node.feed.FeedRoom;
 import dev.escrow.node.leader.FileSettings;
 import dev.escrow.node.parts.Deputy;
 import dev.escrow.node.parts.Errands;
+import dev.escrow.node.parts.Finisher;
 import dev.escrow.node.parts.Herald;
 import dev.escrow.node.parts.PartNetworks;
 import dev.escrow.node.parts.PartOrders;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -62,6 +64,7 @@ final class Division implements Contacts {
   private final Porter porter;
   private final AtomicReferenceArray<FeedRoom.Use> feedUses;
   private final SiteGate gate;
+  private final Finisher finisher;
   private final FarNodes farNodes = new FarNodes();
   private volatile Cluster cluster;
   private List<RunningPart> runningParts = List.of();
@@ -110,6 +113,11 @@ final class Division implements Contacts {
     networks.onAbsentPart(porter::receive);
     feedUses =
         new AtomicReferenceArray<>(eachPart(_ -> FeedRoom.Use.NONE).toArray(FeedRoom.Use[]::new));
+    finisher = new Finisher(site, () -> this.cluster, shared.log()::leads, this::toPart);
+  }
+
+  private void toPart(int part, Consumer<PartOrders> errand) {
+    place(part).loop().execute(() -> errand.accept(orders(part)));
   }
 
   private <T> List<T> eachPart(IntFunction<T> make) {
@@ -154,6 +162,7 @@ final class Division implements Contacts {
     passers.forEach(passer -> site.network().onPeerExit(passer::noteExit));
     errands.start();
     herald.start();
+    finisher.start();
     host.loop().schedule(FOLLOW_LOG_NANOS, this::followTheLog);
   }
 
@@ -217,8 +226,14 @@ final class Division implements Contacts {
     return passers.get(part).intake(place(part).loop(), caller);
   }
 
-  PartOrders passedOrders(int part) {
-    return new PassedOrders(errands, part, place(part).loop());
+  /** For use on the part's loop. */
+  PartOrders orders(int part) {
+    RunningPart own = place(part).answering();
+    return own != null ? own.orders() : new PassedOrders(errands, part, place(part).loop());
+  }
+
+  Optional<String> alarm() {
+    return finisher.alarm();
   }
 
   SiteMoment moment(int part) {

@@ -8,6 +8,10 @@ import dev.escrow.api.FeedReply;
 import dev.escrow.api.FeedSums;
 import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
+import dev.escrow.ledger.Ledger;
+import dev.escrow.ledger.membership.Retirement;
+import dev.escrow.ledger.model.Answer;
+import dev.escrow.ledger.model.Answer.No;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.Request;
@@ -15,6 +19,8 @@ import dev.escrow.ledger.model.Topology;
 import dev.escrow.node.config.Millis;
 import dev.escrow.node.feed.FeedReader;
 import dev.escrow.node.leader.Leader;
+import dev.escrow.node.parts.SiteChange;
+import dev.escrow.node.parts.Standing;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Submission;
 import dev.escrow.node.request.Translator;
@@ -36,7 +42,7 @@ record NodeOrders(Node node, Loop loop, Translator translator, Barriers barriers
 
   @Override
   public void fence(String site, boolean asMinority, Consumer<Reply> done) {
-    submit(aboutSite(site, position -> new Request.Fence(position, asMinority)), done);
+    submit(orderFor(SiteChange.fence(site, asMinority)), done);
   }
 
   @Override
@@ -51,17 +57,67 @@ record NodeOrders(Node node, Loop loop, Translator translator, Barriers barriers
 
   @Override
   public void moveTo(String site, Consumer<Reply> done) {
-    submit(aboutSite(site, Request.Move::new), done);
+    submit(orderFor(SiteChange.moveTo(site)), done);
   }
 
   @Override
   public void retire(Consumer<Reply> done) {
-    submit(new Submission.Valid(new Request.Retire()), done);
+    submit(orderFor(SiteChange.RETIRE), done);
+  }
+
+  /** The other sites soon tell one that has left that it is fenced, and then it decides nothing. */
+  @Override
+  public void leave(Consumer<Reply> done) {
+    if (hasLeft()) {
+      done.accept(reply(node.ledger().rehearse(new Request.Leave())));
+    } else {
+      submit(orderFor(SiteChange.LEAVE), done);
+    }
+  }
+
+  private boolean hasLeft() {
+    return node.ledger().retirement() == Retirement.Stage.LEFT;
+  }
+
+  private Submission orderFor(SiteChange change) {
+    return switch (change.kind()) {
+      case FENCE -> aboutSite(change.site(), site -> new Request.Fence(site, false));
+      case FENCE_AS_MINORITY -> aboutSite(change.site(), site -> new Request.Fence(site, true));
+      case MOVE -> aboutSite(change.site(), Request.Move::new);
+      case RETIRE -> new Submission.Valid(new Request.Retire());
+      case LEAVE -> new Submission.Valid(new Request.Leave());
+    };
   }
 
   @Override
-  public void leave(Consumer<Reply> done) {
-    submit(new Submission.Valid(new Request.Leave()), done);
+  public void rehearse(SiteChange change, Consumer<Reply> done) {
+    Submission order = orderFor(change);
+    if (!(order instanceof Submission.Valid valid)) {
+      submit(order, done); // It is refused at once.
+    } else {
+      done.accept(reply(isCurrent() ? node.ledger().rehearse(valid.request()) : No.UNDECIDED));
+    }
+  }
+
+  @Override
+  public void standing(Consumer<Optional<Standing>> done) {
+    if (isCurrent()) {
+      Ledger ledger = node.ledger();
+      var standing =
+          new Standing(ledger.topology().configuration(), ledger.fencedByAMinority(), hasLeft());
+      done.accept(Optional.of(standing));
+    } else {
+      done.accept(Optional.empty());
+    }
+  }
+
+  private boolean isCurrent() {
+    node.log().applyPutOff();
+    return node.isLed() || hasLeft();
+  }
+
+  private Reply reply(Answer answer) {
+    return translator.reply(answer, node.ledger().site.self, node.ledger().topology().roster());
   }
 
   private Submission aboutSite(String site, IntFunction<Request> order) {
@@ -94,8 +150,8 @@ record NodeOrders(Node node, Loop loop, Translator translator, Barriers barriers
           new Reply.Problem(Code.UNAVAILABLE, "the leader has yet to hear from every node"));
     } else if (!leader.acceptance().tryToAccept(version)) {
       String detail =
-          "%s can accept only version %d next, and only once all of its nodes run a release that knows it"
-              .formatted(site, node.ledger().activeVersion() + 1);
+          "%s can accept version %d only once all of its nodes run a release that knows it"
+              .formatted(site, version);
       done.accept(new Reply.Problem(Code.INVALID, detail));
     } else {
       var undecided = new Reply.Problem(Code.UNAVAILABLE, "the site may yet accept it; ask again");

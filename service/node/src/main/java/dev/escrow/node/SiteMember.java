@@ -126,8 +126,12 @@ public final class SiteMember {
 
   /** Takes orders in the same way. For use on the part's loop. */
   public PartOrders orders(int part) {
-    Node node = answering(part);
-    return node != null ? node.orders() : requireNonNull(division).passedOrders(part);
+    return division != null ? division.orders(part) : requireNonNull(node(0)).orders();
+  }
+
+  /** Present while an order has long been done in only some parts. */
+  public Optional<String> orderAlarm() {
+    return division == null ? Optional.empty() : division.alarm();
   }
 
   /** See {@link Node#moment}. For any thread. */

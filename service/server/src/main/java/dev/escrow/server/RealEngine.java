@@ -105,7 +105,8 @@ public final class RealEngine implements Engine {
     NodeStatus status =
         shared == null
             ? own.firstEntry().getValue()
-            : new WholeStatus(shared, doors.size(), own, runs.size(), news).status();
+            : new WholeStatus(shared, doors.size(), own, runs.size(), news, member.orderAlarm())
+                .status();
     long newestMillis =
         own.isEmpty()
             ? member.newestRecordMillis()

@@ -46,7 +46,8 @@ record WholeStatus(
     int parts,
     SortedMap<Integer, NodeStatus> own,
     int expected,
-    SortedMap<Integer, PartNews> news) {
+    SortedMap<Integer, PartNews> news,
+    Optional<String> orderAlarm) {
   /** The slowest failover takes less. */
   private static final long UNLED_NANOS = SECONDS.toNanos(4);
 
@@ -181,6 +182,7 @@ record WholeStatus(
             part.alarms().stream()
                 .filter(alarm -> !common.contains(alarm))
                 .forEach(alarm -> alarms.add("in part " + number + ", " + alarm)));
+    orderAlarm.ifPresent(alarms::add);
     if (own.isEmpty() && shared.log().progress().ownSpace() != DiskSpace.AMPLE) {
       alarms.add("this node's disk is nearly full; give it more space");
     }

@@ -7,6 +7,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.Parts;
 import dev.escrow.api.Reply;
 import dev.escrow.node.parts.PartOrders;
+import dev.escrow.node.parts.SiteChange;
 import dev.escrow.server.ingress.Ingress;
 import dev.escrow.server.ingress.Metrics;
 import dev.escrow.server.ingress.Orders;
@@ -20,6 +21,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two parts, of which the second has a loop of its own. */
 class OrdersToPartsTest {
@@ -53,6 +56,46 @@ class OrdersToPartsTest {
     assertThat(second.ordered).containsExactly("retire", "retire");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INVALID", "UNAVAILABLE"})
+  void anOrderThatOnePartObjectsToReachesNone(Code objection) throws Exception {
+    second.rehearsal = new Reply.Problem(objection, "no");
+
+    assertThat(retire()).isEqualTo(second.rehearsal);
+
+    assertThat(first.ordered).isEmpty();
+    assertThat(second.ordered).isEmpty();
+  }
+
+  @Test
+  void aFenceGoesOnWithoutAPartThatIsDownButNotIfOneReachesTheSite() throws Exception {
+    second.rehearsal = new Reply.Problem(Code.INVALID, "it is in reach");
+    assertThat(change(SiteChange.fence("fra", false))).isEqualTo(second.rehearsal);
+    assertThat(first.ordered).isEmpty();
+
+    second.rehearsal = new Reply.Problem(Code.UNAVAILABLE, "no answer");
+    change(SiteChange.fence("fra", false));
+    assertThat(first.ordered).containsExactly("fence fra");
+  }
+
+  @Test
+  void anOrderThatSomePartHasTakenIsNeverCalledRefused() throws Exception {
+    first.rehearsal = new Reply.Yes(0, "iad", true);
+    second.rehearsal = new Reply.Problem(Code.INVALID, "no");
+    second.refuses = true;
+
+    assertThat(retire()).extracting("code").isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aPartThatAnOrderDoesNotConcernCannotRefuseIt() throws Exception {
+    second.refuses = true;
+    assertThat(retireWhereConcerned()).isInstanceOf(Reply.Yes.class);
+
+    first.refuses = true;
+    assertThat(retireWhereConcerned()).extracting("code").isEqualTo(Code.INVALID);
+  }
+
   @Test
   void aCreditGoesToItsAccountsPartAlone() throws Exception {
     assertThat(Parts.of("feed-6", 2)).isOne();
@@ -83,7 +126,15 @@ class OrdersToPartsTest {
   }
 
   private Reply retire() throws Exception {
-    return ask((orders, done) -> orders.toEveryPart(PartOrders::retire, done));
+    return change(SiteChange.RETIRE);
+  }
+
+  private Reply retireWhereConcerned() throws Exception {
+    return ask((orders, done) -> orders.toPartsConcerned(PartOrders::retire, done));
+  }
+
+  private Reply change(SiteChange change) throws Exception {
+    return ask((orders, done) -> orders.change(change, done));
   }
 
   private PartOrders.Survey losses(long from) throws Exception {

@@ -20,6 +20,8 @@ import dev.escrow.ledger.model.RequestId;
 import dev.escrow.ledger.model.SiteVersions;
 import dev.escrow.node.AdminApi;
 import dev.escrow.node.config.Cluster;
+import dev.escrow.node.parts.SiteChange;
+import dev.escrow.node.parts.Standing;
 import dev.escrow.node.request.CallBatch;
 import dev.escrow.node.request.Caller;
 import dev.escrow.node.request.Intake;
@@ -69,6 +71,10 @@ public final class ScriptedNode implements Engine, Backend, AdminApi {
   /** The cluster's further parts. */
   final List<Part> otherParts = new ArrayList<>();
 
+  /** What it says when it is asked for an objection to an order. */
+  volatile Reply rehearsal = new Reply.Yes(0, "iad", false);
+
+  volatile boolean refuses;
   volatile List<String> fenced = List.of("sin");
 
   private final Loop loop;
@@ -239,7 +245,8 @@ public final class ScriptedNode implements Engine, Backend, AdminApi {
   @Override
   public void retire(Consumer<Reply> done) {
     ordered.add("retire");
-    done.accept(reply(Call.purchase(ready ? "acme" : "unavailable", "retire", 1)));
+    String outcome = refuses ? "invalid" : ready ? "acme" : "unavailable";
+    done.accept(reply(Call.purchase(outcome, "retire", 1)));
   }
 
   @Override
@@ -258,6 +265,16 @@ public final class ScriptedNode implements Engine, Backend, AdminApi {
   public void leave(Consumer<Reply> done) {
     ordered.add("leave");
     done.accept(reply(Call.purchase(ready ? "acme" : "unavailable", "leave", 1)));
+  }
+
+  @Override
+  public void rehearse(SiteChange change, Consumer<Reply> done) {
+    done.accept(rehearsal);
+  }
+
+  @Override
+  public void standing(Consumer<Optional<Standing>> done) {
+    done.accept(Optional.empty());
   }
 
   @Override

@@ -23,6 +23,15 @@ public record Moves(
 
   /** Decides an operator's order. It is a replay if this site has no slots. */
   public Answer moveAllTo(int to) {
+    Answer answer = rehearse(to);
+    if (answer instanceof Answer.Yes yes && !yes.replayed()) {
+      moveAll(_ -> to);
+    }
+    return answer;
+  }
+
+  /** What that order would be told. */
+  public Answer rehearse(int to) {
     if (to == site.self || !site.topology.roster().has(to) || site.topology.isRetiring(to)) {
       return No.CANNOT_STEWARD;
     }
@@ -30,11 +39,7 @@ public record Moves(
       return new Answer.Yes(0, site.self, true);
     }
     No objection = objection();
-    if (objection != null) {
-      return objection;
-    }
-    moveAll(_ -> to);
-    return new Answer.Yes(0, site.self, false);
+    return objection != null ? objection : new Answer.Yes(0, site.self, false);
   }
 
   /** Why this site cannot give its slots away now, or null if it can. */

@@ -71,6 +71,14 @@ public final class Quorum implements Component {
     return new Answer.Yes(0, site.self, false);
   }
 
+  /** Refuses a fence only of a site that is in reach. The other obstacles need a leader's view. */
+  public Answer rehearseFence(int other) {
+    Roster roster = site.topology.roster();
+    return other < roster.size() && roster.has(other) && site.view.of(other) == Reach.UP
+        ? Answer.No.NOT_CUT_OFF
+        : new Answer.Yes(0, site.self, roster.isFenced(other));
+  }
+
   /**
    * The sites that an operator declares lost in this entry. A lost site can never withdraw its
    * objection. A stopped site reaches no other, so only an order to fence as a minority counts.

@@ -83,30 +83,40 @@ public final class Retirement implements Component {
 
   /** Decides an operator's order to begin. */
   public Answer begin() {
+    Answer answer = rehearseBeginning();
+    if (answer instanceof Answer.Yes yes && !yes.replayed()) {
+      moves.membership().adopt(site.topology.configuration().retiring(site.self));
+    }
+    return answer;
+  }
+
+  /** What that order would be told. */
+  public Answer rehearseBeginning() {
     if (isRetiring()) {
       return new Answer.Yes(0, site.self, true);
     }
     Configuration next = site.topology.configuration().retiring(site.self);
     No objection = next.retiring() == 0 ? No.LAST_SITE : moves.objection();
-    if (objection != null) {
-      return objection;
-    }
-    moves.membership().adopt(next);
-    return new Answer.Yes(0, site.self, false);
+    return objection != null ? objection : new Answer.Yes(0, site.self, false);
   }
 
   /** Decides an operator's order to leave. The members learn of it from the next lane headers. */
   public Answer leave() {
+    Answer answer = rehearseLeaving();
+    if (answer instanceof Answer.Yes yes && !yes.replayed()) {
+      hasLeft = true;
+      site.sendToAll(site.others(), new Message.Trace());
+    }
+    return answer;
+  }
+
+  /** What that order would be told. */
+  public Answer rehearseLeaving() {
     if (stage() != Stage.CLOSED) {
       return hasLeft ? new Answer.Yes(0, site.self, true) : No.NOT_CLOSED;
     }
     No objection = moves.objection();
-    if (objection != null) {
-      return objection;
-    }
-    hasLeft = true;
-    site.sendToAll(site.others(), new Message.Trace());
-    return new Answer.Yes(0, site.self, false);
+    return objection != null ? objection : new Answer.Yes(0, site.self, false);
   }
 
   /** From then on the ledger takes no request and no frame. */

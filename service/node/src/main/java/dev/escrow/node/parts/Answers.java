@@ -80,6 +80,16 @@ final class Answers {
         : Optional.empty();
   }
 
+  static byte[] encodeStanding(Optional<Standing> standing) {
+    Encoder out = new Encoder().flag(standing.isPresent());
+    standing.ifPresent(it -> it.encode(out));
+    return out.take();
+  }
+
+  static Optional<Standing> standing(Decoder in) {
+    return in.flag() ? Optional.of(Standing.decode(in)) : Optional.empty();
+  }
+
   static byte[] encode(Surveyed surveyed) {
     Survey survey = surveyed.survey();
     Encoder out = new Encoder().flag(surveyed.isCurrent()).flag(survey != null);

@@ -51,6 +51,7 @@ public final class Errands {
     long askedNanos;
     @Nullable PartNews news;
     long newsNanos;
+    volatile int version;
   }
 
   private final Host host;
@@ -86,6 +87,11 @@ public final class Errands {
     Contact contact = contacts[part];
     return Optional.ofNullable(contact.news)
         .filter(_ -> loop.nanos() - contact.newsNanos < NEWS_LASTS_NANOS);
+  }
+
+  /** The version that the part has last been heard to follow, or 0. For any thread. */
+  int versionOf(int part) {
+    return contacts[part].version;
   }
 
   /** For any thread. The answer comes on the host's loop, and is empty if none has come in time. */
@@ -162,6 +168,7 @@ public final class Errands {
     try {
       contact.news = PartNews.decode(new Decoder(news.bytes()));
       contact.newsNanos = contact.askedNanos;
+      contact.version = contact.news.versions().active();
     } catch (MalformedException _) {
       passOver(contact); // It has none, since it is not serving the part.
     }

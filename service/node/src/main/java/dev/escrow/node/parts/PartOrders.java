@@ -46,6 +46,12 @@ public interface PartOrders {
   /** Takes this site out of the cluster, once it has finished retiring. */
   void leave(Consumer<Reply> done);
 
+  /** Tells what that order would now be told, as far as this replica knows. It changes nothing. */
+  void rehearse(SiteChange change, Consumer<Reply> done);
+
+  /** The answer is empty if this replica may be far behind. */
+  void standing(Consumer<Optional<Standing>> done);
+
   /** Gives back units that were written off, until so many have been in all. */
   void credit(String account, long totalUnits, Consumer<Reply> done);
 
@@ -61,7 +67,7 @@ public interface PartOrders {
   void reopen(String firstSteward, Consumer<Reply> done);
 
   /**
-   * Has the site accept the next version of the protocol, which the other sites then do too. Only
+   * Has the site accept a newer version of the protocol, which the other sites then do too. Only
    * the leader takes this order, and only if every member knows the version.
    */
   void acceptVersion(int version, Consumer<Reply> done);

@@ -16,6 +16,7 @@ import dev.escrow.base.Decoder;
 import dev.escrow.base.Encoder;
 import dev.escrow.base.MalformedException;
 import dev.escrow.host.Loop;
+import dev.escrow.ledger.model.ProtocolVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -47,7 +48,9 @@ public record PassedOrders(Errands errands, int part, Loop loop) implements Part
     EVENTS,
     ACCOUNTS,
     SUMS,
-    SURVEY;
+    SURVEY,
+    REHEARSE,
+    STANDING;
 
     Encoder begin() {
       return new Encoder().tag(ordinal());
@@ -65,6 +68,8 @@ public record PassedOrders(Errands errands, int part, Loop loop) implements Part
         case MOVE -> node.moveTo(in.text(), done);
         case RETIRE -> node.retire(done);
         case LEAVE -> node.leave(done);
+        case REHEARSE -> node.rehearse(SiteChange.decode(in), done);
+        case STANDING -> node.standing(it -> answer.accept(Answers.encodeStanding(it)));
         case CREDIT -> node.credit(in.text(), in.word(), done);
         case RECONCILE -> node.reconcile(in.text(), in.text(), in.flag(), done);
         case REOPEN -> node.reopen(in.text(), done);
@@ -105,6 +110,28 @@ public record PassedOrders(Errands errands, int part, Loop loop) implements Part
   @Override
   public void leave(Consumer<Reply> done) {
     order(Kind.LEAVE.begin(), done);
+  }
+
+  /**
+   * Under an earlier version a part that runs elsewhere cannot be asked, and passes for willing.
+   */
+  @Override
+  public void rehearse(SiteChange change, Consumer<Reply> done) {
+    int version = errands.versionOf(part);
+    if (version >= ProtocolVersion.FOURTH) {
+      order(change.encode(Kind.REHEARSE.begin()), done);
+    } else {
+      done.accept(version == 0 ? UNANSWERED : new Reply.Yes(0, "", false));
+    }
+  }
+
+  @Override
+  public void standing(Consumer<Optional<Standing>> done) {
+    if (errands.versionOf(part) < ProtocolVersion.FOURTH) {
+      done.accept(Optional.empty());
+    } else {
+      ask(Kind.STANDING.begin(), Answers::standing, Optional.empty(), done);
+    }
   }
 
   @Override

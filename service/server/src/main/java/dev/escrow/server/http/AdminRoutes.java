@@ -6,6 +6,7 @@ import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.node.parts.PartOrders;
+import dev.escrow.node.parts.SiteChange;
 import dev.escrow.server.config.ClusterFile;
 import dev.escrow.server.http.Router.Errand;
 import dev.escrow.server.ingress.Orders;
@@ -36,28 +37,36 @@ final class AdminRoutes {
   private AdminRoutes() {}
 
   static Errand fence(String site, boolean asMinority) {
-    return ofEveryPart("fenced site " + site, (node, done) -> node.fence(site, asMinority, done));
+    return change("fenced site " + site, SiteChange.fence(site, asMinority));
   }
 
   static Errand move(String site, String to, View view) throws InvalidRequestException {
     requireOwn(site, view);
-    return ofEveryPart(
-        "moved this site's accounts to " + to, (node, done) -> node.moveTo(to, done));
+    return change("moved this site's accounts to " + to, SiteChange.moveTo(to));
   }
 
   static Errand retire(String site, View view) throws InvalidRequestException {
     requireOwn(site, view);
-    return ofEveryPart("begun to retire this site", PartOrders::retire);
+    return change("begun to retire this site", SiteChange.RETIRE);
   }
 
   static Errand leave(String site, View view) throws InvalidRequestException {
     requireOwn(site, view);
-    return ofEveryPart("removed this site", PartOrders::leave);
+    return change("removed this site", SiteChange.LEAVE);
   }
 
-  private static Errand ofEveryPart(String deed, BiConsumer<PartOrders, Consumer<Reply>> order) {
+  private static Errand change(String deed, SiteChange change) {
+    return order(deed, (orders, done) -> orders.change(change, done));
+  }
+
+  private static Errand ofPartsConcerned(
+      String deed, BiConsumer<PartOrders, Consumer<Reply>> order) {
+    return order(deed, (orders, done) -> orders.toPartsConcerned(order, done));
+  }
+
+  private static Errand order(String deed, BiConsumer<Orders, Consumer<Reply>> give) {
     return (orders, respond) ->
-        orders.toEveryPart(order, reply -> respond.accept(logged(reply, deed, Responses::done)));
+        give.accept(orders, reply -> respond.accept(logged(reply, deed, Responses::done)));
   }
 
   /** An order that has reached the wrong site must not act on that one. */
@@ -69,12 +78,12 @@ final class AdminRoutes {
   }
 
   static Errand releaseArchiver(String archiver) {
-    return ofEveryPart(
+    return ofPartsConcerned(
         "released archiver " + archiver, (node, done) -> node.releaseArchiver(archiver, done));
   }
 
   static Errand reopen(String firstSteward) {
-    return ofEveryPart(
+    return ofPartsConcerned(
         "reopened the accounts of " + firstSteward + " for purchases",
         (node, done) -> node.reopen(firstSteward, done));
   }
@@ -101,7 +110,11 @@ final class AdminRoutes {
       throw new InvalidRequestException("a version of the protocol is a whole number, such as 12");
     }
     String deed = "had this site accept version " + version + " of the protocol";
-    return ofEveryPart(deed, (node, done) -> node.acceptVersion(Integer.parseInt(version), done));
+    int number = Integer.parseInt(version);
+    return order(
+        deed,
+        (orders, done) ->
+            orders.toEveryPart((node, each) -> node.acceptVersion(number, each), done));
   }
 
   static Errand declareLost(String name, View view) {

@@ -7,10 +7,12 @@ import dev.escrow.api.Reply;
 import dev.escrow.host.Loop;
 import dev.escrow.ledger.model.Loss;
 import dev.escrow.node.parts.PartOrders;
+import dev.escrow.node.parts.SiteChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -59,20 +61,85 @@ public final class Orders {
   }
 
   /**
-   * Says yes once every part has. Parts share no rights, so an order that only some have carried
-   * out is safe, and a repeat finishes it.
+   * Says yes once every part has. A refusal means that no part has changed. Once any part has taken
+   * the order, the site finishes it by itself. A fence does not wait for a part that is down.
    */
+  public void change(SiteChange change, Consumer<Reply> done) {
+    if (parts.size() == 1) {
+      toPart(0, node -> change.giveTo(node, done));
+      return;
+    }
+    this.<Reply>gather(
+        (_, node, answer) -> node.rehearse(change, answer),
+        rehearsed -> {
+          Reply gravest = gravestOf(rehearsed);
+          boolean hasBegun =
+              rehearsed.stream().anyMatch(it -> it instanceof Reply.Yes yes && yes.replayed());
+          if (!hasBegun && (change.isFence() ? isRefusal(gravest) : isProblem(gravest))) {
+            done.accept(gravest);
+          } else {
+            siteLoop.execute(() -> toAll(change::giveTo, Orders::outcomeOfChange, done));
+          }
+        });
+  }
+
+  private static Reply outcomeOfChange(List<Reply> replies) {
+    Reply gravest = gravestOf(replies);
+    if (!(gravest instanceof Reply.Problem problem)
+        || replies.stream().allMatch(Orders::isRefusal)) {
+      return gravest;
+    }
+    String begun = "some parts have taken the order, and the rest will by themselves; one says: ";
+    return new Reply.Problem(
+        Code.UNAVAILABLE,
+        (replies.stream().allMatch(Orders::isProblem) ? "" : begun) + problem.detail());
+  }
+
+  /** Says yes once every part has. */
   public void toEveryPart(BiConsumer<PartOrders, Consumer<Reply>> order, Consumer<Reply> done) {
+    toAll(order, Orders::gravestOf, done);
+  }
+
+  /** For an order that a part refuses only if it has nothing to do. So only all can refuse it. */
+  public void toPartsConcerned(
+      BiConsumer<PartOrders, Consumer<Reply>> order, Consumer<Reply> done) {
+    toAll(
+        order,
+        replies -> {
+          List<Reply> concerned = replies.stream().filter(it -> !isRefusal(it)).toList();
+          return gravestOf(concerned.isEmpty() ? replies : concerned);
+        },
+        done);
+  }
+
+  private void toAll(
+      BiConsumer<PartOrders, Consumer<Reply>> order,
+      Function<List<Reply>, Reply> outcome,
+      Consumer<Reply> done) {
     this.<Reply>gather(
         (_, node, answer) -> order.accept(node, answer),
-        replies -> done.accept(Collections.max(replies, Comparator.comparingInt(Orders::gravity))));
+        replies -> done.accept(outcome.apply(replies)));
+  }
+
+  private static Reply gravestOf(List<Reply> replies) {
+    return Collections.max(replies, Comparator.comparingInt(Orders::gravity));
   }
 
   private static int gravity(Reply reply) {
-    if (reply instanceof Reply.Problem problem) {
-      return problem.code() == Code.UNAVAILABLE || problem.code() == Code.OVERLOADED ? 2 : 3;
+    if (isProblem(reply)) {
+      return isRefusal(reply) ? 3 : 2;
     }
     return reply instanceof Reply.Yes yes && yes.replayed() ? 0 : 1;
+  }
+
+  private static boolean isProblem(Reply reply) {
+    return reply instanceof Reply.Problem;
+  }
+
+  private static boolean isRefusal(Reply reply) {
+    return reply instanceof Reply.Problem problem
+        && problem.code() != Code.UNAVAILABLE
+        && problem.code() != Code.OVERLOADED;
   }
 
   /** A page of the accounts of all parts. */
@@ -143,7 +210,11 @@ public final class Orders {
             .toList();
     return new PartOrders.Survey(
         new Loss.Page(page.losses(), page.parts(), cursorAfter(paged, own).orElse(Loss.Page.END)),
-        surveys.getFirst().heir(),
+        surveys.stream()
+            .map(PartOrders.Survey::heir)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null),
         union(surveys, PartOrders.Survey::lostBooks),
         union(surveys, PartOrders.Survey::suspended),
         fenced,
