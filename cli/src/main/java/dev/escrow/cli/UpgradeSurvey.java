@@ -13,8 +13,7 @@ import java.util.Map;
 /**
  * How far a cluster has got in an upgrade, by its nodes' statuses.
  *
- * @param target the version of the protocol that comes next, or the present one if no node knows a
- *     newer
+ * @param target the newest version of the protocol that any node knows
  * @param sites those that are not fenced
  */
 record UpgradeSurvey(int target, List<Site> sites) {
@@ -23,11 +22,11 @@ record UpgradeSurvey(int target, List<Site> sites) {
   enum State {
     /** Every site follows the newest version that any node knows. */
     COMPLETE,
-    /** Every node knows the next version, and can still go back. */
+    /** Every node knows that version, and can still go back. */
     READY,
-    /** Some node is down, or does not know the next version. */
+    /** Some node is down, or does not know it. */
     BLOCKED,
-    /** A site has accepted the next version, so the others will. */
+    /** A site has accepted it, so the others will. */
     FINALIZING
   }
 
@@ -74,9 +73,7 @@ record UpgradeSurvey(int target, List<Site> sites) {
     }
     Map<String, List<JsonNode>> bySite =
         statuses.stream().collect(groupingBy(status -> status.path("site").asText()));
-    int leastActive =
-        bySite.values().stream().mapToInt(site -> highest(site, "active")).min().orElse(0);
-    int target = Math.min(leastActive + 1, highest(statuses, "newest"));
+    int target = highest(statuses, "newest");
     List<Site> sites = new ArrayList<>();
     nodesBySite.forEach(
         (name, nodes) ->

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -65,6 +66,10 @@ final class Division implements Contacts {
   private final AtomicReferenceArray<FeedRoom.Use> feedUses;
   private final SiteGate gate;
   private final Finisher finisher;
+
+  /** The newest version that any part is known to have accepted. */
+  private final AtomicInteger accepted = new AtomicInteger();
+
   private final FarNodes farNodes = new FarNodes();
   private volatile Cluster cluster;
   private List<RunningPart> runningParts = List.of();
@@ -172,6 +177,7 @@ final class Division implements Contacts {
     shareMemory();
     IntStream.range(0, places.size()).forEach(this::shareDisk);
     porter.tick();
+    shareAcceptance();
     SiteState next = gate.look();
     if (next != state) {
       state = next;
@@ -191,6 +197,21 @@ final class Division implements Contacts {
             .mapToObj(feedUses::get)
             .reduce(FeedRoom.Use.NONE, FeedRoom.Use::plus);
     running.run(node -> feedUses.set(part, node.shareDisk(others)));
+  }
+
+  /**
+   * Only a part's primary can accept a version, so each node does this for the parts that it leads.
+   */
+  private void shareAcceptance() {
+    for (int part = 0; part < places.size(); part++) {
+      errands.news(part).ifPresent(news -> noteAccepted(news.versions().accepted()));
+    }
+    runningParts.forEach(
+        part -> part.run(node -> noteAccepted(node.followAcceptance(accepted.get()))));
+  }
+
+  private void noteAccepted(int version) {
+    accepted.accumulateAndGet(version, Math::max);
   }
 
   /** A part begins with the share that it would have if this node ran them all. */

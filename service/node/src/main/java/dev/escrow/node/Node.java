@@ -499,6 +499,14 @@ public final class Node {
             && ledger().retirement().compareTo(Retirement.Stage.AWAITING_ARCHIVERS) < 0);
   }
 
+  /** Follows another part's acceptance of a version, and returns the newest that this one has. */
+  int followAcceptance(int version) {
+    if (leader != null) {
+      leader.acceptance().tryToAccept(version);
+    }
+    return ledger().site.upgrade.accepted();
+  }
+
   boolean awaitsOtherParts() {
     return siteState == SiteState.STARTING;
   }

@@ -20,21 +20,24 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** An order reaches one part of iad, the steward, where no node runs every part. */
+/** An order reaches one part of iad, the steward. With 21 nodes there, none runs every part. */
 @Tag("long")
 class HalfDoneOrdersTest {
   private static final int IAD = 0;
   private static final int FRA = 1;
   private static final int SJC = 2;
 
-  private final Rig rig = new Rig(1, PARTS, List.of(21, 3, 3), "iad", "fra", "sjc");
+  private Rig rig = rigWith(3);
 
-  HalfDoneOrdersTest() {
-    rig.pass(5000);
+  private static Rig rigWith(int nodes) {
+    var rig = new Rig(1, PARTS, List.of(nodes, 3, 3), "iad", "fra", "sjc");
+    rig.pass(3000);
+    return rig;
   }
 
   @Test
   void theSiteFinishesAMoveAndDoesNotUndoTheMoveBack() {
+    rig = rigWith(21);
     give(IAD, 2, SiteChange.moveTo("fra"));
     rig.pass(15_000);
     assertThat(ledgers(IAD)).allMatch(it -> it.topology().stewardOfSlot(0) == FRA);
@@ -100,6 +103,7 @@ class HalfDoneOrdersTest {
 
   @Test
   void everyPartTellsItsObjectionToAnyNodeAndChangesNothing() {
+    rig = rigWith(21);
     for (int part = 0; part < PARTS; part++) {
       assertThat(ask(IAD, part, (it, done) -> it.rehearse(SiteChange.fence("fra", false), done)))
           .extracting("code")

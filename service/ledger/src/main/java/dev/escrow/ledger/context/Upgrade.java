@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Moves a site from one {@link ProtocolVersion} to the next, in step with the other sites.
+ * Moves a site from one {@link ProtocolVersion} to a newer, in step with the other sites.
  *
  * <p>A site <em>accepts</em> a version with the first entry that names it, and no older release can
  * apply its log from then on. It <em>activates</em> the version once every member has accepted it,

@@ -7,11 +7,13 @@ import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Optional;
 
 /**
- * Chooses the version that a leader's entries name, and so when its site accepts the next one: see
+ * Chooses the version that a leader's entries name, and so when its site accepts a newer one: see
  * {@link Upgrade}. That takes an operator's order or another site's acceptance. Every member must
  * also have said in this term that it knows the version, since any other would halt at the entry. A
  * new site takes up its cluster's version without that word, since the other sites would refuse
  * such a member anyway.
+ *
+ * <p>Any versions in between are skipped, so that an upgrade has no step at which it could stop.
  */
 public final class VersionAcceptance {
   private final ReplicatedLog log;
@@ -30,10 +32,7 @@ public final class VersionAcceptance {
 
   /** Tells whether the site has accepted that version, or will with its next entry. */
   public boolean tryToAccept(int wanted) {
-    if (wanted > version
-        && wanted == upgrade.active() + 1
-        && ledger.hasEntries()
-        && allMembersKnow(wanted)) {
+    if (wanted > version && ledger.hasEntries() && allMembersKnow(wanted)) {
       version = wanted;
     }
     return wanted <= version;
@@ -54,9 +53,7 @@ public final class VersionAcceptance {
     if (ProtocolVersion.isKnown(upgrade.activeElsewhere())) {
       version = Math.max(version, upgrade.activeElsewhere());
     }
-    if (upgrade.target() > version) {
-      tryToAccept(version + 1);
-    }
+    tryToAccept(upgrade.target());
   }
 
   boolean needsAnEntry() {
@@ -70,7 +67,7 @@ public final class VersionAcceptance {
   }
 
   public Optional<String> alarm() {
-    return upgrade.target() > version && !allMembersKnow(version + 1)
+    return upgrade.target() > version && !allMembersKnow(upgrade.target())
         ? Optional.of(
             "the upgrade to version %d of the protocol is final, but waits for nodes of this site that are down or run an older release; to list them, run: escrow upgrade"
                 .formatted(upgrade.target()))
