@@ -932,7 +932,7 @@ paths:
         - name: version
           in: path
           required: true
-          description: The version after the site's `protocol.active`.
+          description: A later version than the site's `protocol.active`. Any in between are skipped.
           schema: {type: integer, examples: [12]}
       responses:
         "200":

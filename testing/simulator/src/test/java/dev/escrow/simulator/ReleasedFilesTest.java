@@ -122,7 +122,29 @@ class ReleasedFilesTest {
     start();
 
     assertThat(replaysFromTheStart).as("the nodes that could not use their checkpoints").isZero();
+    assertThatEverythingStands(fixture);
+  }
 
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void oneOrderInACutTakesItToTheNewestVersionAtTheHeal(Path fixture) throws IOException {
+    loadDisks(fixture, site -> machines.get(site).disk());
+    world.runFor(Duration.ofMinutes(5));
+    start();
+    var cut = world.wires().cut((from, to) -> (from.site() == SIN) != (to.site() == SIN));
+
+    machines
+        .get(IAD)
+        .execute(() -> nodes[IAD].orders().acceptVersion(ProtocolVersion.NEWEST, _ -> {}));
+    world.runFor(Duration.ofSeconds(5));
+    cut.heal();
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(nodes).allMatch(node -> node.ledger().activeVersion() == ProtocolVersion.NEWEST);
+    assertThatEverythingStands(fixture);
+  }
+
+  private void assertThatEverythingStands(Path fixture) {
     for (int job = 0; job < JOBS; job++) {
       assertThat(ask(job % 3, Call.redeem("acme", idOf(job), 2)))
           .isEqualTo(new Reply.Yes(2, SITES.get(job % 3), true));

@@ -117,6 +117,21 @@ class ReleasedPartsTest {
 
   @ParameterizedTest
   @MethodSource("fixtures")
+  void aFinalizeThatReachesOnePartEndsInAll(Path fixture) throws IOException {
+    load(fixture);
+    start();
+
+    for (Node node : replicas(0).filter(Node::leads).toList()) {
+      node.orders().acceptVersion(ProtocolVersion.NEWEST, _ -> {});
+    }
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(replicas(1).map(node -> node.ledger().activeVersion()))
+        .containsOnly(ProtocolVersion.NEWEST);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
   void aDestroyedTeamsPartIsRebuiltFromAReleasesVault(Path fixture) throws IOException {
     load(fixture);
     List<Machine> team =
