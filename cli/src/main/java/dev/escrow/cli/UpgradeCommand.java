@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       Exit.YES + ":the upgrade is complete, or without --finalize, nothing is in its way",
       Exit.BAD_INPUT + ":bad input or token",
-      Exit.NO + ":some nodes are down or run an older release, and nothing was changed",
+      Exit.NO
+          + ":some nodes are down or run an older release, or old holds are open, and nothing was changed",
       Exit.UNDECIDED + ":the upgrade has begun, and will end by itself once nothing holds it up"
     },
     footer = {

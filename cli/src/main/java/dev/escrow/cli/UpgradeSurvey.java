@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.escrow.node.leader.VersionAcceptance;
 import dev.escrow.server.config.ClusterFile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,7 +25,7 @@ record UpgradeSurvey(int target, List<Site> sites) {
     COMPLETE,
     /** Every node knows that version, and can still go back. */
     READY,
-    /** Some node is down, or does not know it. */
+    /** Some node is down or does not know it, or a site has an obstacle. */
     BLOCKED,
     /** A site has accepted it, so the others will. */
     FINALIZING
@@ -35,8 +36,19 @@ record UpgradeSurvey(int target, List<Site> sites) {
    *
    * @param older the nodes whose release does not know the target
    * @param down the nodes that do not answer
+   * @param obstacles the site's alarms that forbid a finalize
    */
-  record Site(String name, int active, int accepted, List<String> older, List<String> down) {
+  record Site(
+      String name,
+      int active,
+      int accepted,
+      List<String> older,
+      List<String> down,
+      List<String> obstacles) {
+    Site(String name, int active, int accepted, List<String> older, List<String> down) {
+      this(name, active, accepted, older, down, List.of());
+    }
+
     private boolean allNodesKnowTheTarget() {
       return older.isEmpty() && down.isEmpty();
     }
@@ -49,6 +61,7 @@ record UpgradeSurvey(int target, List<Site> sites) {
       if (!down.isEmpty()) {
         notes.add("down: " + String.join(", ", down));
       }
+      notes.addAll(obstacles);
       return LINE.formatted(
               name,
               active == 0 ? "?" : active,
@@ -90,7 +103,14 @@ record UpgradeSurvey(int target, List<Site> sites) {
         older.add(status.path("name").asText());
       }
     }
-    return new Site(name, highest(statuses, "active"), highest(statuses, "accepted"), older, down);
+    List<String> obstacles =
+        statuses.stream()
+            .flatMap(status -> status.path("alarms").valueStream())
+            .map(JsonNode::asText)
+            .filter(alarm -> alarm.startsWith(VersionAcceptance.OLD_HOLDS))
+            .toList();
+    return new Site(
+        name, highest(statuses, "active"), highest(statuses, "accepted"), older, down, obstacles);
   }
 
   private static int highest(List<JsonNode> statuses, String kind) {
@@ -109,7 +129,9 @@ record UpgradeSurvey(int target, List<Site> sites) {
         && sites.stream().anyMatch(site -> site.active > 0 && site.active < target)) {
       return State.FINALIZING;
     }
-    return sites.stream().allMatch(Site::allNodesKnowTheTarget) ? State.READY : State.BLOCKED;
+    return sites.stream().allMatch(site -> site.allNodesKnowTheTarget() && site.obstacles.isEmpty())
+        ? State.READY
+        : State.BLOCKED;
   }
 
   boolean mayFinalize() {
@@ -135,7 +157,7 @@ record UpgradeSurvey(int target, List<Site> sites) {
                   + target
                   + " of the protocol, and can still go back. To move to it, run: escrow upgrade --finalize";
           case BLOCKED ->
-              "Nothing can be finalized yet. Start, upgrade or retire the nodes that are listed.";
+              "Nothing can be finalized yet. Start, upgrade or retire the nodes that are listed, and close any such holds.";
           case FINALIZING ->
               "The upgrade to version "
                   + target

@@ -22,6 +22,14 @@ class UpgradeSurveyTest {
   }
 
   @Test
+  void soDoesASitesOldHold() {
+    var holding = new Site("fra", 11, 11, List.of(), List.of(), List.of("holds are open"));
+
+    assertThat(survey(WAITING, holding).state()).isEqualTo(State.BLOCKED);
+    assertThat(survey(WAITING, holding).describe()).contains("holds are open");
+  }
+
+  @Test
   void anUpgradeThatHasBegunGoesOnAtTheSitesThatAreReady() {
     UpgradeSurvey survey = survey(WAITING, ACCEPTED, PARTLY_OLD, SILENT);
 

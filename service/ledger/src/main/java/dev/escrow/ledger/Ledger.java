@@ -14,6 +14,7 @@ import dev.escrow.ledger.context.Observer;
 import dev.escrow.ledger.context.Upgrade;
 import dev.escrow.ledger.dedup.IndexInput;
 import dev.escrow.ledger.hold.HoldLimits;
+import dev.escrow.ledger.hold.OldHolds;
 import dev.escrow.ledger.holder.HeldLeases;
 import dev.escrow.ledger.holder.Holdings;
 import dev.escrow.ledger.holder.Redemptions;
@@ -51,6 +52,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -567,6 +569,10 @@ public final class Ledger {
   /** What a fence of that site would write off, as far as this one can tell. */
   public Loss.Page lastHeldAt(int holder, long from) {
     return parts.losses.lastHeldAt(holder, from);
+  }
+
+  public OldHolds searchForOldHolds(Predicate<String> isOldId) {
+    return new OldHolds(parts.holdStore, isOldId);
   }
 
   /** What an order to fence, move, retire or leave would now be told. It changes nothing. */

@@ -41,6 +41,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -142,6 +143,27 @@ class ReleasedFilesTest {
 
     assertThat(nodes).allMatch(node -> node.ledger().activeVersion() == ProtocolVersion.NEWEST);
     assertThatEverythingStands(fixture);
+  }
+
+  /** See journal/bug-old-holds-at-a-finalize.md. */
+  @Test
+  void aSiteAtTheFirstVersionNamesAHoldWhoseCaptureAFinalizeWouldRefuse() throws IOException {
+    loadDisks(FIXTURES.resolve("protocol-11.zip"), site -> machines.get(site).disk());
+    world.runFor(Duration.ofMinutes(5));
+    start();
+    long almostADayAgo = loops[FRA].wallMillis() - Duration.ofDays(1).minusSeconds(20).toMillis();
+    String old = MintedId.mint("fra", almostADayAgo, new Random(1));
+    for (int job = 0; job < 600; job++) {
+      String id = job == 500 ? old : "held-" + job;
+      assertThat(ask(FRA, Call.hold("acme", id, 1, 604_800))).isInstanceOf(Reply.Hold.class);
+    }
+
+    world.runFor(Duration.ofSeconds(60));
+    assertThat(nodes[FRA].status().alarms()).singleElement().asString().contains(old);
+
+    ask(FRA, Call.release("acme", "fra", old));
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(nodes[FRA].status().alarms()).isEmpty();
   }
 
   private void assertThatEverythingStands(Path fixture) {

@@ -161,6 +161,11 @@ public final class HoldStore implements HoldIds, Component {
     tracked += use == IdUse.Kind.UNTRACKED ? 0 : change;
   }
 
+  /** A timer moves only to the back of its own queue, or to a later one of these. */
+  List<TimerQueue> queuesLongestFirst() {
+    return queues.reversed();
+  }
+
   private TimerQueue queueFor(long secondsLeft) {
     return queues.get(Math.min(QUEUES - 1, Long.SIZE - 1 - Long.numberOfLeadingZeros(secondsLeft)));
   }

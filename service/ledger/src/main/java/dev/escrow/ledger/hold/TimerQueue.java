@@ -9,6 +9,7 @@ import dev.escrow.ledger.state.LedgerStorage;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,28 @@ final class TimerQueue {
   /** The same. It may wait for the disk. */
   Timer read(long lowBits) {
     return Timer.decode(spool.read(numberOf(lowBits)));
+  }
+
+  long end() {
+    return spool.end();
+  }
+
+  /**
+   * Shows the live timers between two numbers, and changes nothing. It stops at one that has to be
+   * fetched from the disk, and returns the number that it has come to.
+   */
+  long visit(long from, long to, Consumer<Timer> visitor) {
+    long number = Math.max(from, spool.start());
+    for (; number < Math.min(to, spool.end()); number++) {
+      if (bits.nextSet(pageOf(number), bitOf(number)) == bitOf(number)) {
+        byte[] timer = spool.readWithoutWaiting(number);
+        if (timer == null) {
+          break;
+        }
+        visitor.accept(Timer.decode(timer));
+      }
+    }
+    return number;
   }
 
   private long numberOf(long lowBits) {

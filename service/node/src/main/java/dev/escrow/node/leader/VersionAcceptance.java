@@ -1,7 +1,10 @@
 package dev.escrow.node.leader;
 
+import dev.escrow.api.MintedId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Upgrade;
+import dev.escrow.ledger.hold.OldHolds;
+import dev.escrow.ledger.model.Label;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.raft.model.ReplicatedLog;
 import java.util.Optional;
@@ -16,11 +19,20 @@ import java.util.Optional;
  * <p>Any versions in between are skipped, so that an upgrade has no step at which it could stop.
  */
 public final class VersionAcceptance {
+  /** How the alarm begins by which the operator's command knows that it must not finalize. */
+  public static final String OLD_HOLDS =
+      "the upgrade cannot be finalized while holds are open whose minted IDs are older than the retention period";
+
+  private static final int TICKS_BETWEEN_SEARCHES = 200;
+
   private final ReplicatedLog log;
   private final Ledger ledger;
   private final Upgrade upgrade;
   private int version;
   private int proposedVersion;
+  private OldHolds search;
+  private int restedTicks;
+  private Optional<Label.Texts> oldHold = Optional.empty();
 
   VersionAcceptance(ReplicatedLog log, Ledger ledger) {
     this.log = log;
@@ -28,6 +40,7 @@ public final class VersionAcceptance {
     upgrade = ledger.site.upgrade;
     version = ledger.hasEntries() ? upgrade.accepted() : upgrade.firstVersion();
     proposedVersion = version;
+    search = ledger.searchForOldHolds(this::isOldMintedId);
   }
 
   /** Tells whether the site has accepted that version, or will with its next entry. */
@@ -54,6 +67,20 @@ public final class VersionAcceptance {
       version = Math.max(version, upgrade.activeElsewhere());
     }
     tryToAccept(upgrade.target());
+    if (upgrade.target() > ProtocolVersion.FIRST) {
+      oldHold = Optional.empty();
+    } else if (search.step()) {
+      oldHold = search.found();
+      if (++restedTicks % TICKS_BETWEEN_SEARCHES == 0) {
+        search = ledger.searchForOldHolds(this::isOldMintedId);
+      }
+    }
+  }
+
+  private boolean isOldMintedId(String id) {
+    MintedId minted = MintedId.parse(id);
+    long retentionMillis = 1000 * ledger.site.wallClock.retentionSeconds();
+    return minted != null && minted.millis() < ledger.wallMillis() - retentionMillis;
   }
 
   boolean needsAnEntry() {
@@ -71,6 +98,9 @@ public final class VersionAcceptance {
         ? Optional.of(
             "the upgrade to version %d of the protocol is final, but waits for nodes of this site that are down or run an older release; to list them, run: escrow upgrade"
                 .formatted(upgrade.target()))
-        : Optional.empty();
+        : oldHold.map(
+            hold ->
+                "%s, since their captures would be expired; close them, beginning with %s of account %s"
+                    .formatted(OLD_HOLDS, hold.id(), hold.account()));
   }
 }
