@@ -8,7 +8,8 @@
 
 **Fix.** The shared log already carried each part's `stopped`. Every node now reads it (`SiteGate`), and a part whose site has stopped is silent, refuses calls and makes no entries.
 That alone leaves a window, since a quiet part hears no objection and serves a round trip before the busy part's stop is in the log. So a site that starts also holds every part's entries back until all parts have had a primary for a second. Holding back only calls would not do, since any message that the restored part sends makes the newest disks look old.
-A held part still makes an entry that carries an objection or answers a challenge. A part that has handed everything back is not held, because the first part to leave the cluster is soon told that it is fenced, and the rest must follow it.
+A held part still makes an entry that carries an objection or answers a challenge. The stop of a part that has left the cluster holds no other, because it is soon told that it is fenced, and the rest must follow it.
+We first exempted the parts that had closed instead. A seed then had one part leave early, and the others never closed, since a held part's clock stands still.
 
 **Options.**
 

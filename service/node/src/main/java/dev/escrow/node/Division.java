@@ -37,8 +37,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -177,7 +177,7 @@ final class Division implements Contacts {
     shareMemory();
     IntStream.range(0, places.size()).forEach(this::shareDisk);
     porter.tick();
-    shareAcceptance();
+    hearParts();
     SiteState next = gate.look();
     if (next != state) {
       state = next;
@@ -199,15 +199,22 @@ final class Division implements Contacts {
     running.run(node -> feedUses.set(part, node.shareDisk(others)));
   }
 
-  /**
-   * Only a part's primary can accept a version, so each node does this for the parts that it leads.
-   */
-  private void shareAcceptance() {
+  /** Only a part's primary can accept a version, so each node does that for the parts it leads. */
+  private void hearParts() {
     for (int part = 0; part < places.size(); part++) {
-      errands.news(part).ifPresent(news -> noteAccepted(news.versions().accepted()));
+      PartNews news = errands.news(part).orElse(null);
+      if (news != null) {
+        noteAccepted(news.versions().accepted());
+        gate.noteRetirement(part, news.duties().retirement());
+      }
     }
-    runningParts.forEach(
-        part -> part.run(node -> noteAccepted(node.followAcceptance(accepted.get()))));
+    runningParts.forEach(part -> part.run(this::hearOwnPart));
+  }
+
+  /** On the part's loop. */
+  private void hearOwnPart(Node node) {
+    noteAccepted(node.followAcceptance(accepted.get()));
+    gate.noteRetirement(node.part(), node.ledger().retirement());
   }
 
   private void noteAccepted(int version) {

@@ -14,7 +14,6 @@ import dev.escrow.host.NodeId;
 import dev.escrow.ledger.Ledger;
 import dev.escrow.ledger.context.Entry;
 import dev.escrow.ledger.context.Observer;
-import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.ledger.model.IdKind;
 import dev.escrow.ledger.model.ProtocolVersion;
 import dev.escrow.ledger.model.View;
@@ -489,14 +488,9 @@ public final class Node {
     siteState = state;
   }
 
-  /**
-   * Whether it has stopped at another site's word, in this part or another. A part that has handed
-   * everything back goes on, since it has yet to follow those that have left the cluster.
-   */
+  /** Whether it has stopped at another site's word, in this part or another. */
   boolean stopped() {
-    return ledger().stopped()
-        || (siteState == SiteState.STOPPED
-            && ledger().retirement().compareTo(Retirement.Stage.AWAITING_ARCHIVERS) < 0);
+    return ledger().stopped() || siteState == SiteState.STOPPED;
   }
 
   /** Follows another part's acceptance of a version, and returns the newest that this one has. */

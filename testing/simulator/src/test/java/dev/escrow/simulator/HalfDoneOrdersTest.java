@@ -1,9 +1,11 @@
 package dev.escrow.simulator;
 
 import static dev.escrow.simulator.DividedStory.PARTS;
+import static dev.escrow.simulator.DividedStory.accountOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.Call;
 import dev.escrow.api.Code;
 import dev.escrow.api.Reply;
 import dev.escrow.ledger.Ledger;
@@ -84,6 +86,21 @@ class HalfDoneOrdersTest {
     assertThat(ledgers(FRA)).allMatch(it -> it.topology().roster().isFenced(IAD));
     assertThat(ledgers(FRA)).allMatch(it -> it.topology().configuration().lost() == 0);
     assertThat(ask(IAD, 2, PartOrders::leave)).isInstanceOf(Reply.Yes.class);
+  }
+
+  @Test
+  void aPartThatHasLeftDoesNotStopOneThatIsStillDraining() {
+    assertThat(rig.insist(IAD, Call.purchase(accountOf(0), "order", 9))).isEqualTo("yes");
+    assertThat(rig.insist(IAD, Call.hold(accountOf(0), "job", 1, 70))).isEqualTo("yes");
+    rig.setRetention(10);
+    give(IAD, 2, SiteChange.RETIRE);
+    rig.pass(60_000);
+    assertThat(ledgers(IAD).getFirst().retirement()).isEqualTo(Stage.AWAITING_HOLDS);
+
+    give(IAD, 2, SiteChange.LEAVE);
+    rig.pass(70_000);
+
+    assertThat(ledgers(FRA)).allMatch(it -> it.topology().roster().isFenced(IAD));
   }
 
   @Test

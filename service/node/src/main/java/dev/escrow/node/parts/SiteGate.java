@@ -1,8 +1,11 @@
 package dev.escrow.node.parts;
 
 import dev.escrow.host.Loop;
+import dev.escrow.ledger.membership.Retirement;
 import dev.escrow.node.config.Millis;
 import dev.escrow.raft.shared.SharedLog;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -23,6 +26,7 @@ public final class SiteGate {
   private final Loop loop;
   private final SharedLog shared;
   private final int parts;
+  private final Set<Integer> left = ConcurrentHashMap.newKeySet();
   private boolean isOpen;
   private long unheardNanos;
 
@@ -41,10 +45,21 @@ public final class SiteGate {
     unledNanos = unheardNanos;
   }
 
+  /**
+   * A part that has left the cluster is soon told that it is fenced. That stops no other, since
+   * they have yet to follow it. For any thread.
+   */
+  public void noteRetirement(int part, Retirement.Stage stage) {
+    if (stage == Retirement.Stage.LEFT) {
+      left.add(part);
+    }
+  }
+
   /** Call it several times a second. */
   public SiteState look() {
     isOpen = isOpen || shared.log().joinedWorkingSite() || allHaveListened(loop.nanos());
-    if (shared.hasStopped()) {
+    if (IntStream.range(0, parts)
+        .anyMatch(part -> shared.hasStopped(part) && !left.contains(part))) {
       return SiteState.STOPPED;
     }
     return isOpen ? SiteState.RUNNING : SiteState.STARTING;

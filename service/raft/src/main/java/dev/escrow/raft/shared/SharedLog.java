@@ -235,7 +235,7 @@ public final class SharedLog {
    */
   public long vacantNanos(int part) {
     long nanos = vacancies.nanos(part, host.loop().nanos());
-    return nanos > 0 && folded.fold().part(part).facts().stopped() ? 0 : nanos;
+    return nanos > 0 && hasStopped(part) ? 0 : nanos;
   }
 
   /** Whether the part's primary has just been heard. */
@@ -291,9 +291,9 @@ public final class SharedLog {
     return newest == null ? 0 : newest.beats().get(part).fronts();
   }
 
-  /** Whether any part has logged that it has stopped at another site's word. */
-  public boolean hasStopped() {
-    return folded.fold().facts().stopped();
+  /** Whether the part has logged that it has stopped at another site's word. */
+  public boolean hasStopped(int part) {
+    return folded.fold().part(part).facts().stopped();
   }
 
   /** The other sites that every part has fenced, one bit each. */
