@@ -267,33 +267,26 @@ class PartsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aFenceThatOnlyOnePartHasTakenIsSafeAndCanBeFinished(boolean heals) {
+  void aFenceThatOnlyOnePartHasTakenIsSafeAndIsFinishedByTheSites(boolean heals) {
     var divided = new DividedStory(3);
     Story story = divided.story;
     NodeRef iad = new NodeRef(IAD, 0);
     Wires.Fault cut = story.isolate("fra");
     story.pass(3000);
     assertThat(fenceFra(divided, 0)).isInstanceOf(Reply.Yes.class);
-    story.pass(3000);
-
-    divided.redeem(iad, 0, "too-much", UNITS).gets("insufficient", 500);
-    divided.redeem(iad, 1, "too-much", UNITS).gets("cut_off", 200);
     if (heals) {
       cut.heal();
-      story.pass(5000);
-      assertThat(divided.redeem(new NodeRef(FRA, 0), 0, "job", 1).answer())
-          .isEqualTo("unavailable");
-      divided.redeem(iad, 1, "all", UNITS).gets("yes", 500);
-      divided.redeem(new NodeRef(FRA, 0), 1, "one-more", 1).gets("insufficient", 500);
-      nodesOf(FRA, 3).forEach(story::cutPower);
-      story.pass(3000);
     }
+    story.pass(10_000);
 
     for (int part = 0; part < PARTS; part++) {
-      assertThat(fenceFra(divided, part)).isInstanceOf(Reply.Yes.class);
+      divided.redeem(iad, part, "too-much", UNITS).gets("insufficient", 500);
+      if (heals) {
+        assertThat(divided.redeem(new NodeRef(FRA, 0), part, "job", 1).answer())
+            .isEqualTo("unavailable");
+      }
+      assertThat(fenceFra(divided, part)).isEqualTo(new Reply.Yes(0, "iad", true));
     }
-    story.pass(3000);
-    divided.redeem(iad, 1, "too-much", UNITS).gets("insufficient", 500);
   }
 
   private static Reply fenceFra(DividedStory divided, int part) {

@@ -159,6 +159,8 @@ class ReleasedFilesTest {
     }
 
     world.runFor(Duration.ofSeconds(60));
+    ask(FRA, Call.redeem("acme", "moves-the-ledgers-clock", 1));
+    world.runFor(Duration.ofSeconds(10));
     assertThat(nodes[FRA].status().alarms()).singleElement().asString().contains(old);
 
     ask(FRA, Call.release("acme", "fra", old));
