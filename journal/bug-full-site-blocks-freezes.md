@@ -6,7 +6,9 @@
 
 **Cause.** A full site is up and takes no messages. The second round began only when every site in reach had answered the first. Refunds and purchases had been given patience for this, and freezes had not.
 
-**Fix.** From version 14 the call goes on after a second with the sites that have answered, and is not complete. That is safe for the reason that a cut is: the call sets nothing where it has not read.
+**Fix.** From version 14 the call goes on, a second after the longest round trip, with the sites that have answered, and is not complete. That is safe for the reason that a cut is: the call sets nothing where it has not read.
+
+**A mistake in the first version,** which a second tester found. The patience was a fixed second, so a site that was up and 1.1 s away and back could never be frozen. It now allows for the round trip and for the delay that the links have measured (`FoundByTheCheckTest.aFreezeWaitsForASiteThatIsOnlySlowToReach`).
 
 **Cost.** A site that is over a second behind is left out, and the caller must repeat the freeze.
 

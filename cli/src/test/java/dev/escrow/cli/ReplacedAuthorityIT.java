@@ -3,6 +3,8 @@ package dev.escrow.cli;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.escrow.api.EventQuery;
+import dev.escrow.api.FeedReply;
 import dev.escrow.api.Reply;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.host.NodeId;
@@ -48,6 +50,27 @@ final class ReplacedAuthorityIT {
     Files.delete(tls.resolve("nodes.pem"));
     assertThat(buyInJava(Duration.ofSeconds(30))).isInstanceOf(Reply.Yes.class);
     assertThat(buyInPython(30)).startsWith("Yes(");
+  }
+
+  @Test
+  void aFeedReaderChecksTheNodeAgainOnItsNextConnection() throws Exception {
+    cluster.startAndAwait("iad-0");
+    try (var relay = new Relay(node().grpc().host(), node().grpc().port());
+        EscrowClient client =
+            EscrowClient.builder("iad", List.of("127.0.0.1:" + relay.port()))
+                .tls(tls.resolve("ca.pem"))
+                .token(cluster.token)
+                .build()) {
+      assertThat(client.events(EventQuery.fromOldest())).isInstanceOf(FeedReply.Events.class);
+      relay.dropConnections();
+      assertThat(client.events(EventQuery.fromOldest())).isInstanceOf(FeedReply.Events.class);
+
+      cluster.init("--revoke", "iad-0");
+      relay.dropConnections();
+      Thread.sleep(1_000); // A read that meets the old connection's end would change channels.
+
+      assertThat(client.events(EventQuery.fromOldest())).isInstanceOf(FeedReply.Failure.class);
+    }
   }
 
   private ClusterFile.Member node() {

@@ -4,6 +4,7 @@ import dev.escrow.api.Code;
 import dev.escrow.api.FeedMessages;
 import dev.escrow.api.FeedReply;
 import dev.escrow.api.v1.FeedGrpc;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -101,10 +102,25 @@ final class FeedCalls {
   }
 
   private synchronized @Nullable ManagedChannel channel() {
-    if (channel == null && !isClosed) {
+    if (!isClosed && (channel == null || channel.isShutdown())) {
       channel = connector.channelTo(node);
+      endWithItsConnection(channel, ConnectivityState.IDLE);
     }
     return channel;
+  }
+
+  /** A channel that reconnects resumes its TLS session, and so would trust a revoked node. */
+  private static void endWithItsConnection(ManagedChannel watched, ConnectivityState last) {
+    watched.notifyWhenStateChanged(
+        last,
+        () -> {
+          ConnectivityState now = watched.getState(false);
+          if (last == ConnectivityState.READY || now == ConnectivityState.IDLE) {
+            watched.shutdown();
+          } else if (now != ConnectivityState.SHUTDOWN) {
+            endWithItsConnection(watched, now);
+          }
+        });
   }
 
   private synchronized void leave(ManagedChannel failed) {

@@ -21,6 +21,21 @@ import org.junit.jupiter.api.Test;
 /** What {@code testing/blackbox/run} found on real processes, retold in virtual time. */
 class FoundByTheCheckTest {
   @Test
+  void aFreezeWaitsForASiteThatIsOnlySlowToReach() {
+    var story = new Story(1, "fra", "iad", "sin");
+    for (String other : List.of("fra", "iad")) {
+      story.delayOneWay(other, "sin", 450);
+      story.delayOneWay("sin", other, 450);
+    }
+    story.pass(10_000);
+
+    Call freeze = Call.freeze(ACCOUNT).awaitingDecision();
+    Asked asked = story.ask(story.leader("iad"), freeze, Duration.ofSeconds(10));
+
+    assertThat(asked.reply()).extracting("complete").isEqualTo(true);
+  }
+
+  @Test
   void aRefundOrAFreezeIsAnsweredInTwoSecondsWhileALinkFlaps() {
     var story = new Story(1, "fra", "iad", "sin");
     story.buy("fra", story.ownId(), 900).answer();

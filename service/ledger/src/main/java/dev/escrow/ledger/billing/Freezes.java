@@ -29,6 +29,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Which accounts are frozen at this site, and the calls that freeze or unfreeze one at every site
@@ -215,11 +216,21 @@ public final class Freezes implements Component {
     standing.advance();
     while (losesPatience()) {
       var oldest = reading.firstEntry();
-      if (site.nowMillis - oldest.getValue().sinceMillis < PATIENCE_MILLIS) {
+      if (site.nowMillis - oldest.getValue().sinceMillis < patienceMillis()) {
         return;
       }
       stopAwaiting(oldest.getKey(), oldest.getValue(), ~0);
     }
+  }
+
+  /** A site that is only far away must be waited for, or no repeat could ever be complete. */
+  private long patienceMillis() {
+    int farthestMillis =
+        IntStream.range(0, site.topology.size())
+            .map(other -> site.topology.rttMillis(site.self, other))
+            .max()
+            .orElse(0);
+    return PATIENCE_MILLIS + farthestMillis + site.view.addedMillis();
   }
 
   private boolean losesPatience() {

@@ -235,7 +235,7 @@ class FreezesTest {
       sites.deliver(EAST, STEWARD, Lane.URGENT);
       sites.deliver(STEWARD, EAST, Lane.URGENT);
       sites.reload(EAST);
-      sites.elapse(1_000);
+      sites.elapse(1_050);
     }
 
     assertThat(freeze.answer).isEqualTo(new Answer.Applied(1 << STEWARD | 1 << EAST, false));
