@@ -10,6 +10,8 @@
 
 It needs no version, since only the deciding leader reads a ticket. While a site has leaders of both releases in turn, one does not know the other's tickets, and decides the copy as any retry.
 
-**Cost.** Up to eight more bytes in the news that a call is parked.
+The first version marked every ticket, and CI found what that cost. In `RetriedOverloadTest`'s flood at sites of twenty, the nodes read 23,407 calls where they had read 17,465, against a limit of 20,000. More were also decided in time, so the longer tickets probably only tipped a sensitive balance. A redemption never changes its site, so its ticket now has no mark.
+
+**Cost.** Up to eight more bytes in the news that any other call is parked.
 
 **Test.** `TicketsAfterAMoveTest`.

@@ -10,6 +10,8 @@
 
 **A mistake in the first version,** which a second tester found. The patience was a fixed second, so a site that was up and 1.1 s away and back could never be frozen. It now allows for the round trip and for the delay that the links have measured (`FoundByTheCheckTest.aFreezeWaitsForASiteThatIsOnlySlowToReach`).
 
+The fixed second had also made a freeze quick while a link flaps, and that gain went with it.
+
 **Cost.** A site that is over a second behind is left out, and the caller must repeat the freeze.
 
 **Test.** `FreezesTest.aSiteThatIsUpButTakesNothingKeepsNoOtherFromFreezing`.

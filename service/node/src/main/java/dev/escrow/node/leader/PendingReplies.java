@@ -46,13 +46,6 @@ final class PendingReplies {
   private final LongSupplier doubtNanos;
   private final long firstOwnTicket;
 
-  /**
-   * Every site counts its tickets alike, and an attempt takes its ticket along when its account
-   * gets a new steward. So outside this class a ticket names its site, in bits that no count
-   * reaches.
-   */
-  private final long siteMark;
-
   /** Each tick walks it, which in a plain hash map would take as long as when it was largest. */
   private final Map<Long, Attempt> parked = new LinkedHashMap<>();
 
@@ -98,7 +91,6 @@ final class PendingReplies {
     this.forward = forward;
     this.loop = loop;
     this.self = self;
-    siteMark = (self + 1L) << 56;
     this.delays = delays;
     this.admission = admission;
     applying = new EnteredAttempts(List.of(), attempts);
@@ -127,13 +119,23 @@ final class PendingReplies {
       if (turnedBack.get(i)) {
         stale.turnedBack(attempt);
       } else if (!attempt.done && !answered.get(i)) {
-        attempts.parked(attempt, siteMark | (firstTicket + i));
+        attempts.parked(attempt, siteMark(attempt) | (firstTicket + i));
         park(firstTicket + i, attempt);
       }
     }
     applying = new EnteredAttempts(List.of(), attempts);
     turnedBack.clear();
     answered.clear();
+  }
+
+  /**
+   * Every site counts its tickets alike, and an attempt takes its ticket along when its account
+   * gets a new steward. So outside this class a ticket names its site, in bits that no count
+   * reaches. A redemption's ID fixes its site, which spares the many that a flood parks those
+   * bytes.
+   */
+  private long siteMark(Attempt attempt) {
+    return attempt.request instanceof Request.Redeem ? 0 : (self + 1L) << 56;
   }
 
   private void park(long ticket, Attempt attempt) {
@@ -272,7 +274,7 @@ final class PendingReplies {
 
   /** Takes over an attempt whose first copy an earlier leader parked. A second would replay it. */
   boolean adopt(Attempt attempt) {
-    long ticket = attempt.ticket ^ siteMark;
+    long ticket = attempt.ticket ^ siteMark(attempt);
     Answer answer = unclaimed.remove(ticket);
     if (answer == null && !ledger.isParked(ticket, attempt.request)) {
       return false;
