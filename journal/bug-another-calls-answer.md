@@ -10,7 +10,7 @@
 
 It needs no version, since only the deciding leader reads a ticket. While a site has leaders of both releases in turn, one does not know the other's tickets, and decides the copy as any retry.
 
-The first version marked every ticket, and CI found what that cost. In `RetriedOverloadTest`'s flood at sites of twenty, the nodes read 23,407 calls where they had read 17,465, against a limit of 20,000. More were also decided in time, so the longer tickets probably only tipped a sensitive balance. A redemption never changes its site, so its ticket now has no mark.
+The first version marked every ticket, and CI found what that cost. In `RetriedOverloadTest`'s flood at sites of twenty, the nodes read 23,407 calls where they had read 17,465, against a limit of 20,000. More were also decided in time, so the longer tickets probably only tipped a sensitive balance. An own ID's redemption never leaves its site, so its ticket now has no mark. A minted one's has, since it comes home if its site is fenced.
 
 **Cost.** Up to eight more bytes in the news that any other call is parked.
 

@@ -131,11 +131,11 @@ final class PendingReplies {
   /**
    * Every site counts its tickets alike, and an attempt takes its ticket along when its account
    * gets a new steward. So outside this class a ticket names its site, in bits that no count
-   * reaches. A redemption's ID fixes its site, which spares the many that a flood parks those
-   * bytes.
+   * reaches. An own ID's redemption never leaves its site, which spares a flood those bytes.
    */
   private long siteMark(Attempt attempt) {
-    return attempt.request instanceof Request.Redeem ? 0 : (self + 1L) << 56;
+    boolean staysHere = attempt.request instanceof Request.Redeem redeem && !redeem.id().minted();
+    return staysHere ? 0 : (self + 1L) << 56;
   }
 
   private void park(long ticket, Attempt attempt) {
