@@ -45,7 +45,10 @@ final class BackgroundWarmUp {
   private static void run(Server server, int siteNodes, int parts, boolean isNew) {
     long startNanos = System.nanoTime();
     var spareTime =
-        new SpareTime(() -> hasHeapToSpare() ? server.spareShare() : 0, server::appliedCalls);
+        new SpareTime(
+            () -> hasHeapToSpare() ? server.spareShare() : 0,
+            server::appliedCalls,
+            server::isReady);
     try {
       if (!isNew) {
         LOG.info(

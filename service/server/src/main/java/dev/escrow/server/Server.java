@@ -146,9 +146,14 @@ public final class Server {
     return doorThreads;
   }
 
+  /** For any thread. */
+  public boolean isReady() {
+    return watch.view().ready();
+  }
+
   /** The share of the machine's time that has lately been idle, or 0 unless the node is ready. */
   public double spareShare() {
-    return watch.view().ready()
+    return isReady()
         ? loop.call(loop::idleProcessors) / Runtime.getRuntime().availableProcessors()
         : 0;
   }

@@ -2,6 +2,7 @@ package dev.escrow.server.machine;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -39,28 +40,38 @@ public final class SpareTime {
 
   private final DoubleSupplier idleShare;
   private final LongSupplier calls;
+  private final BooleanSupplier isReady;
   private final LongSupplier clock;
   private final LongConsumer sleep;
   private long turnEndNanos;
   private long checkDueNanos;
   private long spellStartNanos;
   private long callsBeforeSpell;
+  private boolean wasReadyBeforeSpell;
   private int loadedSpells;
 
   /**
    * @param idleShare the share of the machine's time that has lately been idle, from 0 to 1
    * @param calls how many calls the node has worked on so far
+   * @param isReady whether the node has caught up. The calls that it replays until then are no load
    */
-  public SpareTime(DoubleSupplier idleShare, LongSupplier calls) {
-    this(idleShare, calls, System::nanoTime, LockSupport::parkNanos);
+  public SpareTime(DoubleSupplier idleShare, LongSupplier calls, BooleanSupplier isReady) {
+    this(idleShare, calls, isReady, System::nanoTime, LockSupport::parkNanos);
   }
 
-  SpareTime(DoubleSupplier idleShare, LongSupplier calls, LongSupplier clock, LongConsumer sleep) {
+  SpareTime(
+      DoubleSupplier idleShare,
+      LongSupplier calls,
+      BooleanSupplier isReady,
+      LongSupplier clock,
+      LongConsumer sleep) {
     this.idleShare = idleShare;
     this.calls = calls;
+    this.isReady = isReady;
     this.clock = clock;
     this.sleep = sleep;
     turnEndNanos = checkDueNanos = spellStartNanos = clock.getAsLong();
+    wasReadyBeforeSpell = isReady.getAsBoolean();
     callsBeforeSpell = calls.getAsLong();
   }
 
@@ -105,9 +116,12 @@ public final class SpareTime {
     long nowNanos = clock.getAsLong();
     long spellNanos = nowNanos - spellStartNanos;
     if (spellNanos >= SPELL.toNanos()) {
+      boolean isReadyNow = isReady.getAsBoolean();
       long callsNow = calls.getAsLong();
       double perSecond = (callsNow - callsBeforeSpell) * 1e9 / spellNanos;
-      loadedSpells = perSecond >= LOADED_CALLS_PER_SECOND ? loadedSpells + 1 : 0;
+      boolean isLoaded = wasReadyBeforeSpell && perSecond >= LOADED_CALLS_PER_SECOND;
+      loadedSpells = isLoaded ? loadedSpells + 1 : 0;
+      wasReadyBeforeSpell = isReadyNow;
       spellStartNanos = nowNanos;
       callsBeforeSpell = callsNow;
     }

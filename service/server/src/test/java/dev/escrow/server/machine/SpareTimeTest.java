@@ -17,6 +17,7 @@ class SpareTimeTest {
 
   private final List<Long> stepMillis = new ArrayList<>();
   private long nanos;
+  private long readyMillis;
 
   @Test
   void onABusyMachineTheWorkWaitsForTheFirstIdleSpell() {
@@ -55,6 +56,26 @@ class SpareTimeTest {
   }
 
   @Test
+  void theCallsThatARestartedNodeReplaysAreNoLoad() {
+    readyMillis = 20_500;
+
+    spareTime(() -> 1, millis -> Math.min(millis, readyMillis) * 40).sitOut(Duration.ofMinutes(5));
+
+    assertThat(nanos / MILLI).isEqualTo(300_000);
+  }
+
+  @Test
+  void loadEndsTheWorkSoonAfterARestartedNodeIsReady() {
+    readyMillis = 20_500;
+    SpareTime spareTime = spareTime(() -> 1, millis -> millis * 40);
+
+    assertThatThrownBy(() -> spareTime.sitOut(Duration.ofMinutes(5)))
+        .isInstanceOf(LoadedException.class);
+
+    assertThat(nanos / MILLI).isBetween(23_000L, 24_500L);
+  }
+
+  @Test
   void workThatHasBeenPutOffWaitsItsTime() {
     spareTime(() -> 1, _ -> 0).sitOut(Duration.ofMinutes(5));
 
@@ -79,6 +100,7 @@ class SpareTimeTest {
     return new SpareTime(
         idleShare,
         () -> callsByMillis.applyAsLong(nanos / MILLI),
+        () -> nanos / MILLI >= readyMillis,
         () -> nanos,
         rest -> nanos += rest);
   }
