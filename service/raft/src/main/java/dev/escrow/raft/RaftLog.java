@@ -253,6 +253,11 @@ public final class RaftLog implements SiteLog {
     return new Workings(replica, segments, syncer, checkpoints, recovery, ownMachine);
   }
 
+  /** Whether this node is reading its log from its disk, or is copying it from a peer. */
+  public boolean isFetching() {
+    return role.isLoading() || catchUp.active();
+  }
+
   @Override
   public void start() {
     role.start();

@@ -4,6 +4,7 @@ import dev.escrow.host.Loop;
 import dev.escrow.raft.model.Lineage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,6 +12,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings one of this node's parts its share of the committed log, on the site's loop. It runs at
  * most a window ahead of the part, and a part that is further behind is fed from the disk.
+ *
+ * <p>A part that has yet to catch up gets nothing while the site's log needs the processor. The
+ * site waits for that log to answer a roll call and to count, and it costs far less than the part's
+ * replay. See journal/bug-the-roll-call-waits-for-the-parts.md.
  */
 final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
@@ -34,6 +39,7 @@ final class Feed {
   private final Loop loop;
   private final PartPort port;
   private final CommittedLog log;
+  private final BooleanSupplier siteGoesFirst;
 
   /** Where the log ended at each of the last ticks. */
   private final long[] ends = new long[CONGESTED_TICKS + 1];
@@ -51,11 +57,12 @@ final class Feed {
   private int failedReads;
   private long ticks;
 
-  Feed(int part, Loop loop, PartPort port, CommittedLog log) {
+  Feed(int part, Loop loop, PartPort port, CommittedLog log, BooleanSupplier siteGoesFirst) {
     this.part = part;
     this.loop = loop;
     this.port = port;
     this.log = log;
+    this.siteGoesFirst = siteGoesFirst;
   }
 
   void post(Consumer<PartPort> call) {
@@ -161,7 +168,8 @@ final class Feed {
   }
 
   private boolean hasRoom(long moreBytes) {
-    return postedBytes + moreBytes - status.readBytes() < WINDOW_BYTES;
+    return postedBytes + moreBytes - status.readBytes() < WINDOW_BYTES
+        && (status.isCaughtUp() || !siteGoesFirst.getAsBoolean());
   }
 
   private void read() {

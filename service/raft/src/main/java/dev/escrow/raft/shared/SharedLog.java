@@ -170,9 +170,13 @@ public final class SharedLog {
     var opened =
         new PartLog(
             partHost, part, machine, others, settings, link, SiteView.blank(founders, parts));
-    own.set(new Feed(part, partLoop, opened.port(), committed));
+    own.set(new Feed(part, partLoop, opened.port(), committed, this::siteGoesFirst));
     host.loop().execute(() -> attach(requireNonNull(own.get())));
     return opened;
+  }
+
+  private boolean siteGoesFirst() {
+    return log.isFetching() && !host.loop().hasSpareProcessors();
   }
 
   private void attach(Feed feed) {
