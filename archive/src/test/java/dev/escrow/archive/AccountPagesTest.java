@@ -68,6 +68,10 @@ class AccountPagesTest {
 
   private JsonNode get(String uri) throws IOException {
     copy();
+    return getWithoutCopying(uri);
+  }
+
+  private JsonNode getWithoutCopying(String uri) throws IOException {
     var routes =
         new ArchiveRoutes(archive, tokens, new ArchiveMetrics(() -> true, Map.of(), false));
     return JSON.readTree(routes.answer("GET", uri, null).content().toString(UTF_8));
@@ -118,6 +122,21 @@ class AccountPagesTest {
       assertThat(stale.path("complete").asBoolean()).isFalse();
       assertThat(stale.path("behind").fieldNames()).toIterable().containsExactly("east");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/accounts/acme/summary", "/v1/accounts"})
+  void theRouteNamesASiteWhoseReadingIsStale(String uri) throws IOException {
+    east.add(1, PURCHASE, "acme", "order", 100);
+    west.throughMillis = 1;
+    copy();
+    archive.readings().note("east", System.nanoTime() - Duration.ofMillis(5_001).toNanos());
+    archive.readings().note("west", System.nanoTime() + Duration.ofHours(1).toNanos());
+
+    JsonNode page = getWithoutCopying(uri);
+
+    assertThat(page.path("behind").fieldNames()).toIterable().containsExactly("east");
+    assertThat(page.path("complete").asBoolean()).isFalse();
   }
 
   @Test

@@ -94,6 +94,7 @@ class MoneyStoriesTest {
   private final Set<String> withLostDebits = new HashSet<>();
 
   private boolean hasLostWriteOffs;
+  private int judgedFromAbove;
   private SplittableRandom random = new SplittableRandom(0);
   private StoryCluster cluster = new StoryCluster(random, 0, false);
 
@@ -148,6 +149,11 @@ class MoneyStoriesTest {
     assertThat(copies.getFirst().due()).as("accounts that are due for ever").isEmpty();
     cluster.stories.values().forEach(story -> judge(story, hasWrongClocks));
     assertThat(wrongs).withFailMessage(() -> report(seed)).isEmpty();
+    if (!hasWrongClocks && !hasGaps) {
+      assertThat(judgedFromAbove)
+          .as("accounts that were held to the upper bound")
+          .isGreaterThanOrEqualTo(losesSites ? ACCOUNTS / 4 : ACCOUNTS / 2);
+    }
   }
 
   private Reply answer(String site, Call call) {
@@ -290,6 +296,7 @@ class MoneyStoriesTest {
             && !story.hadRetries
             && !withLostEvents.contains(story.name)
             && !story.oracle.hasUncreditedWriteOff();
+    judgedFromAbove += isSure ? 1 : 0;
     if (story.remaining < story.oracle.least()) {
       wrongs.put(story.name, "short: %d of %d".formatted(story.remaining, story.oracle.least()));
     } else if (isSure && story.remaining > story.oracle.most() + story.inDoubt) {

@@ -50,7 +50,7 @@ final class Story {
   /** Unheard spending that the first archive has twice, from its write-off to its adjustment. */
   long countedTwice;
 
-  /** How much of that was there as the account was used. So much may outlast its expiry. */
+  /** How much of that was there as the account bought units. So much may outlast its expiry. */
   long inDoubt;
 
   boolean hadRetries;
@@ -286,8 +286,10 @@ final class Story {
   }
 
   private void count(Event event) {
-    inDoubt += countedTwice;
-    countedTwice = 0;
+    if (event.type() == PURCHASE) {
+      inDoubt += countedTwice;
+      countedTwice = 0;
+    }
     remaining += event.change();
     purchased += Set.of(PURCHASE, REFUND, CREDIT).contains(event.type()) ? event.units() : 0;
   }

@@ -137,16 +137,17 @@ class OtherClientsIT {
             Reply.Problem.class, problem -> assertThat(problem.code()).isEqualTo(Code.UNAVAILABLE));
   }
 
-  /** Beside the demo, the library's tests get a cluster of one node of each release. */
+  /** Beside the demo, the library's tests get a cluster of one node of each built release. */
   private void check(String language) throws Exception {
     var releases = new ObjectMapper().createObjectNode();
     List<LocalCluster> clusters = new ArrayList<>();
     try {
       for (String release : RELEASES) {
         Path home = Run.HOME.resolve(release).toAbsolutePath().normalize();
-        Tools.require(
-            Files.exists(home.resolve("cli/target/escrow.jar")),
-            "run testing/tools/build-previous-release");
+        if (!Files.exists(home.resolve("cli/target/escrow.jar"))) {
+          Tools.requireInCi(release + " is not built: run testing/tools/build-previous-release");
+          continue;
+        }
         LocalCluster cluster =
             LocalCluster.start(
                 Files.createTempDirectory(dir, language),

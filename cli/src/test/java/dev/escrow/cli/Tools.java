@@ -15,6 +15,14 @@ final class Tools {
     }
   }
 
+  /** For a test that can go on without what it lacks. It fails in CI, and elsewhere says so. */
+  static void requireInCi(String remedy) {
+    if (isCi()) {
+      throw missing(remedy);
+    }
+    System.err.println(remedy);
+  }
+
   /** A program on the PATH or among the system's servers. Its Debian package has the same name. */
   static String program(String name) {
     return Stream.of((System.getenv("PATH") + ":/usr/sbin").split(":", -1))
@@ -26,8 +34,10 @@ final class Tools {
   }
 
   static RuntimeException missing(String remedy) {
-    return Boolean.parseBoolean(System.getenv("CI"))
-        ? new IllegalStateException(remedy)
-        : new TestAbortedException(remedy);
+    return isCi() ? new IllegalStateException(remedy) : new TestAbortedException(remedy);
+  }
+
+  private static boolean isCi() {
+    return Boolean.parseBoolean(System.getenv("CI"));
   }
 }

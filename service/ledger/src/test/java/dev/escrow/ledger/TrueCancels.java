@@ -27,6 +27,8 @@ final class TrueCancels {
   private final LongSupplier wallMillis;
   private final Map<IdAt, Long> chargedMillis = new HashMap<>();
 
+  private final Set<IdAt> heldBeforeACancel = new HashSet<>();
+
   /** Only the first cancel is sure to have begun a retention period. */
   private final Map<IdAt, Long> cancelledMillis = new HashMap<>();
 
@@ -41,6 +43,11 @@ final class TrueCancels {
   void onCall(int site, Request request) {
     if (request instanceof Request.Cancel cancel) {
       asked.add(new IdAt(cancel.id().key(), site));
+    } else if (request instanceof Request.Redeem hold && hold.isHold()) {
+      var here = new IdAt(hold.id().ofRedemption().key(), site);
+      if (!isPromised(site, cancelledMillis.get(here))) {
+        heldBeforeACancel.add(here);
+      }
     }
   }
 
@@ -64,8 +71,9 @@ final class TrueCancels {
       String kind = request instanceof Request.Redeem ? "attempts" : "captures";
       count.accept((isHold ? "holds" : kind) + " cancelled");
     } else if (answer instanceof Answer.Yes yes && isHold) {
+      boolean isOlderThanTheCancel = yes.replayed() && heldBeforeACancel.contains(here);
       check(
-          yes.replayed() || !isPromised(site, cancelledMillis.get(here)),
+          isOlderThanTheCancel || !isPromised(site, cancelledMillis.get(here)),
           "wrong answer: a cancelled ID made a new hold");
     } else if (answer instanceof Answer.Yes && request instanceof Request.Redeem) {
       check(!isPromised(site, cancelledMillis.get(here)), "wrong answer: a cancelled ID had a yes");

@@ -29,6 +29,7 @@ class LastCopiesTest {
   private static final int IAD = 0;
   private static final int ORD = 1;
   private static final int JOBS = 30_000;
+  private static final String FILLER = "filler";
   private static final String LACKS = "request IDs are on no running node";
 
   private @SuppressWarnings("NullAway.Init") Rig rig;
@@ -88,9 +89,14 @@ class LastCopiesTest {
     knowsEveryJob();
   }
 
-  @Test
-  void nodesThatAreDownWithTheOnlyCopiesStayMembersUntilTheyHaveHandedThemOver() {
+  @ParameterizedTest(name = "fenced first: {0}")
+  @ValueSource(booleans = {true, false})
+  void nodesThatAreDownWithTheOnlyCopiesStayMembersUntilTheyHaveHandedThemOver(
+      boolean fencedFirst) {
     loseOrd(9, false);
+    if (fencedFirst) {
+      fenceOrdOnCrowdedDisks();
+    }
     List<Integer> owners = List.of(0, 3, 6);
     List<Integer> rest = List.of(1, 2, 4, 5, 7, 8);
     owners.forEach(node -> rig.machine(IAD, node).kill());
@@ -103,6 +109,7 @@ class LastCopiesTest {
 
     rig.machine(IAD, 0).start();
     awaitMembers(rest);
+    makeRoom();
     knowsEveryJob();
   }
 
@@ -117,24 +124,20 @@ class LastCopiesTest {
   @Test
   void theLogTakesNoneOfThoseIdsFromCrowdedDisksAndSaysSoUntilTheyExpire() {
     loseOrd(9, false);
-    for (Machine machine : rig.site(IAD)) {
-      machine.disk().setCapacity(5L << 30);
-      try (Disk.File filler = machine.disk().open("filler")) {
-        filler.write(7L << 29, ByteBuffer.allocate(1));
-      }
-    }
-    fenceOrd();
-    assertThat(alarms()).contains("on only three of this site's nodes");
-    assertThat(rig.node(IAD, 0).ledger().indexInput().inherited(0)).isEqualTo(Coverage.NONE);
+    fenceOrdOnCrowdedDisks();
 
     rig.setRetention(16);
     rig.pass(25_000);
     assertThat(alarms()).doesNotContain("request IDs");
   }
 
-  @Test
-  void aRecoveryThatLacksRecordsWaitsWithAnAlarmUntilADiskIsBack() {
+  @ParameterizedTest(name = "fenced first: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRecoveryThatLacksRecordsWaitsWithAnAlarmUntilADiskIsBack(boolean fencedFirst) {
     loseOrd(9, false);
+    if (fencedFirst) {
+      fenceOrdOnCrowdedDisks();
+    }
     List<Machine> owners = IntStream.of(0, 3, 6).mapToObj(n -> rig.machine(IAD, n)).toList();
     owners.forEach(Machine::kill);
     var disk = owners.getFirst().disk().snapshot();
@@ -152,6 +155,7 @@ class LastCopiesTest {
     owners.getFirst().disk().restore(disk);
     owners.getFirst().start();
     rig.pass(20_000);
+    makeRoom();
     knowsEveryJob();
   }
 
@@ -260,6 +264,23 @@ class LastCopiesTest {
     rig.machine(IAD, leader).execute(() -> orders.fence("ord", false, _ -> {}));
     rig.pass(8000);
     assertThat(rig.node(IAD, leader).status().fenced()).contains("ord");
+  }
+
+  /** The log then takes none of ord's IDs, so the index still has the only copies. */
+  private void fenceOrdOnCrowdedDisks() {
+    for (Machine machine : rig.site(IAD)) {
+      machine.disk().setCapacity(5L << 30);
+      try (Disk.File filler = machine.disk().open(FILLER)) {
+        filler.write(7L << 29, ByteBuffer.allocate(1));
+      }
+    }
+    fenceOrd();
+    assertThat(alarms()).contains("on only three of this site's nodes");
+    assertThat(rig.node(IAD, 0).ledger().indexInput().inherited(0)).isEqualTo(Coverage.NONE);
+  }
+
+  private void makeRoom() {
+    rig.site(IAD).forEach(machine -> machine.disk().list(FILLER).forEach(machine.disk()::delete));
   }
 
   /** No page of records arrives for 8 s, so that copying takes as long as with many more IDs. */

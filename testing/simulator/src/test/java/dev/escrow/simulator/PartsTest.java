@@ -274,6 +274,10 @@ class PartsTest {
     Wires.Fault cut = story.isolate("fra");
     story.pass(3000);
     assertThat(fenceFra(divided, 0)).isInstanceOf(Reply.Yes.class);
+    story.pass(500); // The sites leave a part's lack alone for at least 4 s after the fence.
+
+    divided.redeem(iad, 0, "too-much", UNITS).gets("insufficient", 500);
+    divided.redeem(iad, 1, "too-much", UNITS).gets("cut_off", 200);
     if (heals) {
       cut.heal();
     }
