@@ -10,8 +10,13 @@ INSERT INTO lots
 SELECT account, ref, expires_ms, units, as_of_ms, bought_ms, expires_ms FROM written_off_lots WHERE true
 ON CONFLICT DO UPDATE SET units = units + excluded.units;
 
+-- It kept no sum of credits, so every write-off counts as uncredited. An expiry may then take too
+-- little, but never too much.
 INSERT INTO lot_losses
-SELECT account, sum(units), sum(units), 0, max(as_of_ms), 0 FROM written_off_lots GROUP BY account;
+SELECT account,
+  max(sum(units), (SELECT coalesce(sum(written_off), 0) FROM site_sums WHERE account = own.account)),
+  sum(units), 0, max(as_of_ms), 0
+FROM written_off_lots AS own GROUP BY account;
 
 -- Unheard spending bears on the lots only if its adjustment has yet to be replayed.
 INSERT INTO lot_losses

@@ -68,6 +68,20 @@ class Format5Test {
   }
 
   @Test
+  void aCreditOfTheLastingPartOfAWriteOffGivesTheLotsNothing() throws IOException, SQLException {
+    run("INSERT INTO site_sums VALUES ('lossy', 'iad', 997, 0)");
+
+    try (var archive = new Archive(folder)) {
+      Instant time = Instant.ofEpochMilli(LATER + 1);
+      var credit = new Event("iad", 0, time, Event.Type.CREDIT, "lossy", "", "", 497, 0);
+      archive.change(tables -> tables.append(List.of(credit)));
+      archive.commit();
+    }
+
+    assertThat(exported()).containsExactly(1_497L, 100L);
+  }
+
+  @Test
   void unheardSpendingIsPartedFromGaps() {
     try (Tables tables = Tables.forReading(folder)) {
       assertThat(tables.writeOffs().unheardOf("gappy")).isEqualTo(new Unheard(0, 500, 0));
