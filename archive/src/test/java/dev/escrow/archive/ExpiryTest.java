@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.escrow.api.Call;
 import dev.escrow.api.Code;
+import dev.escrow.api.Event;
 import dev.escrow.api.Reply;
 import dev.escrow.bugs.KnownBug;
 import java.io.IOException;
@@ -98,6 +99,20 @@ class ExpiryTest {
     acme.feed.throughMillis += 100_000;
 
     assertThatItEndsWith(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aPurchaseFromAfterAWriteOffExpiresWhole() {
+    expire();
+    acme.buyUntil(1_000_000, "yearly", 3_000);
+    acme.add(Event.Type.WRITE_OFF, "", 997);
+    acme.buyUntil(100_000, "later", 300);
+    acme.feed.throughMillis += 100_000;
+
+    expire();
+
+    assertThat(KnownBug.showsAs(2_303L, acme.remaining())).isEqualTo(2_003);
   }
 
   @Test
