@@ -10,6 +10,8 @@
 
 **The first fix failed the tester's script.** That deletes the archive before it copies the backup there, and the copy got the same inode, so it did not pass for a copy at all. A backup's `archiver-name` now has no inode.
 
-**What is left.** A disk's snapshot that is rolled back keeps its inode, and so does not pass for a copy.
+**A disk's snapshot** that is rolled back keeps its inode, and so does not pass for a copy. A second tester showed the same miss that way. The numbers now also jump when a site says that a clone has used the name, which the first acknowledgements find out before the alerter starts.
+
+**What is left.** If only a site that is out of reach at the start can tell, alerts get old numbers until it answers.
 
 **Test.** `BackupTest`.

@@ -72,6 +72,9 @@ final class Acknowledger implements Task {
     if (problem.isEmpty()) {
       archive.change(tables -> tables.identity().beginRound(feed.name(), word.proof().round() + 1));
     } else if (problem.get().code() == Code.ID_REUSED) {
+      // The clone may have given out further numbers. Once the name is new, nothing tells of it.
+      archive.change(tables -> tables.alerts().numberFrom(System.currentTimeMillis()));
+      archive.commit();
       registrant.name.giveUp(word.archiver());
     }
     return problem;

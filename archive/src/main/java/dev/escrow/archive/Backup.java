@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.escrow.server.config.WholeFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,14 +60,27 @@ public record Backup(int files, int copiedFiles, long copiedBytes) {
     if (!Files.exists(copy.resolve(Database.FILE))) {
       return;
     }
-    try (Tables old = Tables.forReading(copy)) {
+    try (Tables old = openLast(copy)) {
       String cluster = old.identity().cluster();
       if (!(cluster.isEmpty() || cluster.equals(source.identity().cluster()))
-          || !source.events().catalogue().covers(old.events().catalogue())) {
+          || !source.events().catalogue().covers(old.events().catalogue())
+          || !source.coverage().covers(old.coverage())) {
         throw new IllegalArgumentException(
             copy
                 + " has another cluster's events, or some that this archive lacks; give another folder");
       }
+    }
+  }
+
+  /** One that cannot be read may have the only copy of some events, so it is not replaced. */
+  private static Tables openLast(Path copy) {
+    try {
+      return Tables.forReading(copy);
+    } catch (UncheckedIOException e) {
+      String message =
+          "the backup in %s cannot be read, and is left as it is; give another folder (%s)"
+              .formatted(copy, e.getMessage());
+      throw new UncheckedIOException(message, new IOException(message, e));
     }
   }
 }

@@ -32,6 +32,13 @@ record Coverage(Database database) {
    * @param seqMillis the time of the event with that number, or 0 if it was not archived
    */
   record Cursor(long seq, long seqMillis, long throughMillis, boolean isFenced) {
+    static final Cursor UNREAD = new Cursor(0, 0, 0, false);
+
+    /** Whether it has got beyond that time, and may have archived an event since. */
+    boolean hasReadPast(long millis) {
+      return seq > 0 && throughMillis > millis && (seqMillis == 0 || seqMillis >= millis);
+    }
+
     /** Whether this is the last event that was archived. */
     boolean isAt(Event event) {
       return event.seq() == seq && event.time().toEpochMilli() == seqMillis;
@@ -45,6 +52,8 @@ record Coverage(Database database) {
    * @param behind that time for each site that has not been read lately
    */
   record Reach(long asOfMillis, Map<String, Long> behind) {}
+
+  private record Gap(String feed, long sinceMillis, long untilMillis) {}
 
   private record Members(Map<FeedName, Long> throughByFeed) {}
 
@@ -300,6 +309,33 @@ record Coverage(Database database) {
 
   long gaps() {
     return database.number("SELECT count(*) FROM gaps");
+  }
+
+  /**
+   * Whether it has read each feed as far as the other, with no gap of its own among the other's
+   * events. An archive that has merely gone on from the other has, since a gap begins at its
+   * cursor. One that went back to an older copy may not have.
+   */
+  boolean covers(Coverage other) {
+    Map<String, Cursor> own = cursors();
+    Map<String, Cursor> others = other.cursors();
+    Set<Gap> shared = Set.copyOf(other.allGaps());
+    for (var feed : others.entrySet()) {
+      Cursor cursor = own.getOrDefault(feed.getKey(), Cursor.UNREAD);
+      if (cursor.seq < feed.getValue().seq && feed.getValue().hasReadPast(cursor.throughMillis)) {
+        return false;
+      }
+    }
+    return allGaps().stream()
+        .filter(gap -> !shared.contains(gap))
+        .noneMatch(
+            gap -> others.getOrDefault(gap.feed, Cursor.UNREAD).hasReadPast(gap.sinceMillis));
+  }
+
+  private List<Gap> allGaps() {
+    return database.list(
+        "SELECT site, since_ms, until_ms FROM gaps",
+        row -> new Gap(row.getString(1), row.getLong(2), row.getLong(3)));
   }
 
   /** Whether there has been a gap since all accounts were last marked as unreconciled. */

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.escrow.api.Code;
 import dev.escrow.client.EscrowClient;
 import dev.escrow.server.config.Address;
 import java.io.IOException;
@@ -192,6 +193,70 @@ class BackupTest {
   private static long raiseAnAlert(Archive at) {
     at.change(tables -> tables.alerts().raise("acme", 10, OptionalLong.empty(), true));
     return at.call(tables -> tables.alerts().after(0, 1)).getFirst().seq();
+  }
+
+  /** The site has dropped the events since that copy, or has not been read again yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOlderCopyNeverReplacesItThoughItHasMoreEventsByNow(boolean isRead, @TempDir Path older)
+      throws IOException {
+    var _ = Backup.make(folder, older);
+    sell(2);
+    var _ = Backup.make(folder, copy);
+    east.trimmed = east.events.size();
+    FakeFeed busy = isRead ? east : new FakeFeed("west");
+    for (int i = 0; i < 3; i++) {
+      busy.add(100 + i, PURCHASE, "acme", "later-" + i, 10);
+    }
+    try (var restored = new Archive(older)) {
+      restored.change(tables -> tables.coverage().copyOnly(Set.of("east", "west")));
+      busy.copyTo(restored);
+    }
+
+    assertThatThrownBy(() -> Backup.make(older, copy)).hasMessageContaining("this archive lacks");
+    assertThat(invoiced()).isEqualTo(4);
+  }
+
+  @Test
+  void itFollowsItsArchiveOverAGapAndAFence() throws IOException {
+    east.add(10, PURCHASE, "acme", "dropped", 100);
+    east.trimmed = east.events.size();
+    sell(1);
+    var _ = Backup.make(folder, copy);
+    archive.change(tables -> tables.coverage().noteFence("east", 20));
+    archive.commit();
+    var _ = Backup.make(folder, copy);
+    var _ = Backup.make(folder, copy);
+
+    assertThat(invoiced()).isEqualTo(3);
+  }
+
+  @Test
+  void oneWhoseCatalogueIsDamagedIsKeptAndTheMessageSaysWhatToDo() throws Exception {
+    try (var editor = new OldArchive(copy)) {
+      editor.run("UPDATE runs SET events = 0");
+    }
+    byte[] before = Files.readAllBytes(copy.resolve(Database.FILE));
+
+    assertThatThrownBy(() -> Backup.make(folder, copy)).hasMessageContaining("give another folder");
+    assertThat(copy.resolve(Database.FILE)).hasBinaryContent(before);
+  }
+
+  @Test
+  void aDisksSnapshotThatASiteFindsOutGivesNoAlertsNumberOutAgain() throws IOException {
+    east.add(9, THRESHOLD, "acme", "", 100);
+    east.copyTo(archive);
+    var _ = Backup.make(folder, copy);
+    long polled = raiseAnAlert(archive);
+
+    east.failure = Code.ID_REUSED;
+    try (var restored = new Archive(copy)) {
+      var registrant = new Acknowledger.Registrant(new ArchiverName(copy), true);
+      new Acknowledger(east, restored, registrant).register();
+    }
+    try (var restored = new Archive(copy)) {
+      assertThat(raiseAnAlert(restored)).isGreaterThan(polled);
+    }
   }
 
   @ParameterizedTest
