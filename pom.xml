@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.escrow</groupId>
   <artifactId>escrow</artifactId>
-  <version>1.1.0</version>
+  <version>1.2.0</version>
   <packaging>pom</packaging>
   <description>Prepaid units that can be spent at any site, even one that is cut off.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.escrow</groupId>
     <artifactId>escrow</artifactId>
-    <version>1.1.0</version>
+    <version>1.2.0</version>
   </parent>
   <artifactId>escrow-api</artifactId>
   <description>The calls and replies that callers see, and their gRPC form.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.escrow</groupId>
     <artifactId>escrow</artifactId>
-    <version>1.1.0</version>
+    <version>1.2.0</version>
   </parent>
   <artifactId>escrow-archive</artifactId>
   <description>The archiver: a client that copies every site's feed into Parquet files, for statements and as the backup.</description>

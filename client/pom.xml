@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.escrow</groupId>
     <artifactId>escrow</artifactId>
-    <version>1.1.0</version>
+    <version>1.2.0</version>
   </parent>
   <artifactId>escrow-client</artifactId>
   <description>The Java client library.</description>

@@ -64,7 +64,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: escrow, app.kubernetes.io/instance: iad}
       initContainers:
         - name: own-key # Only this container sees the site's keys. The node gets its own alone.
-          image: &image registry.example/escrow:1.1.0 # Build it from deploy/Containerfile.
+          image: &image registry.example/escrow:1.2.0 # Build it from deploy/Containerfile.
           command:
             - sh
             - -ec
